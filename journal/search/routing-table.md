@@ -164,7 +164,7 @@ prefetches themselves. They now run a fixed way ahead, the rerank is one kernel,
 
 **Regions are scored from four bits**, once their panels pass 256 KB. Reading a megabyte of panels was two thirds of a tag.
 A middle is so rough a guide to a region's cells that recall did not move. The first kernel unpacked both nibbles and was
-hardly faster; in the second the [whole byte](../../internal/data/vector/kernel/sketch.go) stands for one coordinate. Tight clumps fall back on the panels.
+hardly faster; in the second the [whole byte](../../internal/data/vector/kernel/int4.go) stands for one coordinate. Tight clumps fall back on the panels.
 
 **Selection is cheaper**: a radix sort for long routes, and a cutoff that interpolates.
 

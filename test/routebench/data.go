@@ -53,9 +53,9 @@ func divide(source *workload.Synthetic) [][]uint64 {
 		sample = source.AppendRow(sample, n)
 	}
 	middles, _ := ivf.Partition(sample, dim, ivf.Options{RowsPerCell: regionSample})
-	var pieces []*ivf.Piece
+	var pieces []*ivf.RegionCentroids
 	for some := range slices.Chunk(middles, middlesPerPiece*dim) {
-		pieces = append(pieces, ivf.NewPiece(dim, some))
+		pieces = append(pieces, ivf.NewRegionCentroids(dim, some))
 	}
 	table, homes := ivf.NewTable(vector.L2, pieces), make([]int32, *rows/thinning)
 	inParallel(len(homes), func(n int) {
@@ -114,8 +114,8 @@ func (d *data) findNeighbours(source *workload.Synthetic, cells [][][]float32) {
 }
 
 func (d *data) table() *ivf.Table {
-	pieces := make([]*ivf.Piece, len(d.Centres))
-	inParallel(len(pieces), func(r int) { pieces[r] = ivf.NewPiece(dim, d.Centres[r]) })
+	pieces := make([]*ivf.RegionCentroids, len(d.Centres))
+	inParallel(len(pieces), func(r int) { pieces[r] = ivf.NewRegionCentroids(dim, d.Centres[r]) })
 	return ivf.NewTable(vector.L2, pieces)
 }
 

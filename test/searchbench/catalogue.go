@@ -22,13 +22,13 @@ type catalogue struct {
 
 // region is some rows and their cells.
 type region struct {
-	rows    []uint32
-	cells   []uint32
-	centres []float32
+	rows      []uint32
+	cells     []uint32
+	centroids []float32
 }
 
 func buildCatalogue(d *data) *catalogue {
-	// Each row's region and cell. The centres follow from those.
+	// Each row's region and cell. The centroids follow from those.
 	places := cached(fmt.Sprintf("cells-%v-%d-%d.u32", d.metric, *rowsPerCell, *regionRows), d.cluster)
 	regions := make([]region, slices.Max(places[:*rows])+1)
 	for row, r := range places[:*rows] {
@@ -55,8 +55,8 @@ func (d *data) cluster() []uint32 {
 	coarse, _ := ivf.Partition(d.vectors[:*rows/sampling**dim], *dim,
 		ivf.Options{Metric: d.metric, RowsPerCell: *regionRows / sampling})
 	var regions []region
-	for centre := range slices.Chunk(coarse, *dim) {
-		regions = append(regions, region{centres: centre})
+	for centroid := range slices.Chunk(coarse, *dim) {
+		regions = append(regions, region{centroids: centroid})
 	}
 	places := make([]uint32, 2**rows)
 	for range 1 + compactions {
@@ -80,8 +80,8 @@ func (d *data) cluster() []uint32 {
 }
 
 func (d *data) tableOf(regions []region) *ivf.Table {
-	pieces := make([]*ivf.Piece, len(regions))
-	parallel(len(regions), func(r int) { pieces[r] = ivf.NewPiece(*dim, regions[r].centres) })
+	pieces := make([]*ivf.RegionCentroids, len(regions))
+	parallel(len(regions), func(r int) { pieces[r] = ivf.NewRegionCentroids(*dim, regions[r].centroids) })
 	return ivf.NewTable(d.metric, pieces)
 }
 
@@ -90,7 +90,7 @@ func (r *region) partition(d *data) {
 	for _, row := range r.rows {
 		vectors = append(vectors, d.row(int(row))...)
 	}
-	r.centres, r.cells = ivf.Partition(vectors, *dim, ivf.Options{Metric: d.metric, RowsPerCell: *rowsPerCell, Warm: r.centres})
+	r.centroids, r.cells = ivf.Partition(vectors, *dim, ivf.Options{Metric: d.metric, RowsPerCell: *rowsPerCell, Warm: r.centroids})
 }
 
 func (r *region) members() (byCell [][]uint32) {
@@ -106,19 +106,19 @@ func (r *region) members() (byCell [][]uint32) {
 func (r *region) findCentres(d *data) {
 	placed := make([]float32, *dim)
 	for _, members := range r.members() {
-		centre := make([]float32, *dim)
+		centroid := make([]float32, *dim)
 		for _, row := range members {
 			d.metric.Place(placed, d.row(int(row)))
 			for j, x := range placed {
-				centre[j] += x / float32(len(members))
+				centroid[j] += x / float32(len(members))
 			}
 		}
-		r.centres = append(r.centres, centre...)
+		r.centroids = append(r.centroids, centroid...)
 	}
 }
 
 func (r *region) encode(d *data) *rabitq.Index {
-	x := rabitq.New(d.metric, *dim, r.centres)
+	x := rabitq.New(d.metric, *dim, r.centroids)
 	for c, members := range r.members() {
 		for _, row := range members {
 			x.Add(c, row, d.row(int(row)))

@@ -1,7 +1,7 @@
 // Searchbench measures the sealed search alone, routing included: the CPU time
 // of one thread against recall, with no network or churn.
 //
-//	go run ./test/searchbench -dir /tmp/sb -rows 10000000 -efforts 100,150,200
+//	go run ./test/searchbench -dir /tmp/sb -rows 10000000 -nprobes 100,150,200
 //	python3 test/searchbench/compare_faiss.py /tmp/sb
 //
 // Rows, queries, true neighbours and cells are kept in -dir for later runs, and
@@ -44,7 +44,7 @@ var (
 	queries     = flag.Int("queries", 2000, "held-out queries")
 	rowsPerCell = flag.Int("cell", ivf.RowsPerCell, "mean rows a cell")
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
-	efforts     = flag.String("efforts", "50,100,150,200", "efforts to try")
+	nprobes     = flag.String("nprobes", "50,100,150,200", "nprobes to try")
 	// -cpuprofile shows where a search's time goes; neither its gain nor its overhead was measured. It is off because
 	// the timings need no profile. Give it before tuning the scan. journal/search/short-codes.md quotes such a profile,
 	// without naming the flag.
@@ -67,11 +67,11 @@ func main() {
 		defer pprof.StopCPUProfile()
 	}
 	runtime.LockOSThread()
-	fmt.Println("effort  recall  µs CPU  routing  regions  cells  scanned  reranked   read")
-	for field := range strings.SplitSeq(*efforts, ",") {
-		effort, err := strconv.ParseFloat(field, 64)
+	fmt.Println("nprobe  recall  µs CPU  routing  regions  cells  scanned  reranked   read")
+	for field := range strings.SplitSeq(*nprobes, ",") {
+		nprobe, err := strconv.ParseFloat(field, 64)
 		check(err)
-		c.measure(effort)
+		c.measure(nprobe)
 	}
 }
 
@@ -85,9 +85,9 @@ type searcher struct {
 	routing time.Duration
 }
 
-func (s *searcher) search(query []float32, effort float64) []rabitq.Hit {
+func (s *searcher) search(query []float32, nprobe float64) []rabitq.Hit {
 	start := time.Now()
-	s.probes = s.table.Route(query, effort, s.probes[:0])
+	s.probes = s.table.Route(query, nprobe, s.probes[:0])
 	s.routing += time.Since(start)
 	s.owners = s.owners[:0]
 	for _, p := range s.probes {
@@ -110,7 +110,7 @@ func (s *searcher) search(query []float32, effort float64) []rabitq.Hit {
 }
 
 // measure runs every query three times, and reports the median pass.
-func (c *catalogue) measure(effort float64) {
+func (c *catalogue) measure(nprobe float64) {
 	s := searcher{catalogue: c, byOwner: make([][]uint32, len(c.indexes))}
 	var found, regions, cells, scanned, reranked, read int
 	var passes []time.Duration
@@ -118,7 +118,7 @@ func (c *catalogue) measure(effort float64) {
 	for range 3 {
 		start := threadTime()
 		for q := range *queries {
-			copy(answers[q**k:], s.search(c.queries[q**dim:][:*dim], effort))
+			copy(answers[q**k:], s.search(c.queries[q**dim:][:*dim], nprobe))
 			work := s.cells.Work()
 			regions, cells = regions+len(s.owners), cells+len(s.probes)
 			scanned, reranked, read = scanned+work.Scanned, reranked+work.Reranked, read+work.Read
@@ -133,7 +133,7 @@ func (c *catalogue) measure(effort float64) {
 	}
 	slices.Sort(passes)
 	mean := func(sum int) float64 { return float64(sum) / float64(len(passes)**queries) }
-	fmt.Printf("%6.0f  %.4f  %6.1f  %7.1f  %7.1f  %5.0f  %7.0f  %8.0f  %5.2f\n", effort,
+	fmt.Printf("%6.0f  %.4f  %6.1f  %7.1f  %7.1f  %5.0f  %7.0f  %8.0f  %5.2f\n", nprobe,
 		float64(found)/float64(len(answers)), passes[1].Seconds()*1e6/float64(*queries), mean(int(s.routing))/1e3,
 		mean(regions), mean(cells), mean(scanned), mean(reranked), mean(read))
 }

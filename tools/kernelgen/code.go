@@ -96,11 +96,11 @@ func (s isa) codeDot() {
 }
 
 func (s isa) codeL2() {
-	s.function("codeL2", "func(v, centre []float32, code []int8, step float32) float32")
-	v, centre, step := base("v"), base("centre"), s.scalar("step")
+	s.function("codeL2", "func(v, centroid []float32, code []int8, step float32) float32")
+	v, centroid, step := base("v"), base("centroid"), s.scalar("step")
 	s.sumOverCode(func(code, sum vec, floats func(reg.Register) Mem) {
 		x := s.load(floats(v))
-		VSUBPS(floats(centre), x, x)
+		VSUBPS(floats(centroid), x, x)
 		VFNMADD231PS(code, step, x)
 		VFMADD231PS(x, x, sum)
 	})
@@ -130,7 +130,7 @@ func (s isa) codesL2() {
 		return r
 	}
 	loop("row", row, rows, 1, func() {
-		centre, code, step := field(list, 0), field(list, 1), s.broadcast(Mem{Base: field(list, 2)})
+		centroid, code, step := field(list, 0), field(list, 1), s.broadcast(Mem{Base: field(list, 2)})
 		next, i, sums := field(ahead, 1), counter(), []vec{s.zero(), s.zero()}
 		PREFETCHT1(Mem{Base: field(ahead, 2)})
 		loop("some", i, n, 32, func() {
@@ -139,7 +139,7 @@ func (s isa) codesL2() {
 				c, x := s.vec(), s.load(at(v, i, 4).Offset(u*s.bytes()))
 				VPMOVSXBD(at(code, i, 1).Offset(u*s.lanes), c)
 				VCVTDQ2PS(c, c)
-				VSUBPS(at(centre, i, 4).Offset(u*s.bytes()), x, x)
+				VSUBPS(at(centroid, i, 4).Offset(u*s.bytes()), x, x)
 				VFNMADD231PS(c, step, x)
 				VFMADD231PS(x, x, sums[u%2])
 			}
@@ -152,11 +152,11 @@ func (s isa) codesL2() {
 	finish()
 }
 
-// scorePanels emits the routine for codes of so many bits, 8 or 4.
-func (s isa) scorePanels(name string, bits int) {
-	s.function(name, "func(out []float32, panels []byte, query []int8, start int32, base, squareWeight, dotWeight float32)")
+// scoreInt8Blocks emits the routine for codes of so many bits, 8 or 4.
+func (s isa) scoreInt8Blocks(name string, bits int) {
+	s.function(name, "func(out []float32, blocks []byte, query []int8, start int32, base, squareWeight, dotWeight float32)")
 	out, rows, row := base("out"), length("out"), counter()
-	panel, query, width := base("panels"), base("query"), length("query")
+	block, query, width := base("blocks"), base("query"), length("query")
 	start := s.scalar("start")
 	offset, squareWeight, dotWeight := s.scalar("base"), s.scalar("squareWeight"), s.scalar("dotWeight")
 	var ones, nibbles vec
@@ -166,19 +166,19 @@ func (s isa) scorePanels(name string, bits int) {
 	if bits == 4 {
 		nibbles = s.splat(0x0f0f0f0f)
 	}
-	// column loads a register of the uth four coordinates of the sixteen at panel.
+	// column loads a register of the uth four coordinates of the sixteen at block.
 	column := func(u, half int) vec {
-		x := s.load(Mem{Base: panel, Disp: 64*(u*bits/8) + 32*half})
+		x := s.load(Mem{Base: block, Disp: 64*(u*bits/8) + 32*half})
 		if bits == 4 && u%2 == 0 {
 			VANDPS(nibbles, x, x)
 		}
 		return x
 	}
-	loop("panel", row, rows, 16, func() {
+	loop("block", row, rows, 16, func() {
 		header, i := GP64(), counter()
-		MOVQ(panel, header)
-		ADDQ(U32(128), panel)
-		// Four chains hide the latency. Under AVX2 the last two are for the panel's second half.
+		MOVQ(block, header)
+		ADDQ(U32(128), block)
+		// Four chains hide the latency. Under AVX2 the last two are for the block's second half.
 		sums := []vec{s.zero(), s.zero(), s.zero(), s.zero()}
 		loop("columns", i, width, 16, func() {
 			for u := range 4 {
@@ -194,11 +194,11 @@ func (s isa) scorePanels(name string, bits int) {
 					VPADDD(x, sum, sum)
 				}
 			}
-			if bits == 4 { // sketches are too many for the nearest caches
-				PREFETCHT0(Mem{Base: panel, Disp: 2048})
-				PREFETCHT0(Mem{Base: panel, Disp: 2048 + 64})
+			if bits == 4 { // int4 blocks are too many for the nearest caches
+				PREFETCHT0(Mem{Base: block, Disp: 2048})
+				PREFETCHT0(Mem{Base: block, Disp: 2048 + 64})
 			}
-			ADDQ(U32(32*bits), panel)
+			ADDQ(U32(32*bits), block)
 		})
 		for _, even := range []int{0, 2} {
 			if bits == 4 {

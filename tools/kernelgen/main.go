@@ -27,8 +27,8 @@ func main() {
 		set.addCode()
 		set.codesL2()
 		set.expand()
-		set.scorePanels("scorePanels", 8)
-		set.scorePanels("scoreSketches", 4)
+		set.scoreInt8Blocks("scoreInt8Blocks", 8)
+		set.scoreInt8Blocks("scoreInt4Blocks", 4)
 		set.scanBlocks()
 		set.selectBlocks()
 	}

@@ -31,7 +31,7 @@ func TestRowsInDistantClumpsAreRoutedToTheirOwnCells(t *testing.T) {
 			places[c] = Probe{Region: region, Cell: uint32(len(regions[region]) / dim)}
 			regions[region] = append(regions[region], centroid...)
 		}
-		table, missed := NewTable(vector.L2, []*Piece{NewPiece(dim, regions[0]), NewPiece(dim, regions[1])}), 0
+		table, missed := NewTable(vector.L2, []*RegionCentroids{NewRegionCentroids(dim, regions[0]), NewRegionCentroids(dim, regions[1])}), 0
 		for row, cell := range cells {
 			if !includes(table.Route(vectors[row*dim:][:dim], 8, nil), places[cell]) {
 				missed++

@@ -16,9 +16,9 @@ import (
 //   - A copy is placed without scoring the cells that tie, which would make each row cost more than
 //     the last. A row with another vector scores only one of them in each region.
 
-// repeatedCentroid is a centroid that several of a piece's cells have.
+// repeatedCentroid is a centroid that several of a region's cells have.
 type repeatedCentroid struct {
-	bits  string // see bitsOf; it is padded to the piece's width, and not rotated
+	bits  string // see bitsOf; it is padded to the region's width, and not rotated
 	cells []uint32
 }
 
@@ -37,8 +37,8 @@ func bitsOf(v []float32) string {
 	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(v))), 4*len(v))
 }
 
-// findRepeats notes which of the piece's centroids are the same as an earlier one.
-func (p *Piece) findRepeats(centroids matrix) {
+// findRepeats notes which of the region's centroids are the same as an earlier one.
+func (p *RegionCentroids) findRepeats(centroids matrix) {
 	firsts := make(map[string]int, p.cells)
 	positions := map[int]int{} // in p.repeated, by first cell
 	for c := range p.cells {
@@ -66,7 +66,7 @@ func (p *Piece) findRepeats(centroids matrix) {
 
 // listRepeated adds a region's repeated centroids to t.repeated.
 func (t *Table) listRepeated(region int) {
-	for _, centroid := range t.pieces[region].repeated {
+	for _, centroid := range t.regions[region].repeated {
 		if t.repeated == nil {
 			t.repeated = map[string][]tiedCells{}
 		}
@@ -87,7 +87,7 @@ func countCells(tied []tiedCells) int {
 func (t *Table) AppendRepeats(buf, probes []Probe) []Probe {
 	var done []string
 	for _, probe := range probes {
-		for _, centroid := range t.pieces[probe.Region].repeated {
+		for _, centroid := range t.regions[probe.Region].repeated {
 			if _, has := slices.BinarySearch(centroid.cells, probe.Cell); !has || slices.Contains(done, centroid.bits) {
 				continue
 			}
@@ -110,12 +110,12 @@ func chooseCell(tied []tiedCells, hash uint64) Probe {
 }
 
 // eachRepeat visits the stretches of d.bounds whose cells repeat an earlier centroid of their region.
-func (d *descent) eachRepeat(visit func(bounds []float32)) {
+func (d *searchState) eachRepeat(visit func(bounds []float32)) {
 	if d.table.repeated == nil {
 		return
 	}
 	for block := 0; block < len(d.firsts); {
-		p := d.table.pieces[d.firsts[block].region]
+		p := d.table.regions[d.firsts[block].region]
 		for _, cells := range p.repeats {
 			visit(d.bounds[block*kernel.Lanes:][cells.from:cells.to])
 		}
@@ -124,7 +124,7 @@ func (d *descent) eachRepeat(visit func(bounds []float32)) {
 }
 
 // hideRepeats keeps those cells from being reranked, until restoreRepeats is called.
-func (d *descent) hideRepeats() {
+func (d *searchState) hideRepeats() {
 	d.hidden = d.hidden[:0]
 	d.eachRepeat(func(bounds []float32) {
 		d.hidden = append(d.hidden, bounds...)
@@ -135,7 +135,7 @@ func (d *descent) hideRepeats() {
 }
 
 // restoreRepeats undoes hideRepeats. No region may have been opened in between.
-func (d *descent) restoreRepeats() {
+func (d *searchState) restoreRepeats() {
 	hidden := d.hidden
 	d.eachRepeat(func(bounds []float32) { hidden = hidden[copy(bounds, hidden):] })
 }

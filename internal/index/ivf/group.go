@@ -60,7 +60,7 @@ func balance(points matrix, weights []float64, parts int, mean float64) [][]int3
 		b.placeAll()
 		for g, members := range b.members {
 			if len(members) > 0 {
-				points.mean(b.centres.row(g), members)
+				points.mean(b.centroids.row(g), members)
 			}
 		}
 	}

@@ -25,55 +25,55 @@ var (
 // cellsPerRegion is 16 million cells over 86,000 regions.
 const cellsPerRegion = 186
 
-// standIn returns the pieces of a table whose centroids are rows of the synthetic catalogue, and the
-// CPU time that NewPiece took over them. A row's latent point does not depend on its width, so the rows
+// standIn returns the regions of a table whose centroids are rows of the synthetic catalogue, and the
+// CPU time that NewRegionCentroids took over them. A row's latent point does not depend on its width, so the rows
 // are divided into regions at 128 dimensions, which is several times quicker.
-func standIn(regions, dim int) ([]*Piece, time.Duration) {
-	const narrowDim, samplePerRegion, perPiece = 128, 8, 128
+func standIn(regionCount, dim int) ([]*RegionCentroids, time.Duration) {
+	const narrowDim, samplePerRegion, perRegion = 128, 8, 128
 	narrow, wide := workload.New(workload.Config{Seed: 1, Dim: narrowDim}), workload.New(workload.Config{Seed: 1, Dim: dim})
-	middles, _ := Partition(catalogue(0, regions*samplePerRegion, narrowDim), narrowDim, Options{RowsPerCell: samplePerRegion})
+	middles, _ := Partition(catalogue(0, regionCount*samplePerRegion, narrowDim), narrowDim, Options{RowsPerCell: samplePerRegion})
 	count := len(middles) / narrowDim
-	homes := make([]int32, regions*cellsPerRegion)
-	finder, members := finderOf(middles, narrowDim, perPiece)
-	inParallel(len(homes), func(n int) {
+	nearestCells := make([]int32, regionCount*cellsPerRegion)
+	finder, members := finderOf(middles, narrowDim, perRegion)
+	inParallel(len(nearestCells), func(n int) {
 		var row [narrowDim]float32
 		p := finder.Nearest(narrow.AppendRow(row[:0], 1<<32+uint64(n)))
-		homes[n] = members[p.Region][p.Cell]
+		nearestCells[n] = members[p.Region][p.Cell]
 	})
 	rows := make([][]uint64, count)
-	for n, home := range homes {
-		rows[home] = append(rows[home], 1<<32+uint64(n))
+	for n, nearestCell := range nearestCells {
+		rows[nearestCell] = append(rows[nearestCell], 1<<32+uint64(n))
 	}
 	rows = slices.DeleteFunc(rows, func(r []uint64) bool { return len(r) == 0 })
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 
-	pieces := make([]*Piece, len(rows))
+	regions := make([]*RegionCentroids, len(rows))
 	buffers := sync.Pool{New: func() any { return new([]float32) }}
 	var took atomic.Int64
-	inParallel(len(pieces), func(r int) {
+	inParallel(len(regions), func(r int) {
 		buffer := buffers.Get().(*[]float32)
 		defer buffers.Put(buffer)
 		*buffer = (*buffer)[:0]
 		for _, n := range rows[r] {
 			*buffer = wide.AppendRow(*buffer, n)
 		}
-		took.Add(int64(cpuTime(func() { pieces[r] = NewPiece(dim, *buffer) })))
+		took.Add(int64(cpuTime(func() { regions[r] = NewRegionCentroids(dim, *buffer) })))
 	})
-	return pieces, time.Duration(took.Load())
+	return regions, time.Duration(took.Load())
 }
 
 // finderOf returns a table whose cells are some points, and which point each cell is.
-func finderOf(points []float32, dim, perPiece int) (*Table, [][]int32) {
-	centroids, assigned := Partition(points, dim, Options{RowsPerCell: perPiece})
+func finderOf(points []float32, dim, perRegion int) (*Table, [][]int32) {
+	centroids, assigned := Partition(points, dim, Options{RowsPerCell: perRegion})
 	members, grouped := make([][]int32, len(centroids)/dim), make([][]float32, len(centroids)/dim)
 	for i, g := range assigned {
 		members[g], grouped[g] = append(members[g], int32(i)), append(grouped[g], points[i*dim:][:dim]...)
 	}
-	var pieces []*Piece
+	var regions []*RegionCentroids
 	for _, group := range grouped {
-		pieces = append(pieces, NewPiece(dim, group))
+		regions = append(regions, NewRegionCentroids(dim, group))
 	}
-	return NewTable(vector.L2, pieces), members
+	return NewTable(vector.L2, regions), members
 }
 
 func inParallel(n int, do func(i int)) {
@@ -109,16 +109,16 @@ func flatten(t *Table) *Table {
 
 // replace returns t with some regions, chosen at random, taken out and added again at the end, as compaction does.
 func replace(t *Table, n int, random *rand.Rand) *Table {
-	previous := sequence(len(t.pieces))
-	pieces := slices.Clone(t.pieces)
+	previous := sequence(len(t.regions))
+	regions := slices.Clone(t.regions)
 	for range n {
-		r := random.IntN(len(t.pieces))
+		r := random.IntN(len(t.regions))
 		if previous[r] >= 0 {
-			pieces, previous = append(pieces, pieces[r]), append(previous, -1)
-			pieces[r], previous[r] = nil, -2
+			regions, previous = append(regions, regions[r]), append(previous, -1)
+			regions[r], previous[r] = nil, -2
 		}
 	}
-	return t.Update(slices.DeleteFunc(pieces, func(p *Piece) bool { return p == nil }), slices.DeleteFunc(previous, func(r int32) bool { return r == -2 }))
+	return t.Update(slices.DeleteFunc(regions, func(p *RegionCentroids) bool { return p == nil }), slices.DeleteFunc(previous, func(r int32) bool { return r == -2 }))
 }
 
 // BenchmarkHugeTable times a table of stand-in centroids, with the level above its regions and without.
@@ -129,14 +129,14 @@ func replace(t *Table, n int, random *rand.Rand) *Table {
 func BenchmarkHugeTable(b *testing.B) {
 	const samples, nearest, nprobe = 1000, 100, 600
 	dim := *hugeDim
-	pieces, encoding := standIn(*hugeRegions, dim)
+	regions, encoding := standIn(*hugeRegions, dim)
 	var table *Table
-	grouping := cpuTime(func() { table = NewTable(vector.L2, pieces) })
+	grouping := cpuTime(func() { table = NewTable(vector.L2, regions) })
 	bytes := 0
-	for _, p := range pieces {
+	for _, p := range regions {
 		bytes += int(unsafe.Sizeof(*p)) + 4*(len(p.origin)+len(p.steps)+len(p.squares)) + len(p.blocks) + len(p.codes)
 	}
-	b.Logf("%d cells in %d regions take %d MB, and %v of CPU to encode and %v to group", table.cells, len(pieces), bytes/1e6, encoding, grouping)
+	b.Logf("%d cells in %d regions take %d MB, and %v of CPU to encode and %v to group", table.cells, len(regions), bytes/1e6, encoding, grouping)
 
 	flat, vectors := flatten(table), matrix{dim, catalogue(1<<40, samples, dim)}
 	truth := make([][]Probe, samples)

@@ -42,8 +42,8 @@ func TestCopiesOfAVectorDoNotGatherInOneCell(t *testing.T) {
 			vectors[i] += 0.1 * float32(random.NormFloat64())
 		}
 	}
-	centres, cells := Partition(vectors, dim, Options{Metric: vector.L2, RowsPerCell: size})
-	sizes := make([]int, len(centres)/dim)
+	centroids, cells := Partition(vectors, dim, Options{Metric: vector.L2, RowsPerCell: size})
+	sizes := make([]int, len(centroids)/dim)
 	for _, cell := range cells {
 		sizes[cell]++
 	}
@@ -53,32 +53,32 @@ func TestCopiesOfAVectorDoNotGatherInOneCell(t *testing.T) {
 }
 
 // tableOfCopies has regions in which most cells have the placeholder as their centroid.
-func tableOfCopies(metric vector.Metric, placeholder []float32, regions int) *Table {
+func tableOfCopies(metric vector.Metric, placeholder []float32, regionCount int) *Table {
 	random, dim := rand.New(rand.NewPCG(2, 2)), len(placeholder)
-	var pieces []*Piece
-	for range regions {
+	var regions []*RegionCentroids
+	for range regionCount {
 		vectors := slices.Repeat(placeholder, 400)
 		for i := range 20 * dim {
 			vectors[i] *= random.Float32() // so that the placeholder has the greatest product too
 		}
 		centroids, _ := Partition(vectors, dim, Options{Metric: metric, RowsPerCell: 4})
-		pieces = append(pieces, NewPiece(dim, centroids))
+		regions = append(regions, NewRegionCentroids(dim, centroids))
 	}
-	return NewTable(metric, pieces)
+	return NewTable(metric, regions)
 }
 
 // Bug 68. If one region took a whole backfill, it would gain rows faster than it could be compacted.
 func TestCopiesOfAVectorAreSpreadOverItsCellsAndSearchesLookInAll(t *testing.T) {
-	const regions, rows = 30, 30_000
+	const regionCount, rows = 30, 30_000
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
 		for _, dim := range []int{5, 100, 128} {
 			placeholder := slices.Repeat([]float32{0.3}, dim)
-			table, random := tableOfCopies(metric, placeholder, regions), rand.New(rand.NewPCG(3, 3))
+			table, random := tableOfCopies(metric, placeholder, regionCount), rand.New(rand.NewPCG(3, 3))
 			routed := map[place]bool{}
 			for _, p := range table.Route(placeholder, 8, nil) {
 				routed[place{uint32(p.Region), p.Cell}] = true
 			}
-			gained, missed := make([]int, regions), 0
+			gained, missed := make([]int, regionCount), 0
 			for range rows {
 				p := table.Assign(placeholder, random.Uint64())
 				gained[p.Region]++
@@ -86,7 +86,7 @@ func TestCopiesOfAVectorAreSpreadOverItsCellsAndSearchesLookInAll(t *testing.T) 
 					missed++
 				}
 			}
-			if most := slices.Max(gained); most > 2*rows/regions || missed > 0 {
+			if most := slices.Max(gained); most > 2*rows/regionCount || missed > 0 {
 				t.Errorf("%v, %d dimensions: one region gained %d of %d rows, and a search would miss %d", metric, dim, most, rows, missed)
 			}
 		}
@@ -95,14 +95,14 @@ func TestCopiesOfAVectorAreSpreadOverItsCellsAndSearchesLookInAll(t *testing.T) 
 
 // Bug 68.
 func TestARowScoresARepeatedCentroidOnceInEachRegion(t *testing.T) {
-	const regions = 30
+	const regionCount = 30
 	placeholder := slices.Repeat([]float32{0.3}, 32)
-	table, near := tableOfCopies(vector.L2, placeholder, regions), slices.Clone(placeholder)
+	table, near := tableOfCopies(vector.L2, placeholder, regionCount), slices.Clone(placeholder)
 	near[0] += 0.01
-	d := table.beginDescent(near)
+	d := table.beginSearch(near)
 	defer d.end()
-	if home := d.home(); home.Distance > 0.001 || len(d.found) > 4*regions {
-		t.Errorf("%d of %d cells were scored, to find one at %v", len(d.found), table.Cells(), home.Distance)
+	if nearestCell := d.nearestCell(); nearestCell.Distance > 0.001 || len(d.found) > 4*regionCount {
+		t.Errorf("%d of %d cells were scored, to find one at %v", len(d.found), table.Cells(), nearestCell.Distance)
 	}
 }
 

@@ -22,17 +22,17 @@ type kmeans struct {
 	codes  []int8        // of each of rows, end to end
 	scales []kernel.Code // of each of rows
 
-	centres matrix
+	centroids matrix
 	// members and unassigned hold positions in rows. Between rounds each is in exactly one list.
-	members    [][]int32 // of each centre
+	members    [][]int32 // of each centroid
 	unassigned []int32
 
-	spare          [][]int32 // the members of the round before, whose memory the next reuses
-	sums           matrix    // of the members of each centroid, as offsets from origin
-	panels, nearby panels
-	distances      []float32
-	positions      []uint32
-	scratch        offset
+	spare              [][]int32 // the members of the round before, whose memory the next reuses
+	sums               matrix    // of the members of each centroid, as offsets from origin
+	int8Blocks, nearby int8Blocks
+	distances          []float32
+	positions          []uint32
+	scratch            offset
 }
 
 func newKMeans(points matrix, rows []int32) *kmeans {
@@ -55,28 +55,28 @@ func (m *kmeans) code(i int32) []int8 { return m.codes[int(i)*m.points.width:][:
 
 // seed starts from k rows, one drawn from each kth of the list.
 func (m *kmeans) seed(k int, random *rand.Rand) {
-	m.centres = newMatrix(m.points.width, k)
+	m.centroids = newMatrix(m.points.width, k)
 	for c := range k {
 		first, end := c*len(m.rows)/k, (c+1)*len(m.rows)/k
-		copy(m.centres.row(c), m.point(int32(first+random.IntN(end-first))))
+		copy(m.centroids.row(c), m.point(int32(first+random.IntN(end-first))))
 	}
 }
 
 // beginRound prepares to measure against the centroids as they now are.
 func (m *kmeans) beginRound() {
-	k := m.centres.len()
-	m.panels.reset(m.points.width, k)
+	k := m.centroids.len()
+	m.int8Blocks.reset(m.points.width, k)
 	for c := range k {
-		m.panels.set(c, m.centres.row(c), m.origin, &m.scratch)
+		m.int8Blocks.set(c, m.centroids.row(c), m.origin, &m.scratch)
 	}
 	m.members = append(m.members, make([][]int32, k-len(m.members))...)
 	m.distances, m.positions = vector.Resize(m.distances, kernel.WholeLanes(k)), vector.Resize(m.positions, kernel.WholeLanes(k))
 }
 
-// nearest returns the centre nearest to rows[i], and leaves the distances to
+// nearest returns the centroid nearest to rows[i], and leaves the distances to
 // all of them in m.distances.
 func (m *kmeans) nearest(i int32) int {
-	m.panels.distances(m.distances, &offset{Code: m.scales[i], code: m.code(i)})
+	m.int8Blocks.distances(m.distances, &offset{Code: m.scales[i], code: m.code(i)})
 	return argMin(m.distances, m.positions)
 }
 
@@ -88,7 +88,7 @@ func (m *kmeans) round() {
 	for c := range m.members {
 		m.members[c] = slices.Grow(m.members[c][:0], len(before[c]))
 	}
-	m.sums = matrix{m.points.width, vector.Resize(m.sums.data, len(m.centres.data))}
+	m.sums = matrix{m.points.width, vector.Resize(m.sums.data, len(m.centroids.data))}
 	clear(m.sums.data)
 	for c, members := range before {
 		m.reassign(c, members)
@@ -99,7 +99,7 @@ func (m *kmeans) round() {
 	m.unassigned = nil
 	for c, members := range m.members {
 		if len(members) > 0 {
-			kernel.AddScaled(m.centres.row(c), m.origin, m.sums.row(c), 1/float32(len(members)))
+			kernel.AddScaled(m.centroids.row(c), m.origin, m.sums.row(c), 1/float32(len(members)))
 		}
 	}
 }
@@ -117,13 +117,13 @@ func (m *kmeans) reassign(c int, members []int32) {
 	if len(members) == 0 {
 		return
 	}
-	m.scratch.encode(m.centres.row(c), m.origin, kernel.QueryPeak)
-	m.panels.distances(m.distances, &m.scratch)
+	m.scratch.encode(m.centroids.row(c), m.origin, kernel.QueryPeak)
+	m.int8Blocks.distances(m.distances, &m.scratch)
 	m.distances[c] = infinity
 	const slack = kernel.Lanes / 4
 	others := kernel.Below(m.positions, m.distances, kernel.Cutoff(m.distances, nearbyCentroids-1-slack, slack))
 	candidates := append([]uint32{uint32(c)}, m.positions[:others]...)
-	m.nearby.gather(&m.panels, candidates)
+	m.nearby.gather(&m.int8Blocks, candidates)
 
 	distances := m.distances[:kernel.WholeLanes(len(candidates))]
 	var row offset

@@ -29,23 +29,23 @@ const (
 // level is the table above another.
 type level struct {
 	table *Table
-	// members gives, for each cell of each piece of table, the position of a region in the table below.
+	// members gives, for each cell of each region of table, the position of a region in the table below.
 	// A region without cells is in no group.
 	members [][]uint32
 }
 
 // newLevel clusters regions from scratch.
-func newLevel(pieces []*Piece) *level {
+func newLevel(regions []*RegionCentroids) *level {
 	var filled []uint32
-	for r, p := range pieces {
+	for r, p := range regions {
 		if p.cells > 0 {
 			filled = append(filled, uint32(r))
 		}
 	}
-	l := &level{members: cluster(pieces, filled)}
-	groups := make([]*Piece, len(l.members))
+	l := &level{members: cluster(regions, filled)}
+	groups := make([]*RegionCentroids, len(l.members))
 	for g, members := range l.members {
-		groups[g] = groupPiece(pieces, members)
+		groups[g] = groupCentroids(regions, members)
 	}
 	l.table = NewTable(vector.L2, groups)
 	return l
@@ -54,20 +54,20 @@ func newLevel(pieces []*Piece) *level {
 // update returns the level for a changed list of regions, given as for Table.Update. It encodes
 // again only the groups that gain or lose a region. A new region joins the nearest group, and a
 // group's centroid follows its members, so as regions are rewritten this amounts to online k-means.
-func (l *level) update(before int, pieces []*Piece, previous []int32) *level {
+func (l *level) update(before int, regions []*RegionCentroids, previous []int32) *level {
 	positions := slices.Repeat([]int32{-1}, before)
 	var arrivals []uint32
 	for r, old := range previous {
 		if old >= 0 {
 			positions[old] = int32(r)
-		} else if pieces[r].cells > 0 {
+		} else if regions[r].cells > 0 {
 			arrivals = append(arrivals, uint32(r))
 		}
 	}
-	if 2*len(arrivals) > len(pieces) {
-		return newLevel(pieces)
+	if 2*len(arrivals) > len(regions) {
+		return newLevel(regions)
 	}
-	members, changed := l.survivors(positions, len(pieces))
+	members, changed := l.survivors(positions, len(regions))
 	dissolved := make([]bool, len(members))
 	for g := range members {
 		if changed[g] && len(members[g]) < groupSize/4 {
@@ -75,23 +75,23 @@ func (l *level) update(before int, pieces []*Piece, previous []int32) *level {
 		}
 	}
 	for _, r := range arrivals {
-		g, found := l.nearestGroup(pieces[r].origin, dissolved)
+		g, found := l.nearestGroup(regions[r].origin, dissolved)
 		if !found {
-			return newLevel(pieces)
+			return newLevel(regions)
 		}
 		members[g], changed[g] = append(members[g], r), true
 	}
 
 	next := &level{}
-	var groups []*Piece
+	var groups []*RegionCentroids
 	var kept []int32
 	for g, group := range members {
 		if !changed[g] {
-			next.members, groups, kept = append(next.members, group), append(groups, l.table.pieces[g]), append(kept, int32(g))
+			next.members, groups, kept = append(next.members, group), append(groups, l.table.regions[g]), append(kept, int32(g))
 			continue
 		}
-		for _, part := range splitIfLarge(pieces, group) {
-			next.members, groups, kept = append(next.members, part), append(groups, groupPiece(pieces, part)), append(kept, -1)
+		for _, part := range splitIfLarge(regions, group) {
+			next.members, groups, kept = append(next.members, part), append(groups, groupCentroids(regions, part)), append(kept, -1)
 		}
 	}
 	next.table = l.table.Update(groups, kept)
@@ -117,7 +117,7 @@ func (l *level) survivors(positions []int32, regions int) (members [][]uint32, c
 
 // nearestGroup returns the group nearest to a rotated point, of those that are not set in skip.
 func (l *level) nearestGroup(point []float32, skip []bool) (group uint32, found bool) {
-	d := descents.Get().(*descent)
+	d := searchStates.Get().(*searchState)
 	defer d.end()
 	d.table, d.byProduct, d.query = l.table, false, append(d.query[:0], point...)
 	d.scoreRegions(skip)
@@ -128,36 +128,36 @@ func (l *level) nearestGroup(point []float32, skip []bool) (group uint32, found 
 	return nearest[0], true
 }
 
-func splitIfLarge(pieces []*Piece, group []uint32) [][]uint32 {
+func splitIfLarge(regions []*RegionCentroids, group []uint32) [][]uint32 {
 	switch {
 	case len(group) == 0:
 		return nil
 	case len(group) <= 2*groupSize:
 		return [][]uint32{group}
 	}
-	return cluster(pieces, group)
+	return cluster(regions, group)
 }
 
 // cluster divides some regions into groups of neighbours.
-func cluster(pieces []*Piece, regions []uint32) [][]uint32 {
-	points := originsOf(pieces, regions)
+func cluster(regions []*RegionCentroids, members []uint32) [][]uint32 {
+	points := originsOf(regions, members)
 	centroids, assigned := Partition(points.data, points.width, Options{Metric: vector.L2, RowsPerCell: groupSize})
 	groups := make([][]uint32, len(centroids)/points.width)
 	for i, g := range assigned {
-		groups[g] = append(groups[g], regions[i])
+		groups[g] = append(groups[g], members[i])
 	}
 	return groups
 }
 
-// groupPiece returns a piece whose cells are the centroids of some regions. Those are already rotated.
-func groupPiece(pieces []*Piece, regions []uint32) *Piece {
-	return newPiece(originsOf(pieces, regions), func(_, _ []float32) {})
+// groupCentroids returns a region whose cells are the centroids of some regions. Those are already rotated.
+func groupCentroids(regions []*RegionCentroids, members []uint32) *RegionCentroids {
+	return encodeCentroids(originsOf(regions, members), func(_, _ []float32) {})
 }
 
-func originsOf(pieces []*Piece, regions []uint32) matrix {
-	points := newMatrix(len(pieces[0].origin), len(regions))
-	for i, r := range regions {
-		copy(points.row(i), pieces[r].origin)
+func originsOf(regions []*RegionCentroids, members []uint32) matrix {
+	points := newMatrix(len(regions[0].origin), len(members))
+	for i, r := range members {
+		copy(points.row(i), regions[r].origin)
 	}
 	return points
 }
@@ -168,10 +168,10 @@ func candidatesFor(n, regions int) int {
 	return max(2*n, int(groupBreadth*math.Sqrt(float64(regions))*math.Cbrt(float64(n))))
 }
 
-// enterLevel starts the descent of the table above, for the same query.
-func (d *descent) enterLevel() {
+// enterLevel starts the search of the table above, for the same query.
+func (d *searchState) enterLevel() {
 	if d.above == nil {
-		d.above = new(descent)
+		d.above = new(searchState)
 	}
 	a := d.above
 	a.table, a.query, a.byProduct = d.table.above.table, d.query, d.byProduct
@@ -179,15 +179,15 @@ func (d *descent) enterLevel() {
 	d.regions, d.sought, d.candidates = d.regions[:0], 0, 0
 }
 
-// shortlist sees that d.regions has the scores of the n nearest regions not yet opened.
+// scoreNearestRegions sees that d.regions has the scores of the n nearest regions not yet opened.
 // Without a level above, it has every region's score already.
-func (d *descent) shortlist(n int) {
+func (d *searchState) scoreNearestRegions(n int) {
 	if d.table.above == nil {
 		return
 	}
 	a := d.above
 	d.sought += n
-	for wanted := candidatesFor(d.sought, len(d.table.pieces)); d.candidates < wanted; {
+	for wanted := candidatesFor(d.sought, len(d.table.regions)); d.candidates < wanted; {
 		first := len(a.bounds)
 		a.open(a.table.regionsHolding(wanted - d.candidates))
 		if len(a.bounds) == first {
@@ -206,7 +206,7 @@ func (d *descent) shortlist(n int) {
 }
 
 // ruleOutSkipped discards the bounds of the regions that the caller has asked to skip, from one bound on.
-func (d *descent) ruleOutSkipped(first int) {
+func (d *searchState) ruleOutSkipped(first int) {
 	if d.skip == nil {
 		return
 	}
@@ -222,7 +222,7 @@ func (d *descent) ruleOutSkipped(first int) {
 }
 
 // toPositions turns indexes of d.regions into positions in the table.
-func (d *descent) toPositions(chosen []uint32) []uint32 {
+func (d *searchState) toPositions(chosen []uint32) []uint32 {
 	if d.table.above != nil {
 		for i, at := range chosen {
 			found := d.above.found[at]

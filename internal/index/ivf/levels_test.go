@@ -11,10 +11,10 @@ import (
 
 const groupedDim, groupedCells = 768, 4
 
-// groupedPieces returns small regions around rows of the catalogue, moved by some distance along each axis.
-func groupedPieces(metric vector.Metric, first, regions int, moved float32) (pieces []*Piece) {
+// groupedRegions returns small regions around rows of the catalogue, moved by some distance along each axis.
+func groupedRegions(metric vector.Metric, first, regionCount int, moved float32) (regions []*RegionCentroids) {
 	spread := gaussian(groupedCells*groupedDim, 0, 0.1)
-	for middle := range slices.Chunk(catalogue(first, regions, groupedDim), groupedDim) {
+	for middle := range slices.Chunk(catalogue(first, regionCount, groupedDim), groupedDim) {
 		centroids := slices.Clone(spread)
 		for i := range centroids {
 			centroids[i] += middle[i%groupedDim] + moved
@@ -22,9 +22,9 @@ func groupedPieces(metric vector.Metric, first, regions int, moved float32) (pie
 		for centroid := range slices.Chunk(centroids, groupedDim) {
 			metric.Place(centroid, centroid)
 		}
-		pieces = append(pieces, NewPiece(groupedDim, centroids))
+		regions = append(regions, NewRegionCentroids(groupedDim, centroids))
 	}
-	return pieces
+	return regions
 }
 
 // checkLevel checks that every region with a cell is in one group of a tolerable size, and that
@@ -34,17 +34,17 @@ func checkLevel(t *testing.T, table *Table, queries []float32) {
 	if table.above == nil {
 		t.Fatal("the table has no level above its regions")
 	}
-	groups := make([]int, len(table.pieces))
+	groups := make([]int, len(table.regions))
 	for g, members := range table.above.members {
-		if len(members) == 0 || len(members) > fatFactor*groupSize || len(members) != table.above.table.pieces[g].cells {
-			t.Fatalf("a group has %d members, and its piece %d", len(members), table.above.table.pieces[g].cells)
+		if len(members) == 0 || len(members) > fatFactor*groupSize || len(members) != table.above.table.regions[g].cells {
+			t.Fatalf("a group has %d members, and its region %d", len(members), table.above.table.regions[g].cells)
 		}
 		for _, r := range members {
 			groups[r]++
 		}
 	}
 	for r, n := range groups {
-		if n != min(1, table.pieces[r].cells) {
+		if n != min(1, table.regions[r].cells) {
 			t.Fatalf("region %d is in %d groups", r, n)
 		}
 	}
@@ -70,31 +70,31 @@ func checkLevel(t *testing.T, table *Table, queries []float32) {
 
 func TestGroupedRegionsAreFoundUnderEveryMetric(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
-		pieces := append(groupedPieces(metric, 0, 3000, 0), NewPiece(groupedDim, nil))
-		checkLevel(t, NewTable(metric, pieces), catalogue(1<<40, 20, groupedDim))
+		regions := append(groupedRegions(metric, 0, 3000, 0), NewRegionCentroids(groupedDim, nil))
+		checkLevel(t, NewTable(metric, regions), catalogue(1<<40, 20, groupedDim))
 	}
 }
 
 // Every region is replaced in turn by one in a distant place, so groups are dissolved and split.
 func TestGroupsFollowTheirRegions(t *testing.T) {
-	const regions, batch, moved = 3000, 100, 3
-	table, queries := NewTable(vector.L2, groupedPieces(vector.L2, 0, regions, 0)), catalogue(1<<40, 10, groupedDim)
+	const regionCount, batch, moved = 3000, 100, 3
+	table, queries := NewTable(vector.L2, groupedRegions(vector.L2, 0, regionCount, 0)), catalogue(1<<40, 10, groupedDim)
 	for i := range queries {
 		queries[i] += moved
 	}
-	for first := 0; first < regions; first += batch {
-		previous := append(sequence(regions)[batch:], slices.Repeat([]int32{-1}, batch)...)
-		table = table.Update(slices.Concat(table.pieces[batch:], groupedPieces(vector.L2, regions+first, batch, moved)), previous)
-		if first%(10*batch) == 0 || first+batch == regions {
+	for first := 0; first < regionCount; first += batch {
+		previous := append(sequence(regionCount)[batch:], slices.Repeat([]int32{-1}, batch)...)
+		table = table.Update(slices.Concat(table.regions[batch:], groupedRegions(vector.L2, regionCount+first, batch, moved)), previous)
+		if first%(10*batch) == 0 || first+batch == regionCount {
 			checkLevel(t, table, queries)
 		}
 	}
 }
 
 func TestAnUpdateEncodesOnlyTheGroupsThatChanged(t *testing.T) {
-	before := NewTable(vector.L2, groupedPieces(vector.L2, 0, 3000, 0))
+	before := NewTable(vector.L2, groupedRegions(vector.L2, 0, 3000, 0))
 	after := replace(before, 1, rand.New(rand.NewPCG(1, 2)))
-	encoded := slices.DeleteFunc(slices.Clone(after.above.table.pieces), func(p *Piece) bool { return slices.Contains(before.above.table.pieces, p) })
+	encoded := slices.DeleteFunc(slices.Clone(after.above.table.regions), func(p *RegionCentroids) bool { return slices.Contains(before.above.table.regions, p) })
 	if len(encoded) > 3 {
 		t.Errorf("replacing one region changed %d of %d groups", len(encoded), len(after.above.members))
 	}
@@ -102,7 +102,7 @@ func TestAnUpdateEncodesOnlyTheGroupsThatChanged(t *testing.T) {
 }
 
 func TestAWideRouteLooksPastSkippedGroups(t *testing.T) {
-	table := NewTable(vector.L2, groupedPieces(vector.L2, 0, 3000, 0))
+	table := NewTable(vector.L2, groupedRegions(vector.L2, 0, 3000, 0))
 	skip := slices.Repeat([]bool{true}, 3000)
 	query := catalogue(1<<40, 1, groupedDim)
 	if probes := table.RouteWide(query, 100, skip, nil); len(probes) > 0 {

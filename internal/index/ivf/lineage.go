@@ -78,7 +78,7 @@ func (l *Lineage) Decode(r *codec.Reader) {
 // SetLineages gives a new table the ID and the lineage of each of its regions. It must come before
 // any other use. Without it, a table assumes that every row is in its nearest cell.
 func (t *Table) SetLineages(of func(position int) (id uint32, lineage *Lineage)) {
-	t.ages, t.oldestHorizon = make([]age, len(t.pieces)), math.MaxUint32
+	t.ages, t.oldestHorizon = make([]age, len(t.regions)), math.MaxUint32
 	for r := range t.ages {
 		id, lineage := of(r)
 		t.ages[r] = age{id - lineage.Sibling, lineage.Horizon, lineage}
@@ -119,9 +119,9 @@ func (t *Table) Trace(centroids []float32, dim int) []Moves {
 	for c := range traced {
 		steps := []Move{{Length: infinity}}
 		if t.cells > 0 {
-			d := t.beginDescent(nil)
+			d := t.beginSearch(nil)
 			d.enter(centroids[c*dim:][:dim])
-			from := d.home()
+			from := d.nearestCell()
 			if square := d.squareTo(from); square < infinity {
 				steps[0].Length = root(square)
 			}
@@ -146,15 +146,15 @@ func (t *Table) Trace(centroids []float32, dim int) []Moves {
 func root(square float32) float32 { return float32(math.Sqrt(float64(square))) }
 
 // squareTo returns the squared distance from the query to a cell's centroid.
-func (d *descent) squareTo(cell Probe) float32 {
-	return d.table.pieces[cell.Region].squareTo(d.query, cell.Cell)
+func (d *searchState) squareTo(cell Probe) float32 {
+	return d.table.regions[cell.Region].squareTo(d.query, cell.Cell)
 }
 
 const (
 	// boundSlack allows for the rounding of centroids, as a share of a squared distance.
 	boundSlack = 0.05
 	// maxFormerRegions bounds the work for each step. It is the outputs of dozens of overlapping compactions.
-	maxFormerRegions = 4 * maxHomeRegions
+	maxFormerRegions = 4 * maxAssignRegions
 )
 
 // formerCell is a cell that would have been near a query when its rows were placed.
@@ -172,8 +172,8 @@ type nearestOf struct {
 // withFormerCells adds to a route, which begins at buf[start], the cells in which rows near the query
 // may have been placed before the route's cells existed. They get the distances that they would have if
 // the nearest cell of their time were the route's first. A route grows to twice its length at most.
-// Home is the query's nearest cell, or nil if that is not known.
-func (d *descent) withFormerCells(buf []Probe, start int, home *Probe, skip []bool) []Probe {
+// The nearest cell is nil if it is not known.
+func (d *searchState) withFormerCells(buf []Probe, start int, nearestCell *Probe, skip []bool) []Probe {
 	t, route := d.table, buf[start:]
 	if len(route) == 0 || len(route) >= t.cells || t.ages == nil {
 		return buf
@@ -189,11 +189,11 @@ func (d *descent) withFormerCells(buf []Probe, start int, home *Probe, skip []bo
 	if d.byProduct {
 		// The best products are those of the rows around the first centroid, wherever the query is.
 		d.byProduct = false
-		if home != nil {
+		if nearestCell != nil {
 			kernel.AddScaled(d.query, d.query, d.query, 1/d.scale-1)
-			d.findFormerCells(*home, margin, skip)
+			d.findFormerCells(*nearestCell, margin, skip)
 		}
-		t.pieces[first.Region].centre(d.query, int(first.Cell))
+		t.regions[first.Region].centroid(d.query, int(first.Cell))
 	}
 	d.findFormerCells(first, margin, skip)
 	if len(d.former) == 0 {
@@ -210,7 +210,7 @@ func (d *descent) withFormerCells(buf []Probe, start int, home *Probe, skip []bo
 		at := place{uint32(cell.Region), cell.Cell}
 		if i, routed := positions[at]; routed {
 			buf[i].Distance = min(buf[i].Distance, cell.Distance)
-		} else if len(buf)-start < 2*len(route)+maxHomeRegions {
+		} else if len(buf)-start < 2*len(route)+maxAssignRegions {
 			positions[at], buf = len(buf), append(buf, cell.Probe)
 		}
 	}
@@ -220,7 +220,7 @@ func (d *descent) withFormerCells(buf []Probe, start int, home *Probe, skip []bo
 
 // findFormerCells appends to d.former. The caller probes every cell whose squared distance exceeds
 // that of the near cell by less than margin, so there is nothing to do unless that cell has moved further.
-func (d *descent) findFormerCells(near Probe, margin float32, skip []bool) {
+func (d *searchState) findFormerCells(near Probe, margin float32, skip []bool) {
 	t := d.table
 	moves := t.appendMoves(make([]Move, 0, len(Moves{})), near)
 	if len(moves) == 0 {
@@ -253,7 +253,7 @@ func (d *descent) findFormerCells(near Probe, margin float32, skip []bool) {
 
 // searchFormerRegions looks in the regions that are not set in d.passed, for a query that lies at a
 // squared distance from a centroid which has moved by so much since their horizons.
-func (d *descent) searchFormerRegions(square, moved, margin float32) {
+func (d *searchState) searchFormerRegions(square, moved, margin float32) {
 	t := d.table
 	// The bound always holds. But a step is nearly always about at right angles to the way to the
 	// query, so margins are measured from no farther than likely.
@@ -271,7 +271,7 @@ func (d *descent) searchFormerRegions(square, moved, margin float32) {
 	// gained centroids near the query have come nearer since, and are not counted.
 	d.scoreRegions(d.passed)
 	d.least = vector.Resize(d.least, len(t.ages))
-	for wanted, opened := t.homeRegions(), 0; wanted > 0 && opened < maxFormerRegions; {
+	for wanted, opened := t.assignRegions(), 0; wanted > 0 && opened < maxFormerRegions; {
 		block := len(d.firsts)
 		d.open(wanted)
 		if len(d.firsts) == block {
@@ -279,8 +279,8 @@ func (d *descent) searchFormerRegions(square, moved, margin float32) {
 		}
 		for block < len(d.firsts) {
 			r := d.firsts[block].region
-			first, lanes := block*kernel.Lanes, len(t.pieces[r].squares)
-			least := d.rerankRegion(first, lanes, min(bound, kernel.Cutoff(d.bounds[first:][:lanes], homeReranks, homeReranks/4)))
+			first, lanes := block*kernel.Lanes, len(t.regions[r].squares)
+			least := d.rerankRegion(first, lanes, min(bound, kernel.Cutoff(d.bounds[first:][:lanes], assignReranks, assignReranks/4)))
 			least = min(least, d.rerankRegion(first, lanes, max(min(least, bound), min(least, likely)+margin*widening(least))))
 			d.least[r], d.nearests = least, append(d.nearests, nearestOf{&t.ages[r], least})
 			if least > square+moved*moved/4 || moved*moved < margin {
@@ -311,7 +311,7 @@ func (d *descent) searchFormerRegions(square, moved, margin float32) {
 }
 
 // rerankRegion reranks the cells of one region whose bounds are below limit, and returns their least score.
-func (d *descent) rerankRegion(first, lanes int, limit float32) float32 {
+func (d *searchState) rerankRegion(first, lanes int, limit float32) float32 {
 	positions, start := d.below(d.bounds[first:][:lanes], limit), len(d.found)
 	for i := range positions {
 		positions[i] += uint32(first)

@@ -33,13 +33,13 @@ type Options struct {
 	Metric      vector.Metric
 	RowsPerCell int // the mean to aim for; 0 means RowsPerCell
 	Seed        uint64
-	Warm        []float32 // centres of an earlier partition of much the same rows, or nil
+	Warm        []float32 // centroids of an earlier partition of much the same rows, or nil
 }
 
 // Partition clusters original vectors, which lie end to end, into cells of
-// similar size, none empty. It returns the cells' centres and each row's cell.
+// similar size, none empty. It returns the cells' centroids and each row's cell.
 // The same arguments give the same answer on the same kind of processor.
-func Partition(vectors []float32, dim int, o Options) (centres []float32, cells []uint32) {
+func Partition(vectors []float32, dim int, o Options) (centroids []float32, cells []uint32) {
 	if len(vectors) == 0 {
 		return nil, nil
 	}
@@ -63,16 +63,16 @@ func Partition(vectors []float32, dim int, o Options) (centres []float32, cells 
 	for c, members := range clusters {
 		p.points.mean(means.row(c), members)
 	}
-	centres, cells = make([]float32, 0, len(clusters)*dim), make([]uint32, len(rows))
+	centroids, cells = make([]float32, 0, len(clusters)*dim), make([]uint32, len(rows))
 	for c, members := range p.moveToNearest(clusters, means) {
 		for _, row := range members {
-			cells[row] = uint32(len(centres) / dim)
+			cells[row] = uint32(len(centroids) / dim)
 		}
 		if len(members) > 0 {
-			centres = append(centres, means.row(c)[:dim]...)
+			centroids = append(centroids, means.row(c)[:dim]...)
 		}
 	}
-	return centres, cells
+	return centroids, cells
 }
 
 // moveToNearest returns the clusters once each row has gone to its nearest centroid. The rounds
@@ -113,20 +113,20 @@ const manyCandidates = 64
 
 // roundedCentroids says, from distances between rounded points, which centroids are worth measuring.
 type roundedCentroids struct {
-	means     matrix
-	origin    []float32
-	panels    panels
-	scratch   offset
-	distances []float32
-	positions []uint32
+	means      matrix
+	origin     []float32
+	int8Blocks int8Blocks
+	scratch    offset
+	distances  []float32
+	positions  []uint32
 }
 
 func (r *roundedCentroids) setOrigin(origin []float32) {
 	k := r.means.len()
 	r.origin = origin
-	r.panels.reset(r.means.width, k)
+	r.int8Blocks.reset(r.means.width, k)
 	for c := range k {
-		r.panels.set(c, r.means.row(c), origin, &r.scratch)
+		r.int8Blocks.set(c, r.means.row(c), origin, &r.scratch)
 	}
 	r.distances, r.positions = vector.Resize(r.distances, kernel.WholeLanes(k)), vector.Resize(r.positions, kernel.WholeLanes(k))
 }
@@ -134,7 +134,7 @@ func (r *roundedCentroids) setOrigin(origin []float32) {
 // within returns the centroids that may be within a squared distance of a point. The next call overwrites them.
 func (r *roundedCentroids) within(point []float32, square float32) []uint32 {
 	r.scratch.encode(point, r.origin, kernel.QueryPeak)
-	r.panels.distances(r.distances, &r.scratch)
+	r.int8Blocks.distances(r.distances, &r.scratch)
 	// Rounding has moved the point by about noise, and a centroid near it by no more.
 	noise := r.scratch.Step * root(float32(r.means.width)/12)
 	reach := root(square) + 2*noise
@@ -156,7 +156,7 @@ func (p *partitioner) lloyd(rows []int32, k int, warm matrix) [][]int32 {
 	}
 	m, rounds := newKMeans(p.points, rows), coldRounds
 	if old := warm.len(); 8*old >= k && old <= 2*k { // Each of the first three rounds may double them.
-		m.centres, rounds = matrix{warm.width, slices.Clone(warm.data)}, warmRounds
+		m.centroids, rounds = matrix{warm.width, slices.Clone(warm.data)}, warmRounds
 	} else {
 		m.seed(k, p.random)
 	}
@@ -169,7 +169,7 @@ func (p *partitioner) lloyd(rows []int32, k int, warm matrix) [][]int32 {
 	return m.clusters()
 }
 
-// rebalance leaves k centres or a few less, by dropping those of the smallest
+// rebalance leaves k centroids or a few less, by dropping those of the smallest
 // clusters and doubling those of the largest.
 func (p *partitioner) rebalance(m *kmeans, k int) {
 	bySize := sequence(len(m.members))
@@ -180,21 +180,21 @@ func (p *partitioner) rebalance(m *kmeans, k int) {
 	for kept > 1 && (size(kept-1)*thinFactor*k < len(m.rows) || k-kept < kept && size(k-kept) > 4*size(kept-1)) {
 		kept--
 	}
-	next := matrix{width: m.centres.width}
+	next := matrix{width: m.centroids.width}
 	var members [][]int32
 	for rank, c := range bySize {
 		switch {
 		case rank >= kept:
 			m.unassigned = append(m.unassigned, m.members[c]...)
 		case rank >= k-kept || size(rank) < 2:
-			next.data, members = append(next.data, m.centres.row(int(c))...), append(members, m.members[c])
+			next.data, members = append(next.data, m.centroids.row(int(c))...), append(members, m.members[c])
 		default:
 			for _, half := range m.halve(m.members[c], p.random) {
 				next.data, members = m.appendMean(next.data, half), append(members, half)
 			}
 		}
 	}
-	m.centres, m.members = next, members
+	m.centroids, m.members = next, members
 }
 
 // cutAlongLine divides rows into equal parts along a line through two of them. Unlike
@@ -214,12 +214,12 @@ func cut(rows []int32, parts int, position func(row int32) float32) [][]int32 {
 		keys[i] = kernel.SortKey(position(row), uint32(row))
 	}
 	slices.Sort(keys)
-	pieces := make([][]int32, parts)
+	regions := make([][]int32, parts)
 	for i, key := range keys {
 		part := i * parts / len(keys)
-		pieces[part] = append(pieces[part], int32(key))
+		regions[part] = append(regions[part], int32(key))
 	}
-	return pieces
+	return regions
 }
 
 // splitFat appends clusters to done, splitting those that are too large. Each
@@ -276,29 +276,29 @@ func (p *partitioner) majority(rows []int32) (copies, others []int32) {
 // twoLevels clusters rows coarsely and then each coarse cluster finely. Many a
 // row's nearest cell is then across a border, so a last round moves it there.
 func (p *partitioner) twoLevels(rows []int32) [][]int32 {
-	const cellsPerPiece = flatCells / 8
-	var pieces []*Piece
+	const cellsPerRegion = flatCells / 8
+	var regions []*RegionCentroids
 	var firstCell []int
 	var moving []int32
 	var repeats [][]int32
 	total := 0
-	for _, coarse := range p.lloyd(rows, p.cellsFor(rows)/cellsPerPiece, matrix{width: p.points.width}) {
-		centres, centre := matrix{width: p.points.width}, make([]float32, p.points.width)
+	for _, coarse := range p.lloyd(rows, p.cellsFor(rows)/cellsPerRegion, matrix{width: p.points.width}) {
+		centroids, centroid := matrix{width: p.points.width}, make([]float32, p.points.width)
 		for _, members := range p.splitFat(nil, [][]int32{coarse}) {
-			p.points.mean(centre, members)
+			p.points.mean(centroid, members)
 			// A lookup scores every centroid that ties for the nearest. So of the cells that
 			// hold the copies of one vector, all but the first stay out of the last round.
-			if n := centres.len(); n > 0 && slices.Equal(centre, centres.row(n-1)) {
+			if n := centroids.len(); n > 0 && slices.Equal(centroid, centroids.row(n-1)) {
 				repeats = append(repeats, members)
 				continue
 			}
-			centres.data, moving = append(centres.data, centre...), append(moving, members...)
+			centroids.data, moving = append(centroids.data, centroid...), append(moving, members...)
 		}
-		pieces, firstCell = append(pieces, NewPiece(centres.width, centres.data)), append(firstCell, total)
-		total += centres.len()
+		regions, firstCell = append(regions, NewRegionCentroids(centroids.width, centroids.data)), append(firstCell, total)
+		total += centroids.len()
 	}
 	slices.Sort(moving)
-	table, clusters := NewTable(vector.L2, pieces), make([][]int32, total)
+	table, clusters := NewTable(vector.L2, regions), make([][]int32, total)
 	for _, row := range moving {
 		nearest := table.Nearest(p.points.row(int(row)))
 		c := firstCell[nearest.Region] + int(nearest.Cell)

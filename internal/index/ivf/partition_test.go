@@ -8,7 +8,7 @@ import (
 )
 
 // A round looks only at nearby centroids, and moves the centroids by the rows that change
-// clusters. Neither shortcut may leave the rows much farther from home than they need be.
+// clusters. Neither shortcut may leave the rows much farther from their centroids than they need be.
 func TestAGrownRegionsRowsEndInTheirNearestCells(t *testing.T) {
 	const dim, rows, size = 32, 20_000, 64
 	vectors := catalogue(0, rows, dim)

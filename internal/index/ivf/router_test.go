@@ -43,8 +43,8 @@ func TestPartitionIsBalancedAndRepeatable(t *testing.T) {
 	} {
 		for _, metric := range []vector.Metric{vector.L2, vector.Cosine} {
 			o := Options{Metric: metric, RowsPerCell: size, Seed: 1}
-			centres, cells := Partition(c.vectors, c.dim, o)
-			sizes := make([]int, len(centres)/c.dim)
+			centroids, cells := Partition(c.vectors, c.dim, o)
+			sizes := make([]int, len(centroids)/c.dim)
 			for _, cell := range cells {
 				sizes[cell]++
 			}
@@ -52,7 +52,7 @@ func TestPartitionIsBalancedAndRepeatable(t *testing.T) {
 			if slices.Min(sizes) == 0 || slices.Max(sizes) > fatFactor*size || mean < min(len(cells), size/2) {
 				t.Errorf("%s, %v: sizes from %d to %d, mean %d", name, metric, slices.Min(sizes), slices.Max(sizes), mean)
 			}
-			if again, _ := Partition(c.vectors, c.dim, o); !slices.Equal(centres, again) {
+			if again, _ := Partition(c.vectors, c.dim, o); !slices.Equal(centroids, again) {
 				t.Errorf("%s, %v: a second run differs", name, metric)
 			}
 		}
@@ -64,12 +64,12 @@ func TestWarmStartFollowsTheRows(t *testing.T) {
 	vectors := catalogue(0, 12_000, dim)
 	warm, _ := Partition(vectors[:8000*dim], dim, Options{RowsPerCell: 100})
 	spread := func(rows []float32, warm []float32) (sum float32) {
-		centres, cells := Partition(rows, dim, Options{RowsPerCell: 100, Warm: warm})
-		if n, want := len(centres)/dim, len(cells)/100; n < want*9/10 || n > want*11/10 {
+		centroids, cells := Partition(rows, dim, Options{RowsPerCell: 100, Warm: warm})
+		if n, want := len(centroids)/dim, len(cells)/100; n < want*9/10 || n > want*11/10 {
 			t.Errorf("%d cells, want about %d", n, want)
 		}
 		for i, c := range cells {
-			sum += vector.SquaredL2(rows[i*dim:][:dim], centres[int(c)*dim:][:dim])
+			sum += vector.SquaredL2(rows[i*dim:][:dim], centroids[int(c)*dim:][:dim])
 		}
 		return sum
 	}
@@ -102,16 +102,16 @@ func TestGroupBalancesWeight(t *testing.T) {
 }
 
 // tableOver makes a table whose cells are the given points, and returns them by region.
-func tableOver(metric vector.Metric, points []float32, dim, regions int) (*Table, [][]float32) {
-	centres, pieces, placed := make([][]float32, regions+1), []*Piece{}, make([]float32, dim)
-	for i, g := range Group(points, dim, nil, regions) {
+func tableOver(metric vector.Metric, points []float32, dim, regionCount int) (*Table, [][]float32) {
+	centroids, regions, placed := make([][]float32, regionCount+1), []*RegionCentroids{}, make([]float32, dim)
+	for i, g := range Group(points, dim, nil, regionCount) {
 		metric.Place(placed, points[i*dim:][:dim])
-		centres[g] = append(centres[g], placed...)
+		centroids[g] = append(centroids[g], placed...)
 	}
-	for _, c := range centres { // of which the last is empty
-		pieces = append(pieces, NewPiece(dim, c))
+	for _, c := range centroids { // of which the last is empty
+		regions = append(regions, NewRegionCentroids(dim, c))
 	}
-	return NewTable(metric, pieces), centres
+	return NewTable(metric, regions), centroids
 }
 
 func TestRouteFindsTheNearestCells(t *testing.T) {
@@ -134,15 +134,15 @@ func TestRouteFindsTheNearestCells(t *testing.T) {
 		{vector.L2, 8, clumps(gaussian(8*(cells+queries), 1e4, 1))},
 	} {
 		t.Run(fmt.Sprint(c.metric, c.dim), func(t *testing.T) {
-			table, centres := tableOver(c.metric, c.points[:cells*c.dim], c.dim, 80)
+			table, centroids := tableOver(c.metric, c.points[:cells*c.dim], c.dim, 80)
 			missed := 0
 			for query := range slices.Chunk(c.points[cells*c.dim:], c.dim) {
 				distance := func(p Probe) float32 {
-					return c.metric.Distance(query, centres[p.Region][int(p.Cell)*c.dim:][:c.dim])
+					return c.metric.Distance(query, centroids[p.Region][int(p.Cell)*c.dim:][:c.dim])
 				}
 				all := table.Route(query, math.Inf(1), nil)
 				if len(all) != cells {
-					t.Fatalf("unbounded effort gave %d cells", len(all))
+					t.Fatalf("unbounded nprobe gave %d cells", len(all))
 				}
 				best := slices.MinFunc(all, func(a, b Probe) int { return int(math.Copysign(1, float64(distance(a)-distance(b)))) })
 				if !includes(table.Route(query, 50, nil), best) {
@@ -159,21 +159,21 @@ func TestRouteFindsTheNearestCells(t *testing.T) {
 	}
 }
 
-// A caller who has too few rows asks again with more effort, and must get more cells.
-func TestEffortBoundsTheCells(t *testing.T) {
+// A caller who has too few rows asks again with more nprobe, and must get more cells.
+func TestNProbeBoundsTheCells(t *testing.T) {
 	for _, dim := range []int{2, 100} {
 		points := catalogue(0, 4020, dim)
 		table, _ := tableOver(vector.L2, points[:4000*dim], dim, 40)
 		for query := range slices.Chunk(points[3980*dim:], dim) {
-			for _, effort := range []int{1, 10, 100, 1000, 3999} {
-				probes := table.Route(query, float64(effort), nil)
+			for _, nprobe := range []int{1, 10, 100, 1000, 3999} {
+				probes := table.Route(query, float64(nprobe), nil)
 				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
-				most := 2 * effort
+				most := 2 * nprobe
 				if probes[len(probes)-1].Distance <= 1.4*probes[0].Distance { // all tie; the numbers are the test's own
 					most = max(most, 128)
 				}
-				if len(probes) <= effort/4 || len(probes) > most+2 || !sorted {
-					t.Fatalf("effort %d gave %d cells; sorted: %v", effort, len(probes), sorted)
+				if len(probes) <= nprobe/4 || len(probes) > most+2 || !sorted {
+					t.Fatalf("nprobe %d gave %d cells; sorted: %v", nprobe, len(probes), sorted)
 				}
 			}
 		}
@@ -185,7 +185,7 @@ func TestTinyTables(t *testing.T) {
 		t.Errorf("an empty table gave %v", probes)
 	}
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
-		table := NewTable(metric, []*Piece{NewPiece(2, nil), NewPiece(2, []float32{0, 0})})
+		table := NewTable(metric, []*RegionCentroids{NewRegionCentroids(2, nil), NewRegionCentroids(2, []float32{0, 0})})
 		for _, query := range [][]float32{{0, 0}, {1e15, -1e15}} {
 			if probes := table.Route(query, 10, nil); len(probes) != 1 || probes[0].Region != 1 || table.Nearest(query).Region != 1 {
 				t.Errorf("%v: %v goes to %v", metric, query, probes)
@@ -203,37 +203,37 @@ func TestOutliersDoNotBlurTheRest(t *testing.T) {
 			points[i] *= scale
 		}
 		spread := func(rows []float32) (sum float32) {
-			centres, cells := Partition(rows, dim, Options{RowsPerCell: 50})
+			centroids, cells := Partition(rows, dim, Options{RowsPerCell: 50})
 			for i := 1; i < len(cells); i++ {
-				sum += vector.SquaredL2(rows[i*dim:][:dim], centres[int(cells[i])*dim:][:dim])
+				sum += vector.SquaredL2(rows[i*dim:][:dim], centroids[int(cells[i])*dim:][:dim])
 			}
 			return sum
 		}
 		if got, want := spread(points), spread(clean); got > 1.05*want {
 			t.Errorf("scale %g: the cells' spread is %g, and %g without the outlier", scale, got, want)
 		}
-		_, centres := tableOver(vector.L2, clean, dim, 40)
-		var pieces []*Piece
-		for _, c := range centres {
-			pieces = append(pieces, NewPiece(dim, c))
+		_, centroids := tableOver(vector.L2, clean, dim, 40)
+		var regions []*RegionCentroids
+		for _, c := range centroids {
+			regions = append(regions, NewRegionCentroids(dim, c))
 		}
-		pieces[0] = NewPiece(dim, slices.Concat(centres[0], points[:dim]))
-		table := NewTable(vector.L2, append(pieces, NewPiece(dim, points[:dim])))
-		for c := range len(centres[0]) / dim {
-			if got := table.Nearest(centres[0][c*dim:][:dim]); got.Region != 0 || got.Cell != uint32(c) {
-				t.Fatalf("scale %g: centre %d of region 0 goes to %v", scale, c, got)
+		regions[0] = NewRegionCentroids(dim, slices.Concat(centroids[0], points[:dim]))
+		table := NewTable(vector.L2, append(regions, NewRegionCentroids(dim, points[:dim])))
+		for c := range len(centroids[0]) / dim {
+			if got := table.Nearest(centroids[0][c*dim:][:dim]); got.Region != 0 || got.Cell != uint32(c) {
+				t.Fatalf("scale %g: centroid %d of region 0 goes to %v", scale, c, got)
 			}
 		}
 	}
 }
 
-// The burst's centres differ by far less than their codes' rounding.
+// The burst's centroids differ by far less than their codes' rounding.
 func TestABurstAmongOtherRowsIsSearchedWhole(t *testing.T) {
 	const dim, others, copies = 64, 3000, 3000
 	vectors := append(gaussian(dim*others, 0, 1), gaussian(dim*copies, 1, 1e-3)...)
 	for _, metric := range []vector.Metric{vector.L2, vector.Cosine, vector.IP} {
-		centres, cells := Partition(vectors, dim, Options{Metric: metric, RowsPerCell: 32})
-		table, missed := NewTable(metric, []*Piece{NewPiece(dim, centres)}), 0
+		centroids, cells := Partition(vectors, dim, Options{Metric: metric, RowsPerCell: 32})
+		table, missed := NewTable(metric, []*RegionCentroids{NewRegionCentroids(dim, centroids)}), 0
 		for row := others; row < others+copies; row++ {
 			if !includes(table.Route(vectors[row*dim:][:dim], 8, nil), Probe{Cell: cells[row]}) {
 				missed++
@@ -245,12 +245,12 @@ func TestABurstAmongOtherRowsIsSearchedWhole(t *testing.T) {
 	}
 }
 
-// Within the burst the rows are noise, however easy the queries that set the effort.
-func TestAQueryInALooseBurstFindsItsNeighboursAtLittleEffort(t *testing.T) {
+// Within the burst the rows are noise, however easy the queries that set the nprobe.
+func TestAQueryInALooseBurstFindsItsNeighboursAtALowNProbe(t *testing.T) {
 	const dim, others, copies, queries = 64, 10_000, 10_000, 200
 	vectors := append(gaussian(dim*others, 0, 1), gaussian(dim*copies, 1, 0.05)...)
-	centres, cells := Partition(vectors, dim, Options{RowsPerCell: 128})
-	table, distances, missed := NewTable(vector.L2, []*Piece{NewPiece(dim, centres)}), make([]float32, len(cells)), 0
+	centroids, cells := Partition(vectors, dim, Options{RowsPerCell: 128})
+	table, distances, missed := NewTable(vector.L2, []*RegionCentroids{NewRegionCentroids(dim, centroids)}), make([]float32, len(cells)), 0
 	for query := range slices.Chunk(gaussian(dim*queries, 1, 0.05), dim) {
 		vector.L2.Distances(distances, query, vectors)
 		if !includes(table.Route(query, 8, nil), Probe{Cell: cells[slices.Index(distances, slices.Min(distances))]}) {
@@ -262,7 +262,7 @@ func TestAQueryInALooseBurstFindsItsNeighboursAtLittleEffort(t *testing.T) {
 	}
 }
 
-func TestAVicinityServesTheRowsAroundItsPoint(t *testing.T) {
+func TestANeighbourhoodServesTheRowsAroundItsPoint(t *testing.T) {
 	const cells, queries = 4000, 100
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
 		for _, dim := range []int{3, 100} {
@@ -271,22 +271,22 @@ func TestAVicinityServesTheRowsAroundItsPoint(t *testing.T) {
 				metric.Place(point, point)
 			}
 			table, _ := tableOver(metric, points[:cells*dim], dim, 80)
-			var around Vicinity
+			var around Neighbourhood
 			missed := 0
 			for point := range slices.Chunk(points[cells*dim:], dim) {
 				around.Reset(table, point)
 				row := slices.Clone(point)
 				row[0] += 0.01
 				least := infinity
-				for centre := range slices.Chunk(points[:cells*dim], dim) {
-					least = min(least, vector.SquaredL2(row, centre))
+				for centroid := range slices.Chunk(points[:cells*dim], dim) {
+					least = min(least, vector.SquaredL2(row, centroid))
 				}
 				if got := around.Distance(row); math.Abs(math.Sqrt(float64(got))-math.Sqrt(float64(least))) > 0.02*math.Sqrt(float64(vector.Dot(row, row))) {
 					missed++
 				}
 			}
 			if missed > queries/20 {
-				t.Errorf("%v, %d dimensions: %d of %d distances are not those of the nearest centre", metric, dim, missed, queries)
+				t.Errorf("%v, %d dimensions: %d of %d distances are not those of the nearest centroid", metric, dim, missed, queries)
 			}
 		}
 	}

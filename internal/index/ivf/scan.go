@@ -13,20 +13,20 @@ const fetchAhead, regionsAhead, codesAhead = 12, 4, 24
 type place struct{ region, cell uint32 }
 
 // scan opens some regions, and bounds the score of each of their cells.
-func (d *descent) scan(chosen []uint32) {
+func (d *searchState) scan(chosen []uint32) {
 	if len(chosen) == 0 {
 		return
 	}
-	pieces, block := d.table.pieces, len(d.blocks)
+	regions, block := d.table.regions, len(d.blocks)
 	ahead := d.list(chosen)
 	for _, r := range chosen[:min(len(chosen), regionsAhead)] {
-		kernel.PrefetchEarly(pieces[r].origin)
+		kernel.PrefetchEarly(regions[r].origin)
 	}
 	for i, r := range chosen {
 		if i+regionsAhead < len(chosen) {
-			kernel.PrefetchEarly(pieces[chosen[i+regionsAhead]].origin)
+			kernel.PrefetchEarly(regions[chosen[i+regionsAhead]].origin)
 		}
-		p := pieces[r]
+		p := regions[r]
 		out := d.bounds[kernel.Lanes*block:][:len(p.squares)]
 		d.signs.AimL2(d.query, p.origin, routeSigmas)
 		d.signs.Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block:])
@@ -38,19 +38,19 @@ func (d *descent) scan(chosen []uint32) {
 	}
 }
 
-// list opens regions, and makes room for their bounds. For each of the descent's
+// list opens regions, and makes room for their bounds. For each of the search's
 // blocks it returns the one to prefetch while that is scanned.
-func (d *descent) list(chosen []uint32) (ahead []*byte) {
-	pieces, size, at := d.table.pieces, kernel.BlockBytes(len(d.query)), len(d.blocks)
-	// This loop never branches on a piece, so all of them come from memory at once.
+func (d *searchState) list(chosen []uint32) (ahead []*byte) {
+	regions, size, at := d.table.regions, kernel.BlockBytes(len(d.query)), len(d.blocks)
+	// This loop never branches on a region, so all of them come from memory at once.
 	lanes := len(d.bounds)
 	for _, r := range chosen {
-		lanes += max(len(pieces[r].squares), pieces[r].cells)
+		lanes += max(len(regions[r].squares), regions[r].cells)
 	}
 	end := lanes / kernel.Lanes
 	blocks, firsts := extend(d.blocks, end+fetchAhead), extend(d.firsts, end)
 	for _, r := range chosen {
-		p := pieces[r]
+		p := regions[r]
 		for b := range len(p.squares) / kernel.Lanes {
 			blocks[at], firsts[at] = &p.blocks[b*size], place{r, uint32(b * kernel.Lanes)}
 			at++
@@ -64,33 +64,33 @@ func (d *descent) list(chosen []uint32) (ahead []*byte) {
 }
 
 // rerank scores the cells whose bound is below limit, and reports whether there were any.
-func (d *descent) rerank(limit float32) bool { return d.score(d.below(d.bounds, limit)) }
+func (d *searchState) rerank(limit float32) bool { return d.score(d.below(d.bounds, limit)) }
 
 // score is rerank for the cells at some positions in d.bounds.
-func (d *descent) score(positions []uint32) bool {
+func (d *searchState) score(positions []uint32) bool {
 	start := len(d.found)
 	if len(positions) == 0 {
 		return false
 	}
 	d.found, d.scores = extend(d.found, start+len(positions)), extend(d.scores[:start], start+len(positions))
 	d.coded = vector.Resize(d.coded, len(positions)+codesAhead)
-	pieces, found, scores, coded := d.table.pieces, d.found[start:], d.scores[start:], d.coded
+	regions, found, scores, coded := d.table.regions, d.found[start:], d.scores[start:], d.coded
 	for i, position := range positions {
 		first := d.firsts[position/kernel.Lanes]
 		cell := first.cell + position%kernel.Lanes
-		found[i], coded[i] = Probe{Region: int(first.region), Cell: cell}, pieces[first.region].coded(int(cell))
+		found[i], coded[i] = Probe{Region: int(first.region), Cell: cell}, regions[first.region].coded(int(cell))
 		d.bounds[position] = infinity
 	}
 	for i := range codesAhead {
 		coded[len(found)+i] = coded[len(found)-1]
 	}
 	for _, cell := range found[:min(len(found), codesAhead)] {
-		kernel.PrefetchEarly(pieces[cell.Region].code(int(cell.Cell)))
+		kernel.PrefetchEarly(regions[cell.Region].code(int(cell.Cell)))
 	}
 	kernel.CodesL2(scores, d.query, coded, coded[codesAhead:])
 	if d.byProduct {
 		for i, cell := range found {
-			scores[i] -= pieces[cell.Region].squares[cell.Cell]
+			scores[i] -= regions[cell.Region].squares[cell.Cell]
 		}
 	}
 	d.scores = kernel.PadLanes(d.scores)

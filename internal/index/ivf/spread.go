@@ -7,12 +7,12 @@ import (
 
 // These were measured on a table of 1.2 million cells; see journal/search/routing-table.md.
 const (
-	// spreadBreadth is the fewest centres worth opening in rings. A ring of a
+	// spreadBreadth is the fewest centroids worth opening in rings. A ring of a
 	// narrower search would yield too few cells to judge by.
 	spreadBreadth = 10_000
 	// An average query's breadth is this many rings, and none gets more than twice that.
 	usualRings = 6
-	// A ring pays if one of this many centres is among the likeliest. Scanning
+	// A ring pays if one of this many centroids is among the likeliest. Scanning
 	// them costs about what searching one cell does.
 	worthScanning = 650
 )
@@ -20,7 +20,7 @@ const (
 // spread opens regions a ring at a time, nearest first, for as long as they add enough
 // to the n least bounds, and returns the limit of those. An easy query's cells lie in
 // a few dozen regions, and a hard one's in several times the usual number.
-func (d *descent) spread(n, usual int) (limit float32) {
+func (d *searchState) spread(n, usual int) (limit float32) {
 	queue, ring := d.nearestRegions(2*usual), usual/usualRings+1
 	d.likely = d.likely[:0]
 	for seen := 0; ; seen = len(d.bounds) {
@@ -43,7 +43,7 @@ func (d *descent) spread(n, usual int) (limit float32) {
 }
 
 // nearestRegions lists in order about n of the regions not yet opened.
-func (d *descent) nearestRegions(n int) []uint32 {
+func (d *searchState) nearestRegions(n int) []uint32 {
 	chosen := d.bestRegions(n, n/8)
 	d.nearby = vector.Resize(d.nearby, len(chosen))
 	for i, r := range chosen {

@@ -37,7 +37,7 @@ type Interval struct {
 }
 
 // Bounder bounds the distances from one query to the rows of one index at a time, without
-// reading an original. The zero value is ready for Reset. It is for one goroutine.
+// reading a raw vector. The zero value is ready for Reset. It is for one goroutine.
 type Bounder struct {
 	metric vector.Metric
 	// epsilon bounds the relative error of rotating a vector and summing over it in float32.
@@ -83,9 +83,9 @@ func (b *Bounder) NearestCentroid() float32 {
 	for c := range b.index.cells {
 		var distance float32
 		if b.metric == vector.IP {
-			distance = -kernel.Dot(b.rotated, b.index.centre(c))
+			distance = -kernel.Dot(b.rotated, b.index.centroid(c))
 		} else {
-			distance = kernel.SquaredL2(b.rotated, b.index.centre(c))
+			distance = kernel.SquaredL2(b.rotated, b.index.centroid(c))
 		}
 		if distance < nearest {
 			nearest = distance
@@ -101,7 +101,7 @@ func (b *Bounder) AppendCell(dst []Interval, cell int, limit float32) []Interval
 	if rows == 0 {
 		return dst
 	}
-	at := b.centroidTerms(x.centre(cell))
+	at := b.centroidTerms(x.centroid(cell))
 	minNorm := b.minNorm(at, float64(limit))
 	if float64(x.radius(cell)) < minNorm {
 		return dst
@@ -166,7 +166,7 @@ func (b *Bounder) minNorm(at centroidTerms, limit float64) float64 {
 	return (norm - underflow) / normMargin
 }
 
-// boundRow bounds a row's distance by its fine or coarse code, given an upper bound on its residual's norm.
+// boundRow bounds a row's distance by its SQ8 or extended code, given an upper bound on its residual's norm.
 func (b *Bounder) boundRow(at centroidTerms, r *record, block []byte, lane int, norm float64) (lower, upper float32) {
 	x := b.index
 	switch {
@@ -179,7 +179,7 @@ func (b *Bounder) boundRow(at centroidTerms, r *record, block []byte, lane int, 
 	var code []int8
 	var codeError float64
 	if x.wide {
-		code, codeError = b.expanded, math.Sqrt(float64(coarse(r).miss))
+		code, codeError = b.expanded, math.Sqrt(float64(extended(r).miss))
 		kernel.Expand(code, x.planes(r), block, lane)
 	} else {
 		code, codeError = x.code(r), float64(r.step)/2*math.Sqrt(float64(x.width))

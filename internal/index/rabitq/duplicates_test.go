@@ -8,9 +8,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
-// unitRows returns n unit vectors scattered about centre.
-func unitRows(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
-	rows := around(r, n, centre, spread)
+// unitRows returns n unit vectors scattered about centroid.
+func unitRows(r *rand.Rand, n int, centroid []float32, spread float64) [][]float32 {
+	rows := around(r, n, centroid, spread)
 	for _, row := range rows {
 		vector.Normalize(row, row)
 	}
@@ -146,7 +146,7 @@ type onlyRefinements []Refinement
 
 func (o onlyRefinements) Refinement(_ int, row uint32) (Refinement, error) { return o[row], nil }
 
-func (onlyRefinements) ExpectOriginal(int, uint32) {}
+func (onlyRefinements) ExpectRaw(int, uint32) {}
 
 func TestASearchWithinABurstFetchesALimitedNumberFromTheStore(t *testing.T) {
 	r := rand.New(rand.NewPCG(11, 12))

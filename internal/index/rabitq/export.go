@@ -16,7 +16,7 @@ import (
 //
 // The formats are the same on every processor, but two processors may round differently when they
 // encode. So everything that a row's codes depend on is copied bit for bit, and nothing is derived
-// again: the centroids after rotation, and each row's refinement along with its fine code.
+// again: the centroids after rotation, and each row's refinement along with its SQ8 code.
 //
 // The checksums are made when the centroids or the row are first encoded, and every copy keeps
 // them. Memory that has changed since then is therefore noticed, however many nodes it has been on.
@@ -37,7 +37,7 @@ func (c Centroids) checksum() uint32 {
 
 // ExportCentroids returns the index's centroids, which the caller must not change.
 func (x *Index) ExportCentroids() (Centroids, error) {
-	c := Centroids{x.centres, x.origin, x.centroidChecksum}
+	c := Centroids{x.centroids, x.origin, x.centroidChecksum}
 	if c.checksum() != c.Checksum {
 		return Centroids{}, fmt.Errorf("centroids: %w", ErrCorrupt)
 	}

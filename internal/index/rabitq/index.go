@@ -1,11 +1,11 @@
 // Package rabitq is the in-memory index of one region: its rows, grouped in cells.
 //
 // A row is kept as two codes of its residual, the rotated difference from its
-// cell's centre. The short code, one bit a dimension as in RaBitQ, is scanned
+// cell's centroid. The short code, one bit a dimension as in RaBitQ, is scanned
 // for every row of a probed cell and gives a likely lower bound on the
-// distance. The fine code, one byte a dimension, is read only where that bound
-// beats the kth best so far. Neither needs training. Wide vectors have a coarse
-// code in place of the fine one, and are scored from disk. Their short code covers
+// distance. The SQ8 code, one byte a dimension, is read only where that bound
+// beats the kth best so far. Neither needs training. Wide vectors have an extended
+// code in place of the SQ8 one, and are scored from disk. Their short code covers
 // only the first half of the dimensions.
 //
 // For filtered searches, Lists hold further short codes of the same rows, grouped
@@ -34,19 +34,19 @@ type Index struct {
 	// origin is subtracted before rotating, so that data far from zero keeps
 	// its precision. It is nil for other data, so that a search can rotate its query
 	// once for all their indexes, and under IP, which a shift would change.
-	origin  []float32
-	centres []float32 // rotated
-	cells   []cell
-	radii   []atomic.Uint32 // see radius
-	long    longRows
-	closed  atomic.Bool
+	origin    []float32
+	centroids []float32 // rotated
+	cells     []cell
+	radii     []atomic.Uint32 // see radius
+	long      longRows
+	closed    atomic.Bool
 	// centroidChecksum covers origin and the centroids, as they were first computed.
 	centroidChecksum uint32
 
 	// These belong to the writer.
 	arena             arena
 	residual, scratch []float32
-	expanded          []int8    // a coarse code
+	expanded          []int8    // an extended code
 	spare             []float32 // for checksumCodes
 }
 
@@ -67,20 +67,20 @@ func (c *cell) runs() []run {
 	return unsafe.Slice(c.first.Load(), count)
 }
 
-// New returns an empty index with one cell for each of the centres, which lie
+// New returns an empty index with one cell for each of the centroids, which lie
 // end to end. It does not keep the slice.
-func New(metric vector.Metric, dim int, centres []float32) *Index {
-	n := len(centres) / dim
+func New(metric vector.Metric, dim int, centroids []float32) *Index {
+	n := len(centroids) / dim
 	x := newIndex(metric, dim, make([]float32, n*vector.CodeWidth(dim)))
 	if metric != vector.IP && n > 0 {
-		x.origin = chooseOrigin(centres, dim, x.width)
+		x.origin = chooseOrigin(centroids, dim, x.width)
 	}
 	for c := range n {
-		centre := x.centre(c)
-		copy(centre, centres[c*dim:][:dim])
-		x.rotate(centre, centre, x.scratch)
+		centroid := x.centroid(c)
+		copy(centroid, centroids[c*dim:][:dim])
+		x.rotate(centroid, centroid, x.scratch)
 	}
-	x.centroidChecksum = Centroids{Rotated: x.centres, Origin: x.origin}.checksum()
+	x.centroidChecksum = Centroids{Rotated: x.centroids, Origin: x.origin}.checksum()
 	return x
 }
 
@@ -89,7 +89,7 @@ func newIndex(metric vector.Metric, dim int, rotated []float32) *Index {
 	n := len(rotated) / l.width
 	x := &Index{
 		layout: l, metric: metric, rotation: vector.RotationOf(l.width),
-		centres: rotated, cells: make([]cell, n), radii: make([]atomic.Uint32, n),
+		centroids: rotated, cells: make([]cell, n), radii: make([]atomic.Uint32, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
 	x.arena.large = n >= largeCells
@@ -116,7 +116,7 @@ func chooseOrigin(centroids []float32, dim, width int) []float32 {
 	return origin
 }
 
-// rotate sets dst to a placed vector in the coordinates of the centres and codes.
+// rotate sets dst to a placed vector in the coordinates of the centroids and codes.
 func (x *Index) rotate(dst, placed, scratch []float32) {
 	if x.origin == nil {
 		copy(dst, placed)
@@ -126,9 +126,9 @@ func (x *Index) rotate(dst, placed, scratch []float32) {
 	x.rotation.Apply(dst, scratch)
 }
 
-func (x *Index) centre(c int) []float32 { return x.centres[c*x.width:][:x.width] }
+func (x *Index) centroid(c int) []float32 { return x.centroids[c*x.width:][:x.width] }
 
-// Wide reports whether every search of the index reads originals.
+// Wide reports whether every search of the index reads raw vectors.
 func (x *Index) Wide() bool { return x.wide }
 
 // Metric returns the metric that the codes are for.
@@ -137,7 +137,7 @@ func (x *Index) Metric() vector.Metric { return x.metric }
 // Cells returns the number of cells.
 func (x *Index) Cells() int { return len(x.cells) }
 
-// Add encodes vec, an original vector under any metric, into a cell. Row
+// Add encodes vec, a raw vector under any metric, into a cell. Row
 // numbers must rise within a cell if refinements are used. Searches are
 // fastest when a batch of rows is added cell by cell.
 func (x *Index) Add(cell int, row uint32, vec []float32) {
@@ -153,7 +153,7 @@ func (x *Index) nextPlace(cell int) (r *record, block []byte, lane int) {
 	c := &x.cells[cell]
 	n := int(c.rows.Load())
 	if n == 0 {
-		c.centroid = x.arena.storeCentroid(x.layout, x.centre(cell))
+		c.centroid = x.arena.storeCentroid(x.layout, x.centroid(cell))
 	}
 	last := x.arena.runFor(x.layout, c, n)
 	return x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n % kernel.Lanes
@@ -169,11 +169,11 @@ func (x *Index) commit(cell int, block []byte, lane int) {
 
 // encode stores the codes of x.residual in a record and in a lane of a block.
 func (x *Index) encode(r *record, block []byte, lane, cell int, directionless bool) {
-	centroid := x.centre(cell)
+	centroid := x.centroid(cell)
 	if x.wide {
 		squares := kernel.Dot(x.residual, x.residual)
 		x.setSigns(block, lane, centroid, squares)
-		x.encodeCoarse(r, block, lane, centroid, squares)
+		x.encodeExtended(r, block, lane, centroid, squares)
 	} else {
 		code := kernel.Encode(x.code(r), x.residual, kernel.BytePeak)
 		x.setSigns(block, lane, centroid, code.Exact)
@@ -189,15 +189,15 @@ func (x *Index) setResidual(cell int, vec []float32) (directionless bool) {
 	x.metric.Place(x.residual, vec)
 	directionless = x.metric == vector.Cosine && kernel.Dot(x.residual, x.residual) == 0
 	x.rotate(x.residual, x.residual, x.scratch)
-	kernel.AddScaled(x.residual, x.residual, x.centre(cell), -1)
+	kernel.AddScaled(x.residual, x.residual, x.centroid(cell), -1)
 	return directionless
 }
 
 // setSigns stores the short code of x.residual, given its squared length.
-func (x *Index) setSigns(block []byte, lane int, centre []float32, squares float32) {
+func (x *Index) setSigns(block []byte, lane int, centroid []float32, squares float32) {
 	bias := squares
 	if x.metric == vector.IP {
-		bias = kernel.Dot(x.residual, centre)
+		bias = kernel.Dot(x.residual, centroid)
 	}
 	kernel.SetBlock(block, lane, x.residual[:x.signs], bias, sqrt(squares))
 }
@@ -229,7 +229,7 @@ func (a *arena) runFor(l layout, c *cell, n int) run {
 
 // Bytes returns the memory that the index holds.
 func (x *Index) Bytes() int64 {
-	return x.arena.bytes.Load() + int64(4*(len(x.centres)+len(x.radii)+3*x.width)+len(x.cells)*int(unsafe.Sizeof(cell{})))
+	return x.arena.bytes.Load() + int64(4*(len(x.centroids)+len(x.radii)+3*x.width)+len(x.cells)*int(unsafe.Sizeof(cell{})))
 }
 
 // Close frees the index's memory for reuse at once, so every search that

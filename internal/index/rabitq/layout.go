@@ -15,14 +15,14 @@ type layout struct {
 	signs       int // how many of them a short code covers
 	blockBytes  int
 	recordBytes int
-	wide        bool // records hold coarse codes, not fine ones
+	wide        bool // records hold extended codes, not SQ8 ones
 }
 
 func newLayout(dim int) layout {
 	width := vector.CodeWidth(dim)
 	if width >= wideFrom {
 		signs := scannedSigns(width)
-		return layout{width, signs, kernel.BlockBytes(signs), int(unsafe.Sizeof(coarseRecord{})) + kernel.PlaneBytes(width, signs), true}
+		return layout{width, signs, kernel.BlockBytes(signs), int(unsafe.Sizeof(extendedRecord{})) + kernel.PlaneBytes(width, signs), true}
 	}
 	return layout{width, width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width, false}
 }
@@ -34,7 +34,7 @@ type run struct {
 	blocks, records unsafe.Pointer
 }
 
-// record precedes a row's fine code. The residual is close to step*code.
+// record precedes a row's SQ8 code. The residual is close to step*code.
 type record struct {
 	row  uint32
 	step float32

@@ -11,7 +11,7 @@ import (
 // Lists is a second set of inverted lists over the rows of an Index. The caller chooses each
 // row's list by the value of a field, so that the rows which pass a filter lie together.
 //
-// An entry is a short code and the row's position in the Index, which has its fine code. The
+// An entry is a short code and the row's position in the Index, which has its SQ8 code. The
 // short codes are all relative to one centroid, so a search needs one lookup table for any
 // number of lists. They are less accurate than the cells' own, which costs more reranks.
 //
@@ -45,7 +45,7 @@ func (x *Index) NewLists(n, rows int) *Lists {
 		index:  x, centroid: make([]float32, x.width), cellBits: x.cellBits(), lists: make([]cell, n),
 	}
 	l.arena.large = rows*l.blockBytes/kernel.Lanes > pageBytes
-	vector.Middle(l.centroid, len(x.cells), x.centre)
+	vector.Middle(l.centroid, len(x.cells), x.centroid)
 	return l
 }
 
@@ -94,10 +94,10 @@ func (x *Index) decode(dst []float32, cell, place int) (excess float32) {
 	case x.wide:
 		x.expanded = vector.Resize(x.expanded, x.width)
 		kernel.Expand(x.expanded, x.planes(r), unsafe.Slice(x.block(run, place), x.blockBytes), place%kernel.Lanes)
-		addCode(dst, x.centre(cell), x.expanded, r.step)
-		return coarse(r).miss
+		addCode(dst, x.centroid(cell), x.expanded, r.step)
+		return extended(r).miss
 	}
-	addCode(dst, x.centre(cell), x.code(r), r.step)
+	addCode(dst, x.centroid(cell), x.code(r), r.step)
 	return float32(x.width) * r.step * r.step / 4 // Rounding is off by at most half a step.
 }
 

@@ -157,7 +157,7 @@ func (s *Searcher) rerankBelow(picks []blockPick, limit float32) {
 	}
 }
 
-// rerankEntries follows some entries to their fine codes. Each step of the way is a cache
+// rerankEntries follows some entries to their SQ8 codes. Each step of the way is a cache
 // miss, so it takes one step for all of them before it takes the next.
 func (s *Searcher) rerankEntries(picks []blockPick, entries []uint32) {
 	w := &s.listScan
@@ -175,7 +175,7 @@ func (s *Searcher) rerankEntries(picks []blockPick, entries []uint32) {
 		x := from.lists.index
 		x.PrefetchCell(cell)
 		p := &w.cells[n]
-		p.source, p.cell, p.centre, p.listed, places[n] = from.source, &x.cells[cell], x.centre(cell), true, place
+		p.source, p.cell, p.centroid, p.listed, places[n] = from.source, &x.cells[cell], x.centroid(cell), true, place
 		n++
 	}
 	probes := w.cells[:n]
@@ -185,7 +185,7 @@ func (s *Searcher) rerankEntries(picks []blockPick, entries []uint32) {
 	}
 	for i := range probes {
 		s.queue(&probes[i], places[i], bounds[i])
-		kernel.Prefetch(probes[i].centre)
+		kernel.Prefetch(probes[i].centroid)
 	}
 	for i := range probes {
 		probes[i].noise = s.noise(&probes[i])

@@ -41,7 +41,7 @@ func (x *Index) noteLength(cell, place int, block []byte, lane int) {
 	if x.metric != vector.IP {
 		return
 	}
-	centroid, norm := x.centre(cell), kernel.LaneNorm(block, lane)
+	centroid, norm := x.centroid(cell), kernel.LaneNorm(block, lane)
 	row := longRow{cell, place, kernel.Dot(centroid, centroid) + 2*kernel.LaneBias(block, lane) + norm*norm}
 	l := &x.long
 	l.rows, l.sum = l.rows+1, l.sum+float64(row.square)

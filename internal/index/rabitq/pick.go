@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// sparseShare is the share of a cell below which the fine codes of the rows picked
+	// sparseShare is the share of a cell below which the SQ8 codes of the rows picked
 	// cost less than the short codes of all.
 	sparseShare = 12
 	// sparseBatch is how many picked rows wait for their records at once.
@@ -32,7 +32,7 @@ func (s *Searcher) Pick(source, cell int, places []uint32, n int) {
 	x, first := s.sources[source].index, len(s.picked)
 	kernel.Prefetch(unsafe.Slice(x.cells[cell].first.Load(), 1))
 	s.picked = append(s.picked, places...)
-	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: n})
+	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centroid: x.centroid(cell), picked: s.picked[first:], picks: n})
 }
 
 // PickRow is Pick for the row at one place.
@@ -40,7 +40,7 @@ func (s *Searcher) PickRow(source, cell, place int) {
 	x, first := s.sources[source].index, len(s.picked)
 	s.picked = append(s.picked, make([]uint32, place/32+1)...)
 	s.picked[first+place/32] = 1 << (place % 32)
-	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centre: x.centre(cell), picked: s.picked[first:], picks: 1})
+	s.probes = append(s.probes, probe{source: source, cell: &x.cells[cell], centroid: x.centroid(cell), picked: s.picked[first:], picks: 1})
 }
 
 func (p *probe) sparse() bool { return p.picked != nil && p.picks*sparseShare < p.rows }
@@ -50,7 +50,7 @@ func (p *probe) includes(place int) bool {
 	return p.picked == nil || place/32 < len(p.picked) && p.picked[place/32]>>(place%32)&1 != 0
 }
 
-// queuePicked sends the rows of a sparse probe straight to their fine codes.
+// queuePicked sends the rows of a sparse probe straight to their SQ8 codes.
 func (s *Searcher) queuePicked(p *probe) {
 	if len(s.scanner.waiting) >= sparseBatch {
 		s.rerankWaiting()

@@ -29,11 +29,11 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 			p.runs = p.cell.runs()
 			kernel.Prefetch(p.runs)
 			if p.cell.centroid != nil {
-				p.centre = unsafe.Slice(p.cell.centroid, s.width)
+				p.centroid = unsafe.Slice(p.cell.centroid, s.width)
 			}
 		}
 		if i < centroidsAhead {
-			kernel.Prefetch(p.centre)
+			kernel.Prefetch(p.centroid)
 		}
 	}
 	for i := range s.probes {
@@ -56,16 +56,16 @@ func (s *Searcher) prepare(i int) {
 		s.touchPages(i + centroidsAhead)
 	}
 	if next := i + centroidsAhead; next < len(s.probes) {
-		kernel.Prefetch(s.probes[next].centre)
+		kernel.Prefetch(s.probes[next].centroid)
 	}
 	query, prepared, code := s.queryIn(p.source), &sc.queries[i%2], sc.codes[i%2*s.signs:][:s.signs]
 	switch {
 	case p.sparse():
-		p.distance = s.centreDistance(p)
+		p.distance = s.centroidDistance(p)
 	case s.metric == vector.IP:
-		p.distance = prepared.SetIP(code, query, p.centre, sc.sigmas)
+		p.distance = prepared.SetIP(code, query, p.centroid, sc.sigmas)
 	default:
-		p.distance = prepared.SetL2(code, query, p.centre, sc.sigmas)
+		p.distance = prepared.SetL2(code, query, p.centroid, sc.sigmas)
 	}
 	p.noise = s.noise(p)
 }
@@ -74,15 +74,15 @@ func (s *Searcher) prepare(i int) {
 // misses the TLB, and the processor overlaps those misses only if they come close together.
 func (s *Searcher) touchPages(first int) {
 	for i := first; i < min(first+touchBatch, len(s.probes)); i++ {
-		kernel.PrefetchEarly(s.probes[i].centre[:1])
+		kernel.PrefetchEarly(s.probes[i].centroid[:1])
 	}
 }
 
-func (s *Searcher) centreDistance(p *probe) float32 {
+func (s *Searcher) centroidDistance(p *probe) float32 {
 	if s.metric == vector.IP {
-		return -kernel.Dot(s.queryIn(p.source), p.centre)
+		return -kernel.Dot(s.queryIn(p.source), p.centroid)
 	}
-	return kernel.SquaredL2(s.queryIn(p.source), p.centre)
+	return kernel.SquaredL2(s.queryIn(p.source), p.centroid)
 }
 
 func (l layout) appendBlocks(blocks []*byte, p *probe) []*byte {

@@ -77,18 +77,18 @@ func (p *pool) put(freed page) {
 	}
 }
 
-// Tidemark divides the slabs that would hold every page in use from those that
+// HighWaterMark divides the slabs that would hold every page in use from those that
 // could be given back. Free pages below it cost memory, unless a whole huge page
 // of them lies together.
-type Tidemark struct {
+type HighWaterMark struct {
 	serial int // of the newest slab below the mark
 	free   int // pages below the mark
 }
 
-// FindTidemark describes the memory of all the process's indexes as it is now.
-func FindTidemark() Tidemark { return pages.tidemark() }
+// FindHighWaterMark describes the memory of all the process's indexes as it is now.
+func FindHighWaterMark() HighWaterMark { return pages.highWaterMark() }
 
-func (p *pool) tidemark() (t Tidemark) {
+func (p *pool) highWaterMark() (t HighWaterMark) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	used := 0
@@ -103,7 +103,7 @@ func (p *pool) tidemark() (t Tidemark) {
 
 // Strands reports whether x has pages above the mark, and Repack would move all
 // of it below. It is for x's writer.
-func (t Tidemark) Strands(x *Index) bool {
+func (t HighWaterMark) Strands(x *Index) bool {
 	held := x.arena.pages
 	return len(held) <= t.free && slices.ContainsFunc(held, func(p page) bool { return p.slab.serial > t.serial })
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
-// Refinement is what a row keeps on disk in place of its original vector. It brings the row's
+// Refinement is what a row keeps on disk in place of its raw vector. It brings the row's
 // residual to two bytes a dimension, which scores it to 1% unless the query is nearer to it than
 // about 0.003 of the residual's length. A hash covers the common case of a query that equals the row.
 //
-// The high byte is the fine code, so a narrow row's refinement holds only the low byte. A wide
-// row has no fine code in memory, and its refinement holds both.
+// The high byte is the SQ8 code, so a narrow row's refinement holds only the low byte. A wide
+// row has no SQ8 code in memory, and its refinement holds both.
 //
 // It is a slice of float32 only so that its header is aligned.
 type Refinement []float32
@@ -43,10 +43,10 @@ func (l layout) refinementLen() int {
 
 func (r Refinement) header() *refinementHeader { return (*refinementHeader)(unsafe.Pointer(&r[0])) }
 
-// Hash returns the vector.Hash of the row's original vector.
+// Hash returns the vector.Hash of the row's raw vector.
 func (r Refinement) Hash() vector.Digest { return r.header().hash }
 
-// Fingerprint returns the fingerprint of the row's original vector.
+// Fingerprint returns the fingerprint of the row's raw vector.
 func (r Refinement) Fingerprint() vector.Fingerprint { return r.header().fingerprint }
 
 func (r Refinement) low(width int) []int8 { return int8s(r[headerFloats:][:width/4]) }
@@ -88,13 +88,13 @@ func (x *Index) recordOf(cell int, row uint32) *record {
 }
 
 // refine gives a candidate its distance by its refinement. If that leaves the candidate
-// unsettled, only the original vector can settle it.
+// unsettled, only the raw vector can settle it.
 func (s *Searcher) refine(c *candidate, r Refinement) {
 	source, header := int(c.source), r.header()
 	x, query := s.sources[source].index, s.queryIn(source)
-	p := probe{source: source, centre: x.centre(int(header.cell))}
+	p := probe{source: source, centroid: x.centroid(int(header.cell))}
 	if scanned := x.cells[header.cell].centroid; scanned != nil {
-		p.centre = unsafe.Slice(scanned, s.width) // The scan has just brought this copy into the cache.
+		p.centroid = unsafe.Slice(scanned, s.width) // The scan has just brought this copy into the cache.
 	}
 	var step float32
 	var high []int8
@@ -102,15 +102,15 @@ func (s *Searcher) refine(c *candidate, r Refinement) {
 		stored, code := r.high(s.width)
 		step, high = *stored, code
 	} else {
-		fine := x.recordOf(int(header.cell), c.row)
-		step, high = fine.step, x.code(fine)
+		sq8 := x.recordOf(int(header.cell), c.row)
+		step, high = sq8.step, x.code(sq8)
 	}
 	low, deviation := r.low(s.width), header.step*s.rounding+s.noise(&p)
 	if s.metric == vector.IP {
-		c.distance = -kernel.Dot(query, p.centre) - step*kernel.CodeDot(query, high) - header.step*kernel.CodeDot(query, low)
+		c.distance = -kernel.Dot(query, p.centroid) - step*kernel.CodeDot(query, high) - header.step*kernel.CodeDot(query, low)
 		c.sigma = s.length * (deviation + roundoff*step*kernel.BytePeak)
 	} else {
-		kernel.AddScaled(s.scratch, query, p.centre, -1)
+		kernel.AddScaled(s.scratch, query, p.centroid, -1)
 		// CodeL2 subtracts the high bytes, so the low bytes are taken from the query first.
 		kernel.AddCode(s.scratch, low, -header.step)
 		s.zeros = vector.Resize(s.zeros, s.width)
@@ -158,7 +158,7 @@ func (s *Searcher) AddRefined(source int, row uint32, r Refinement) {
 // leastCrowd is the fewest results that can show a crowd. Two or three may lie together by chance.
 const leastCrowd = 4
 
-// doubtCrowded moves refined candidates from the shortlist to s.doubtful if they lie too close
+// doubtCrowded moves refined candidates from the top-k heap to s.doubtful if they lie too close
 // together for their refinements to rank them. The test is that of closeCall. Exact duplicates
 // are no crowd, since their keys order them.
 func (s *Searcher) doubtCrowded() {
@@ -187,9 +187,9 @@ func (s *Searcher) doubtCrowded() {
 	}
 }
 
-// settleFromOriginals reads the originals of the candidates that their refinements left in doubt.
+// settleFromRaw reads the raw vectors of the candidates that their refinements left in doubt.
 // They are announced first, because each may take a request to the object store.
-func (s *Searcher) settleFromOriginals(read ReadOriginal) error {
+func (s *Searcher) settleFromRaw(read ReadRaw) error {
 	s.doubtCrowded()
 	// A row that equals the query has been settled by its hash, so the usual limit applies to these.
 	if most := s.best.k + maxTies; len(s.doubtful) > most {
@@ -198,7 +198,7 @@ func (s *Searcher) settleFromOriginals(read ReadOriginal) error {
 	}
 	for _, c := range s.doubtful {
 		if s.mayPlace(c) {
-			s.Stored.ExpectOriginal(int(c.source), c.row)
+			s.Stored.ExpectRaw(int(c.source), c.row)
 		}
 	}
 	for _, c := range s.doubtful {

@@ -19,7 +19,7 @@ func (x *Index) Fragmented() bool {
 func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	x.mustBeOpen()
 	packed := &Index{
-		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centres: x.centres, radii: x.radii,
+		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centroids: x.centroids, radii: x.radii,
 		cells: make([]cell, len(x.cells)), residual: make([]float32, x.width), scratch: make([]float32, x.width),
 		centroidChecksum: x.centroidChecksum,
 	}
@@ -69,12 +69,12 @@ func (x *Index) copyCell(c int, from *cell, keep func(row uint32) bool) {
 		if len(runs) > 1 && runs[1].first == n {
 			runs = runs[1:]
 		}
-		if fine := x.record(runs[0], n); keep(fine.row) {
+		if sq8 := x.record(runs[0], n); keep(sq8.row) {
 			if kept == 0 {
-				to.centroid = x.arena.storeCentroid(x.layout, x.centre(c))
+				to.centroid = x.arena.storeCentroid(x.layout, x.centroid(c))
 			}
 			last := x.arena.runFor(x.layout, to, kept)
-			copy(x.bytes(x.record(last, kept)), x.bytes(fine))
+			copy(x.bytes(x.record(last, kept)), x.bytes(sq8))
 			kernel.CopyLane(
 				unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes,
 				unsafe.Slice(x.block(runs[0], n), x.blockBytes), n%kernel.Lanes)

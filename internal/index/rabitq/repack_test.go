@@ -75,7 +75,7 @@ func TestRepackingStrandedIndexesClosesTheGapsInThePool(t *testing.T) {
 	}
 	before := len(pages.slabs)
 	for _, x := range indexes[:6] {
-		if FindTidemark().Strands(x) {
+		if FindHighWaterMark().Strands(x) {
 			old := x
 			x = old.Repack(func(uint32) bool { return true })
 			old.Close()

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A distance from a fine code has a Gaussian error of known size. It is
+	// A distance from an SQ8 code has a Gaussian error of known size. It is
 	// reported only if scoreSigmas of those are within scoreTolerance, which
 	// leaves under one wrong score in ten million even of those at the edge.
 	scoreTolerance = 0.01
@@ -17,7 +17,7 @@ const (
 	// rankSigmas is the doubt allowed for when ranking, where a slip costs
 	// only a little recall.
 	rankSigmas = 3
-	// crowdedSigmas keeps what the fine codes lose to about 1% of recall. See closeCall.
+	// crowdedSigmas keeps what the SQ8 codes lose to about 1% of recall. See closeCall.
 	crowdedSigmas = 0.05
 
 	// roundoff bounds the relative error of rotating in float32.
@@ -46,14 +46,14 @@ func (s *Searcher) rerankWaiting() {
 		s.work.Reranked++
 		c := candidate{source: int32(source), row: w.record.row}
 		if s.wide {
-			c.distance, c.sigma = s.coarseDistance(w)
+			c.distance, c.sigma = s.extendedDistance(w)
 		} else {
-			c.distance, c.sigma = s.fineDistance(w.probe, w.record)
+			c.distance, c.sigma = s.sq8Distance(w.probe, w.record)
 		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
 			c.centroidDistance, c.residual = w.probe.distance, s.residual(w)
 			if w.probe.listed {
-				c.centroidDistance = s.centreDistance(w.probe)
+				c.centroidDistance = s.centroidDistance(w.probe)
 			}
 			s.best.addScanned(c, w.bound)
 		}
@@ -63,24 +63,24 @@ func (s *Searcher) rerankWaiting() {
 
 // residual returns the length of a row's residual, which is stored with its short code.
 // It is never zero, so that a caller can use zero for a row that was found without codes.
-func (s *Searcher) residual(w suspect) float32 {
+func (s *Searcher) residual(w queuedRow) float32 {
 	place := int(w.place)
 	block := s.block(runAt(w.probe.runs, place), place)
 	return max(kernel.LaneNorm(unsafe.Slice(block, s.blockBytes), place%kernel.Lanes), math.SmallestNonzeroFloat32)
 }
 
-// fineDistance returns a row's distance by its fine code, and the standard
+// sq8Distance returns a row's distance by its SQ8 code, and the standard
 // deviation of that figure.
-func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
+func (s *Searcher) sq8Distance(p *probe, r *record) (distance, sigma float32) {
 	query := s.queryIn(p.source)
 	switch {
 	case s.metric == vector.IP:
-		distance = -kernel.Dot(query, p.centre) - r.step*kernel.CodeDot(query, s.code(r))
+		distance = -kernel.Dot(query, p.centroid) - r.step*kernel.CodeDot(query, s.code(r))
 		sigma = s.length * (r.step*s.rounding + p.noise)
 	case s.metric == vector.Cosine && (r.step == noDirection || s.length == 0):
 		return rightAngle, 0
 	default:
-		distance = kernel.CodeL2(query, p.centre, s.code(r), r.step)
+		distance = kernel.CodeL2(query, p.centroid, s.code(r), r.step)
 		sigma = 2*sqrt(distance)*(r.step*s.rounding+p.noise) + roundoff*distance
 		sigma += float32(s.width) * p.noise * p.noise // even a distance of zero may be all noise
 		distance = max(0, distance-float32(s.width)*r.step*r.step/12)
@@ -89,7 +89,7 @@ func (s *Searcher) fineDistance(p *probe, r *record) (distance, sigma float32) {
 }
 
 // finite passes on a distance and its doubt, unless they overflowed: then only the
-// original can say.
+// raw vector can say.
 func finite(distance, sigma float32) (float32, float32) {
 	if sum := distance + sigma; sum-sum != 0 {
 		return overflow, overflow / 8
@@ -100,13 +100,13 @@ func finite(distance, sigma float32) (float32, float32) {
 const overflow = math.MaxFloat32 / 2
 
 // settle replaces the distances that are too doubtful with exact ones.
-func (s *Searcher) settle(read ReadOriginal) error {
-	contenders := s.withoutUnlikely(s.best.drain())
-	closeCall := s.closeCall(contenders)
-	s.markTies(contenders)
-	s.markCrowds(contenders)
-	s.foretold, s.doubtful = 0, s.doubtful[:0]
-	for i, c := range contenders {
+func (s *Searcher) settle(read ReadRaw) error {
+	candidates := s.withoutUnlikely(s.best.drain())
+	closeCall := s.closeCall(candidates)
+	s.markTies(candidates)
+	s.markCrowds(candidates)
+	s.prefetched, s.doubtful = 0, s.doubtful[:0]
+	for i, c := range candidates {
 		if i >= s.best.k+maxTies && s.best.limit <= justAbove(s.best.own) && !c.copy {
 			continue // It was kept in case it equals the query, and k rows are already as good as that.
 		}
@@ -115,7 +115,7 @@ func (s *Searcher) settle(read ReadOriginal) error {
 		}
 		if !c.settled() && (c.tied || c.distance+rankSigmas*c.sigma >= closeCall || !s.accurate(c)) {
 			if s.wide {
-				s.foretell(contenders, i)
+				s.prefetchRaw(candidates, i)
 			}
 			if err := s.improve(&c, read); err != nil {
 				return err
@@ -127,7 +127,7 @@ func (s *Searcher) settle(read ReadOriginal) error {
 		}
 		s.best.add(c)
 	}
-	return s.settleFromOriginals(read)
+	return s.settleFromRaw(read)
 }
 
 const (
@@ -135,19 +135,19 @@ const (
 	shortResult = 7
 	// twinResidual is the share by which the stored norms of two equal residuals can differ: two steps of 8 bits.
 	twinResidual = 1.0 / 64
-	// tieWindow is how many of the next contenders each is compared with.
+	// tieWindow is how many of the next candidates each is compared with.
 	tieWindow = 4
 )
 
-// markTies marks the contenders, which are in order, that their codes may have put in the wrong order.
+// markTies marks the candidates, which are in order, that their codes may have put in the wrong order.
 // The client's cut may fall between any two, since the gateway merges several nodes' rows. In a long
 // result a chance tie seldom lies at the cut, and costs little recall if it does. But near-duplicates
 // always tie, so those are marked: rows of one cell whose residuals are equally long.
-func (s *Searcher) markTies(contenders []candidate) {
-	for i := range contenders {
-		a := &contenders[i]
-		for j := i + 1; j < min(i+1+tieWindow, len(contenders)); j++ {
-			b := &contenders[j]
+func (s *Searcher) markTies(candidates []candidate) {
+	for i := range candidates {
+		a := &candidates[i]
+		for j := i + 1; j < min(i+1+tieWindow, len(candidates)); j++ {
+			b := &candidates[j]
 			if b.distance-a.distance >= rankSigmas*sqrt(a.sigma*a.sigma+b.sigma*b.sigma) {
 				break
 			}
@@ -168,8 +168,8 @@ func (s *Searcher) mayPlace(c candidate) bool {
 	return s.best.wants(c) && (s.metric != vector.L2 || s.best.limit > math.SmallestNonzeroFloat32 || c.fingerprint == s.queryFingerprint())
 }
 
-// improve scores a candidate from the local disk, which has its refinement or its original.
-func (s *Searcher) improve(c *candidate, read ReadOriginal) error {
+// improve scores a candidate from the local disk, which has its refinement or its raw vector.
+func (s *Searcher) improve(c *candidate, read ReadRaw) error {
 	if s.Stored != nil {
 		refinement, err := s.Stored.Refinement(int(c.source), c.row)
 		if err != nil {
@@ -184,19 +184,19 @@ func (s *Searcher) improve(c *candidate, read ReadOriginal) error {
 	return s.readExact(c, read)
 }
 
-func (s *Searcher) readExact(c *candidate, read ReadOriginal) error {
-	original := s.scratch[:len(s.query)]
-	if err := read(int(c.source), c.row, original); err != nil {
+func (s *Searcher) readExact(c *candidate, read ReadRaw) error {
+	raw := s.scratch[:len(s.query)]
+	if err := read(int(c.source), c.row, raw); err != nil {
 		return err
 	}
 	s.work.Read++
-	s.makeExact(c, original)
+	s.makeExact(c, raw)
 	return nil
 }
 
-// closeCall returns the distance from which a contender's place in the result
-// is in enough doubt to be settled by its original.
-func (s *Searcher) closeCall(contenders []candidate) float32 {
+// closeCall returns the distance from which a candidate's place in the result
+// is in enough doubt to be settled by its raw vector.
+func (s *Searcher) closeCall(candidates []candidate) float32 {
 	// In a short result any row may tie with one that another node or the growing side has.
 	if s.wide || s.precise || s.best.k <= shortResult {
 		return -infinity
@@ -204,17 +204,17 @@ func (s *Searcher) closeCall(contenders []candidate) float32 {
 	k := s.best.k
 	// A gateway asks for a few more rows than its client did, so the cut that matters lies
 	// somewhere in the last two thirds of the result. The fraction of the answer that the
-	// fine codes put on the wrong side of it is about a quarter of sigma over the distances'
+	// SQ8 codes put on the wrong side of it is about a quarter of sigma over the distances'
 	// range there. That is usually too little to be worth the disk, but not among near-copies.
-	if n := min(k, len(contenders)); n > 1 {
-		first, last := contenders[(n-1)/3], contenders[n-1]
+	if n := min(k, len(candidates)); n > 1 {
+		first, last := candidates[(n-1)/3], candidates[n-1]
 		if last.sigma > crowdedSigmas*(last.distance-first.distance) {
 			return first.distance
 		}
 	}
 	from := infinity
-	if len(contenders) > k+k/2+6 || s.thorough() { // Many rows vie for the last place, or any is too many.
-		for _, outsider := range contenders[min(k, len(contenders)):] {
+	if len(candidates) > k+k/2+6 || s.thorough() { // Many rows vie for the last place, or any is too many.
+		for _, outsider := range candidates[min(k, len(candidates)):] {
 			from = min(from, outsider.distance-rankSigmas*outsider.sigma)
 		}
 	}
@@ -234,8 +234,8 @@ func (s *Searcher) accurate(c candidate) bool {
 	return scoreSigmas*c.sigma <= scoreTolerance*size
 }
 
-func (s *Searcher) makeExact(c *candidate, original []float32) {
-	c.distance, c.sigma = s.stretch()*s.metric.Distance(s.query, original), 0
+func (s *Searcher) makeExact(c *candidate, raw []float32) {
+	c.distance, c.sigma = s.stretch()*s.metric.Distance(s.query, raw), 0
 	if c.distance != c.distance { // infinities of both signs were summed
 		c.distance = infinity
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
-// The promise on scores rests on the fine code's error being no worse than the
-// Gaussian that fineDistance claims.
-func TestFineErrorIsAsClaimed(t *testing.T) {
+// The promise on scores rests on the SQ8 code's error being no worse than the
+// Gaussian that sq8Distance claims.
+func TestSQ8ErrorIsAsClaimed(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
 		for _, dim := range []int{1, 2, 3, 8, 33, 128} {
 			r := rand.New(rand.NewPCG(1, 2))

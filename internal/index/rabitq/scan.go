@@ -32,11 +32,11 @@ type scanner struct {
 	codes   []int8 // the memory of queries
 	pending pending
 	// Rows that have been chosen for reranking wait here while their records arrive.
-	waiting []suspect
+	waiting []queuedRow
 }
 
-// suspect is a row that its short code could not rule out.
-type suspect struct {
+// queuedRow is a row that its short code could not rule out.
+type queuedRow struct {
 	probe  *probe
 	record *record
 	bound  float32
@@ -92,7 +92,7 @@ func (s *Searcher) aimAt(source int, centroid []float32) {
 // noise returns what probe.noise holds.
 func (s *Searcher) noise(p *probe) float32 {
 	if s.metric == vector.IP {
-		return roundoff * sqrt(kernel.Dot(p.centre, p.centre))
+		return roundoff * sqrt(kernel.Dot(p.centroid, p.centroid))
 	}
 	return roundoff * s.sources[p.source].length / sqrt(float32(s.width))
 }
@@ -100,5 +100,5 @@ func (s *Searcher) noise(p *probe) float32 {
 func (s *Searcher) queue(p *probe, n int, bound float32) {
 	r := s.recordIn(p.runs, n)
 	kernel.Prefetch(s.bytes(r))
-	s.scanner.waiting = append(s.scanner.waiting, suspect{p, r, bound, int32(n)})
+	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, r, bound, int32(n)})
 }

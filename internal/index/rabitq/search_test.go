@@ -24,7 +24,7 @@ type world struct {
 	s       Searcher
 
 	refinements []Refinement
-	expected    map[uint32]bool // the refined rows whose originals were announced
+	expected    map[uint32]bool // the refined rows whose raw vectors were announced
 }
 
 const worldLists = 3
@@ -33,11 +33,11 @@ const worldLists = 3
 // far more than a search probes.
 var allCells = []uint32{0, 1, 2, 3}
 
-// around returns n points scattered about centre.
-func around(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
+// around returns n points scattered about centroid.
+func around(r *rand.Rand, n int, centroid []float32, spread float64) [][]float32 {
 	points := make([][]float32, n)
 	for i := range points {
-		for _, x := range centre {
+		for _, x := range centroid {
 			points[i] = append(points[i], x+float32(spread*r.NormFloat64()))
 		}
 	}
@@ -46,18 +46,18 @@ func around(r *rand.Rand, n int, centre []float32, spread float64) [][]float32 {
 
 func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
 	w, dim := &world{metric: metric, rows: rows, probe: allCells}, len(rows[0])
-	centres := make([]float32, 100*dim)
+	centroids := make([]float32, 100*dim)
 	for c := range allCells {
-		metric.Place(centres[c*dim:][:dim], rows[c%len(rows)])
+		metric.Place(centroids[c*dim:][:dim], rows[c%len(rows)])
 	}
 	for range 2 {
-		x := New(metric, dim, centres)
+		x := New(metric, dim, centroids)
 		t.Cleanup(x.Close)
 		w.indexes = append(w.indexes, x)
 	}
 	for i, row := range rows {
 		var refinement Refinement
-		if i%3 != 2 { // A third of the rows have their originals at hand instead.
+		if i%3 != 2 { // A third of the rows have their raw vectors at hand instead.
 			refinement = make(Refinement, RefinementLen(dim))
 			w.indexes[i%2].Refine(refinement, i/2%len(allCells), row)
 		}
@@ -81,14 +81,14 @@ func newWorld(t *testing.T, metric vector.Metric, rows [][]float32) *world {
 
 func (w *world) Refinement(_ int, row uint32) (Refinement, error) { return w.refinements[row], nil }
 
-func (w *world) ExpectOriginal(_ int, row uint32) { w.expected[row] = true }
+func (w *world) ExpectRaw(_ int, row uint32) { w.expected[row] = true }
 
 func (w *world) read(source int, row uint32, dst []float32) error {
 	if source != int(row%2) {
 		return fmt.Errorf("row %d is not in source %d", row, source)
 	}
 	if w.refinements[row] != nil && !w.expected[row] {
-		return fmt.Errorf("the original of row %d was read without notice", row)
+		return fmt.Errorf("the raw vector of row %d was read without notice", row)
 	}
 	copy(dst, w.rows[row])
 	return nil
@@ -189,9 +189,9 @@ func TestRecallAndScores(t *testing.T) {
 	for _, metric := range metrics {
 		for _, shape := range shapes {
 			t.Run(fmt.Sprint(metric, shape), func(t *testing.T) {
-				r, centre := rand.New(rand.NewPCG(1, 2)), slices.Repeat([]float32{float32(shape.offset)}, shape.dim)
-				w := newWorld(t, metric, around(r, min(5000, 1_000_000/shape.dim), centre, shape.spread))
-				queries, recall := append(around(r, 20, centre, shape.spread), w.rows[:10]...), 0.0
+				r, centroid := rand.New(rand.NewPCG(1, 2)), slices.Repeat([]float32{float32(shape.offset)}, shape.dim)
+				w := newWorld(t, metric, around(r, min(5000, 1_000_000/shape.dim), centroid, shape.spread))
+				queries, recall := append(around(r, 20, centroid, shape.spread), w.rows[:10]...), 0.0
 				for _, query := range queries {
 					recall += w.check(t, query, 10, nil) / float64(len(queries))
 					w.check(t, query, 1000, nil)
@@ -289,7 +289,7 @@ func TestFailedReadFailsTheSearch(t *testing.T) {
 func TestOrdinarySearchNeitherAllocatesNorReads(t *testing.T) {
 	r := rand.New(rand.NewPCG(11, 12))
 	points := around(r, 4001, make([]float32, 128), 1)
-	// Random points are so nearly equidistant that a third of all queries would need originals
+	// Random points are so nearly equidistant that a third of all queries would need raw vectors
 	// to rank them. So the ten neighbours are placed at distances that their codes tell apart.
 	for i, point := range points[100:110] {
 		scale := sqrt(float32(160+3*i) / vector.SquaredL2(point, points[0]))

@@ -20,32 +20,32 @@ type Hit struct {
 	CentroidDistance, Residual float32
 }
 
-// ReadOriginal fills dst with the original vector of a row.
-type ReadOriginal func(source int, row uint32, dst []float32) error
+// ReadRaw fills dst with the raw vector of a row.
+type ReadRaw func(source int, row uint32, dst []float32) error
 
-// Stored is for rows whose originals are far away, and that have a Refinement close at hand.
+// Stored is for rows whose raw vectors are far away, and that have a Refinement close at hand.
 type Stored interface {
-	// Refinement returns nil if the row's original is as cheap to read. The result is valid until the next call.
+	// Refinement returns nil if the row's raw vector is as cheap to read. The result is valid until the next call.
 	Refinement(source int, row uint32) (Refinement, error)
-	// ExpectOriginal is told of all the refined rows whose originals may be read, before the first is.
-	ExpectOriginal(source int, row uint32)
+	// ExpectRaw is told of all the refined rows whose raw vectors may be read, before the first is.
+	ExpectRaw(source int, row uint32)
 }
 
 // Work counts what a search has done.
 type Work struct {
 	Scanned  int // short codes
-	Reranked int // fine or coarse codes
-	Read     int // original vectors or refinements
+	Reranked int // SQ8 or extended codes
+	Read     int // raw vectors or refinements
 }
 
 // Searcher finds the nearest rows in chosen cells of several indexes. The zero
 // value is ready for Reset. It is for one goroutine, and allocates nothing once
 // it has served a few searches.
 type Searcher struct {
-	// Expect, if set, is told of originals that Finish is about to read one by one,
+	// Expect, if set, is told of raw vectors that Finish is about to read one by one,
 	// so that a disk can fetch them together.
 	Expect func(source int, row uint32)
-	// Stored, if set, is tried before any original is read.
+	// Stored, if set, is tried before any raw vector is read.
 	Stored Stored
 	// Rows, if set, lets a search break ties by key. Otherwise it breaks them in any way.
 	Rows Rows
@@ -71,16 +71,16 @@ type Searcher struct {
 	probes  []probe   // not yet scanned
 	picked  []uint32  // the sets of places that they have picked
 	scanner scanner
-	best    shortlist
+	best    topK
 
 	listScan listScan
 
-	foretold int    // how many of the contenders being settled foretell has looked at
-	expanded []int8 // a coarse code
-	scratch  []float32
-	zeros    []float32
-	doubtful []candidate // even after their refinements
-	hits     []Hit
+	prefetched int    // how many of the candidates being settled prefetchRaw has looked at
+	expanded   []int8 // an extended code
+	scratch    []float32
+	zeros      []float32
+	doubtful   []candidate // even after their refinements
+	hits       []Hit
 }
 
 // source is one call to Scan.
@@ -100,14 +100,14 @@ type rotated struct {
 type probe struct {
 	source   int
 	cell     *cell
-	centre   []float32
+	centroid []float32
 	rows     int // with runs, the cell as it stood when the scan was planned
 	runs     []run
 	picked   []uint32 // the set of the places to search; nil means all
 	picks    int      // how many those are
 	distance float32  // from the query to the centroid
 	listed   bool     // the cell is not scanned, but has a row that a list led to; distance is not set
-	noise    float32  // the error that float32 adds to a fine code's, in the same units
+	noise    float32  // the error that float32 adds to an SQ8 code's, in the same units
 }
 
 // Reset begins a search for the k rows nearest to query.
@@ -139,7 +139,7 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 	}
 	for _, c := range cells {
 		kernel.Prefetch(x.cells[c : c+1])
-		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centre: x.centre(int(c))})
+		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centroid: x.centroid(int(c))})
 	}
 	s.probed, s.cells = s.probed+len(cells), s.cells+len(x.cells)
 	s.sources = append(s.sources, source{index: x, accept: accept})
@@ -159,7 +159,7 @@ func (s *Searcher) SetMaxDistance(distance float32) {
 func (s *Searcher) Insist() { s.insisted = true }
 
 // SetPrecise makes the search prune less by short codes, and score every row of its result
-// from the original vector.
+// from the raw vector.
 func (s *Searcher) SetPrecise() { s.precise = true }
 
 // Flush does the scanning that has been put off.
@@ -206,11 +206,11 @@ func (s *Searcher) queryIn(source int) []float32 { return s.sources[source].quer
 
 // Finish returns the k nearest accepted rows, nearest first, or all of them if
 // there are fewer. After those come any further copies of their vectors, whose estimates may differ,
-// for the caller to score alike and choose among by key. It calls read for the rare rows whose codes are too coarse
+// for the caller to score alike and choose among by key. It calls read for the rare rows whose codes are too inexact
 // to score or rank, or with wide vectors for all that may be in the result. A caller
 // who wants more may Scan further cells and Finish again. The result is valid
 // until the next call of any method.
-func (s *Searcher) Finish(read ReadOriginal) ([]Hit, error) {
+func (s *Searcher) Finish(read ReadRaw) ([]Hit, error) {
 	s.Flush()
 	if err := s.settle(read); err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ type Rows interface {
 
 // thinCopies keeps only the k candidates with the lowest keys among those that have one vector, and marks
 // them as copies. It gives every candidate its fingerprint, and leaves the order as it is.
-func (l *shortlist) thinCopies() {
+func (l *topK) thinCopies() {
 	if l.rows == nil {
 		return
 	}
@@ -48,14 +48,14 @@ func (l *shortlist) thinCopies() {
 	}
 }
 
-// keyed is a position in shortlist.candidates, with its row's key.
+// keyed is a position in topK.candidates, with its row's key.
 type keyed struct {
 	key      schema.Key
 	position uint32
 }
 
 // markCopies marks the candidates of some entries as copies, and all but the k with the lowest keys as surplus.
-func (l *shortlist) markCopies(entries []uint64) {
+func (l *topK) markCopies(entries []uint64) {
 	lowest, full := l.lowest[:0], false
 	cut := func() {
 		slices.SortFunc(lowest, func(a, b keyed) int { return a.key.Compare(b.key) })
@@ -82,7 +82,7 @@ func (l *shortlist) markCopies(entries []uint64) {
 }
 
 // orderTieAt orders by key the sorted candidates that have the same distance as those on both sides of a cut.
-func (l *shortlist) orderTieAt(cut int) {
+func (l *topK) orderTieAt(cut int) {
 	all := l.candidates
 	if l.rows == nil || all[cut-1].distance != all[cut].distance {
 		return
@@ -99,26 +99,26 @@ func (l *shortlist) orderTieAt(cut int) {
 	})
 }
 
-// markCrowds marks the contenders, which are in order, that lie closer together than chance explains. They
+// markCrowds marks the candidates, which are in order, that lie closer together than chance explains. They
 // may be different vectors at one distance, as is common when vectors are made of a few small integers.
-func (s *Searcher) markCrowds(contenders []candidate) {
-	n := min(s.best.k, len(contenders))
+func (s *Searcher) markCrowds(candidates []candidate) {
+	n := min(s.best.k, len(candidates))
 	if n <= shortResult {
 		return
 	}
 	// Distances are densest at the far end of a result, so that sets what chance explains.
-	density := float32(n-1-n/3) / (contenders[n-1].distance - contenders[n/3].distance)
+	density := float32(n-1-n/3) / (candidates[n-1].distance - candidates[n/3].distance)
 	end, marked := 0, 0
-	for i := range contenders {
-		width := 2 * rankSigmas * contenders[i].sigma
+	for i := range candidates {
+		width := 2 * rankSigmas * candidates[i].sigma
 		end = max(end, i+1)
-		for end < len(contenders) && contenders[end].distance <= contenders[i].distance+width {
+		for end < len(candidates) && candidates[end].distance <= candidates[i].distance+width {
 			end++
 		}
 		expected := density * width
 		if float32(end-i-1) > 2*expected+5*sqrt(expected) {
 			for marked = max(marked, i); marked < end; marked++ {
-				contenders[marked].tied = true
+				candidates[marked].tied = true
 			}
 		}
 	}

@@ -154,9 +154,9 @@ func (d *costData) write(t *testing.T, store blob.Store) (files []string) {
 		sample = d.AppendRow(sample, uint64(n))
 	}
 	coarse, _ := ivf.Partition(sample, dim, ivf.Options{Metric: d.metric, RowsPerCell: costRegionRows / sampling})
-	var pieces []*ivf.Piece
+	var pieces []*ivf.RegionCentroids
 	for centroid := range slices.Chunk(coarse, dim) {
-		pieces, files = append(pieces, ivf.NewPiece(dim, centroid)), append(files, fmt.Sprint(len(files)))
+		pieces, files = append(pieces, ivf.NewRegionCentroids(dim, centroid)), append(files, fmt.Sprint(len(files)))
 	}
 	for round := range rounds {
 		table, homes := ivf.NewTable(d.metric, pieces), make([]int, *costRows)
@@ -171,7 +171,7 @@ func (d *costData) write(t *testing.T, store blob.Store) (files []string) {
 				vectors = d.AppendRow(vectors, n)
 			}
 			centroids, cells := ivf.Partition(vectors, dim, ivf.Options{Metric: d.metric, RowsPerCell: 256})
-			pieces[i] = ivf.NewPiece(dim, centroids)
+			pieces[i] = ivf.NewRegionCentroids(dim, centroids)
 			if round < rounds-1 {
 				return
 			}

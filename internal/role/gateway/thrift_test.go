@@ -41,13 +41,13 @@ func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 // Under IP the cell that a row goes to is often far down the list of its own vector's.
 func TestTheOwnerOfARowIsNeverLeftOutOfASearchForIt(t *testing.T) {
 	const regions, cells, rows = 100, 20, 200
-	held, pieces := &heldView{}, make([]*ivf.Piece, regions)
+	held, pieces := &heldView{}, make([]*ivf.RegionCentroids, regions)
 	for r := range pieces {
 		var centres []float32
 		for n := range cells {
 			centres = shopData.AppendRow(centres, uint64(rows+r*cells+n))
 		}
-		held.routed, pieces[r] = append(held.routed, part{id: view.RegionID(r)}), ivf.NewPiece(shopDim, centres)
+		held.routed, pieces[r] = append(held.routed, part{id: view.RegionID(r)}), ivf.NewRegionCentroids(shopDim, centres)
 	}
 	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
 		table, missed := ivf.NewTable(metric, pieces), 0
@@ -76,7 +76,7 @@ func TestABurstOfNearDuplicatesIsToldFromOtherQueries(t *testing.T) {
 		}
 		return row
 	}
-	pieces := make([]*ivf.Piece, regions)
+	pieces := make([]*ivf.RegionCentroids, regions)
 	for r := range pieces {
 		var centres []float32
 		for n := range cells {
@@ -86,7 +86,7 @@ func TestABurstOfNearDuplicatesIsToldFromOtherQueries(t *testing.T) {
 				centres = shopData.AppendRow(centres, uint64(r*cells+n))
 			}
 		}
-		pieces[r] = ivf.NewPiece(shopDim, centres)
+		pieces[r] = ivf.NewRegionCentroids(shopDim, centres)
 	}
 	table, mistaken := ivf.NewTable(vector.L2, pieces), 0
 	if probed := len(table.Route(duplicate(), effort, nil)); !inBurst(probed, effort) {

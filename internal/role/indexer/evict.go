@@ -34,7 +34,7 @@ func evict(job protocol.Job, region *segment.Region, neighbours *cellmap.Atlas, 
 	centre := func(cell uint32) []float32 { return region.Centres[int(cell)*job.Dim:][:job.Dim] }
 	sizes, point := cellSizes(region, job.Dim), make([]float32, job.Dim)
 	misplaced, ties := make([]bool, region.Len()), make([]float32, len(sizes))
-	var around ivf.Vicinity
+	var around ivf.Neighbourhood
 	for cell, rows := range rowsByCell(region, len(sizes)) {
 		around.Reset(neighbours.Table, centre(uint32(cell)))
 		for n, i := range rows {

@@ -56,7 +56,7 @@ type cached[T any] struct {
 type entry struct {
 	file    string
 	cells   int
-	piece   *ivf.Piece
+	piece   *ivf.RegionCentroids
 	middle  []float32
 	lineage ivf.Lineage
 }
@@ -91,7 +91,7 @@ func (c *Cache) OpenFrom(ctx context.Context, store blob.Store, regions []view.R
 		}
 		a, previous, added = base.derive(regions, metric, slices.Sorted(slices.Values(append(damaged, a.Damaged...))))
 	}
-	pieces := make([]*ivf.Piece, len(a.entries))
+	pieces := make([]*ivf.RegionCentroids, len(a.entries))
 	for i, e := range a.entries {
 		pieces[i] = e.piece
 	}
@@ -213,7 +213,7 @@ func (c *Cache) read(ctx context.Context, store blob.Store, file string, dim int
 	if err != nil {
 		return nil, err
 	}
-	piece := ivf.NewPiece(dim, base.Centres)
+	piece := ivf.NewRegionCentroids(dim, base.Centres)
 	e := &entry{file: file, cells: piece.Cells(), piece: piece, middle: Middle(base.Centres, dim), lineage: base.Lineage}
 	c.mu.Lock()
 	defer c.mu.Unlock()

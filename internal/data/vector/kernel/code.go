@@ -81,18 +81,18 @@ func CodeDot(v []float32, code []int8) (sum float32) {
 	return sum
 }
 
-// CodeL2 returns the squared distance from v to centre + step*code, whose
+// CodeL2 returns the squared distance from v to centroid + step*code, whose
 // length is a multiple of 32.
-func CodeL2(v, centre []float32, code []int8, step float32) (sum float32) {
-	v, centre = v[:len(code)], centre[:len(code)]
+func CodeL2(v, centroid []float32, code []int8, step float32) (sum float32) {
+	v, centroid = v[:len(code)], centroid[:len(code)]
 	switch isa {
 	case avx512:
-		return codeL2AVX512(v, centre, code, step)
+		return codeL2AVX512(v, centroid, code, step)
 	case avx2:
-		return codeL2AVX2(v, centre, code, step)
+		return codeL2AVX2(v, centroid, code, step)
 	}
 	for i, c := range code {
-		x := v[i] - centre[i] - step*float32(c)
+		x := v[i] - centroid[i] - step*float32(c)
 		sum += x * x
 	}
 	return sum
@@ -115,12 +115,12 @@ func AddCode(v []float32, code []int8, step float32) {
 
 // Coded points to the last three arguments of CodeL2.
 type Coded struct {
-	Centre *float32
-	Code   *int8
-	Step   *float32
+	Centroid *float32
+	Code     *int8
+	Step     *float32
 }
 
-// CodesL2 fills out with the CodeL2 from v to each of list, whose centres and codes
+// CodesL2 fills out with the CodeL2 from v to each of list, whose centroids and codes
 // must be as long as v. While it reads list[i] it prefetches ahead[i].
 func CodesL2(out, v []float32, list, ahead []Coded) {
 	list, ahead = list[:len(out)], ahead[:len(out)]
@@ -132,7 +132,7 @@ func CodesL2(out, v []float32, list, ahead []Coded) {
 		codesL2AVX2(out, v, first, firstAhead)
 	default:
 		for i, c := range list {
-			out[i] = CodeL2(v, unsafe.Slice(c.Centre, len(v)), unsafe.Slice(c.Code, len(v)), *c.Step)
+			out[i] = CodeL2(v, unsafe.Slice(c.Centroid, len(v)), unsafe.Slice(c.Code, len(v)), *c.Step)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func encodeSumAVX2(dst []int8, a []float32, b []float32, scale float32, peak flo
 func codeDotAVX2(v []float32, code []int8) float32
 
 //go:noescape
-func codeL2AVX2(v []float32, centre []float32, code []int8, step float32) float32
+func codeL2AVX2(v []float32, centroid []float32, code []int8, step float32) float32
 
 //go:noescape
 func addCodeAVX2(v []float32, code []int8, step float32)
@@ -48,10 +48,10 @@ func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 func expandAVX2(code []int8, planes []byte, rows []byte, lane int)
 
 //go:noescape
-func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+func scoreInt8BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
-func scoreSketchesAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+func scoreInt4BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
 func scanBlocksAVX2(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)
@@ -93,7 +93,7 @@ func encodeSumAVX512(dst []int8, a []float32, b []float32, scale float32, peak f
 func codeDotAVX512(v []float32, code []int8) float32
 
 //go:noescape
-func codeL2AVX512(v []float32, centre []float32, code []int8, step float32) float32
+func codeL2AVX512(v []float32, centroid []float32, code []int8, step float32) float32
 
 //go:noescape
 func addCodeAVX512(v []float32, code []int8, step float32)
@@ -105,10 +105,10 @@ func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
 func expandAVX512(code []int8, planes []byte, rows []byte, lane int)
 
 //go:noescape
-func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+func scoreInt8BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
-func scoreSketchesAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+func scoreInt4BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
 func scanBlocksAVX512(out []float32, blocks []*byte, ahead []*byte, tables []byte, base float32, biasWeight float32, slope float32, intercept float32)

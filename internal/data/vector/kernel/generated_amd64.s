@@ -940,11 +940,11 @@ pair_test:
 	MOVSS        X0, ret+48(FP)
 	RET
 
-// func codeL2AVX2(v []float32, centre []float32, code []int8, step float32) float32
+// func codeL2AVX2(v []float32, centroid []float32, code []int8, step float32) float32
 // Requires: AVX, AVX2, FMA3, SSE
 TEXT ·codeL2AVX2(SB), NOSPLIT, $0-84
 	MOVQ         v_base+0(FP), AX
-	MOVQ         centre_base+24(FP), CX
+	MOVQ         centroid_base+24(FP), CX
 	VBROADCASTSS step+72(FP), Y0
 	MOVQ         code_base+48(FP), DX
 	MOVQ         code_len+56(FP), BX
@@ -1188,13 +1188,13 @@ DATA bitOfByte<>+16(SB)/8, $0x8040201008040201
 DATA bitOfByte<>+24(SB)/8, $0x8040201008040201
 GLOBL bitOfByte<>(SB), RODATA|NOPTR, $32
 
-// func scorePanelsAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// func scoreInt8BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX2, FMA3
-TEXT ·scorePanelsAVX2(SB), NOSPLIT, $0-88
+TEXT ·scoreInt8BlocksAVX2(SB), NOSPLIT, $0-88
 	MOVQ         out_base+0(FP), AX
 	MOVQ         out_len+8(FP), CX
 	XORQ         DX, DX
-	MOVQ         panels_base+24(FP), BX
+	MOVQ         blocks_base+24(FP), BX
 	MOVQ         query_base+48(FP), SI
 	MOVQ         query_len+56(FP), DI
 	VBROADCASTSS start+72(FP), Y0
@@ -1205,9 +1205,9 @@ TEXT ·scorePanelsAVX2(SB), NOSPLIT, $0-88
 	VMOVD        R8, X4
 	VBROADCASTSS X4, Y4
 	LEAQ         -16(CX), CX
-	JMP          panel_test
+	JMP          block_test
 
-panel:
+block:
 	XORQ   R9, R9
 	MOVQ   BX, R8
 	ADDQ   $0x00000080, BX
@@ -1277,19 +1277,19 @@ columns_test:
 	VMOVUPS     Y7, 32(AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
-panel_test:
+block_test:
 	CMPQ DX, CX
-	JLE  panel
+	JLE  block
 	VZEROUPPER
 	RET
 
-// func scoreSketchesAVX2(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// func scoreInt4BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX2, FMA3, MMX+
-TEXT ·scoreSketchesAVX2(SB), NOSPLIT, $0-88
+TEXT ·scoreInt4BlocksAVX2(SB), NOSPLIT, $0-88
 	MOVQ         out_base+0(FP), AX
 	MOVQ         out_len+8(FP), CX
 	XORQ         DX, DX
-	MOVQ         panels_base+24(FP), BX
+	MOVQ         blocks_base+24(FP), BX
 	MOVQ         query_base+48(FP), SI
 	MOVQ         query_len+56(FP), DI
 	VBROADCASTSS start+72(FP), Y0
@@ -1303,9 +1303,9 @@ TEXT ·scoreSketchesAVX2(SB), NOSPLIT, $0-88
 	VMOVD        R8, X5
 	VBROADCASTSS X5, Y5
 	LEAQ         -16(CX), CX
-	JMP          panel_test
+	JMP          block_test
 
-panel:
+block:
 	XORQ   R9, R9
 	MOVQ   BX, R8
 	ADDQ   $0x00000080, BX
@@ -1383,9 +1383,9 @@ columns_test:
 	VMOVUPS     Y8, 32(AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
-panel_test:
+block_test:
 	CMPQ DX, CX
-	JLE  panel
+	JLE  block
 	VZEROUPPER
 	RET
 
@@ -2322,11 +2322,11 @@ pair_test:
 	MOVSS         X0, ret+48(FP)
 	RET
 
-// func codeL2AVX512(v []float32, centre []float32, code []int8, step float32) float32
+// func codeL2AVX512(v []float32, centroid []float32, code []int8, step float32) float32
 // Requires: AVX, AVX512DQ, AVX512F, SSE
 TEXT ·codeL2AVX512(SB), NOSPLIT, $0-84
 	MOVQ         v_base+0(FP), AX
-	MOVQ         centre_base+24(FP), CX
+	MOVQ         centroid_base+24(FP), CX
 	VBROADCASTSS step+72(FP), Z0
 	MOVQ         code_base+48(FP), DX
 	MOVQ         code_len+56(FP), BX
@@ -2528,13 +2528,13 @@ rest_test:
 	VZEROUPPER
 	RET
 
-// func scorePanelsAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// func scoreInt8BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
-TEXT ·scorePanelsAVX512(SB), NOSPLIT, $0-88
+TEXT ·scoreInt8BlocksAVX512(SB), NOSPLIT, $0-88
 	MOVQ         out_base+0(FP), AX
 	MOVQ         out_len+8(FP), CX
 	XORQ         DX, DX
-	MOVQ         panels_base+24(FP), BX
+	MOVQ         blocks_base+24(FP), BX
 	MOVQ         query_base+48(FP), SI
 	MOVQ         query_len+56(FP), DI
 	VBROADCASTSS start+72(FP), Z0
@@ -2542,9 +2542,9 @@ TEXT ·scorePanelsAVX512(SB), NOSPLIT, $0-88
 	VBROADCASTSS squareWeight+80(FP), Z2
 	VBROADCASTSS dotWeight+84(FP), Z3
 	LEAQ         -16(CX), CX
-	JMP          panel_test
+	JMP          block_test
 
-panel:
+block:
 	XORQ   R9, R9
 	MOVQ   BX, R8
 	ADDQ   $0x00000080, BX
@@ -2585,19 +2585,19 @@ columns_test:
 	VMOVUPS     Z4, (AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
-panel_test:
+block_test:
 	CMPQ DX, CX
-	JLE  panel
+	JLE  block
 	VZEROUPPER
 	RET
 
-// func scoreSketchesAVX512(out []float32, panels []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
+// func scoreInt4BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI, MMX+
-TEXT ·scoreSketchesAVX512(SB), NOSPLIT, $0-88
+TEXT ·scoreInt4BlocksAVX512(SB), NOSPLIT, $0-88
 	MOVQ         out_base+0(FP), AX
 	MOVQ         out_len+8(FP), CX
 	XORQ         DX, DX
-	MOVQ         panels_base+24(FP), BX
+	MOVQ         blocks_base+24(FP), BX
 	MOVQ         query_base+48(FP), SI
 	MOVQ         query_len+56(FP), DI
 	VBROADCASTSS start+72(FP), Z0
@@ -2608,9 +2608,9 @@ TEXT ·scoreSketchesAVX512(SB), NOSPLIT, $0-88
 	VMOVD        R8, X4
 	VBROADCASTSS X4, Z4
 	LEAQ         -16(CX), CX
-	JMP          panel_test
+	JMP          block_test
 
-panel:
+block:
 	XORQ   R9, R9
 	MOVQ   BX, R8
 	ADDQ   $0x00000080, BX
@@ -2657,9 +2657,9 @@ columns_test:
 	VMOVUPS     Z5, (AX)(DX*4)
 	ADDQ        $0x00000010, DX
 
-panel_test:
+block_test:
 	CMPQ DX, CX
-	JLE  panel
+	JLE  block
 	VZEROUPPER
 	RET
 

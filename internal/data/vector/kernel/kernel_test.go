@@ -129,17 +129,17 @@ func TestCutoffKeepsTies(t *testing.T) {
 
 func TestCodes(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
-		v, q, centre, code := normals(r, n), normals(r, n), normals(r, n), make([]int8, n)
+		v, q, centroid, code := normals(r, n), normals(r, n), normals(r, n), make([]int8, n)
 		c := Encode(code, v, BytePeak)
 		var sum, squares, dot, l2 float32
 		for i, x := range code {
-			x, gap := float32(x), q[i]-centre[i]-c.Step*float32(x)
+			x, gap := float32(x), q[i]-centroid[i]-c.Step*float32(x)
 			sum, squares, dot, l2 = sum+x, squares+x*x, dot+x*q[i], l2+gap*gap
 			if math.Abs(float64(v[i]/c.Step-x)) > 0.501 {
 				t.Errorf("%g became %g steps of %g", v[i], x, c.Step)
 			}
 		}
-		return []float32{c.Sum, c.Squares, c.Exact, CodeDot(q, code), CodeL2(q, centre, code, c.Step)},
+		return []float32{c.Sum, c.Squares, c.Exact, CodeDot(q, code), CodeL2(q, centroid, code, c.Step)},
 			[]float32{sum, squares, Dot(v, v), dot, l2}
 	})
 }
@@ -157,30 +157,30 @@ func extremes(r *rand.Rand, n int, peak int8, first bool) (code []int8, sum floa
 	return code, sum
 }
 
-func TestScorePanels(t *testing.T) {
+func TestScoreInt8Blocks(t *testing.T) {
 	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		query, sum := extremes(r, n, QueryPeak, n == 4096)
-		got, panels := make([]float32, 2*Lanes), make([]byte, 2*PanelBytes(n))
+		got, blocks := make([]float32, 2*Lanes), make([]byte, 2*Int8BlockBytes(n))
 		for row := range got {
 			code, _ := extremes(r, n, BytePeak, row == 0)
 			step, square, dot := r.Float32(), r.Float32(), 0
-			SetPanel(panels[row/Lanes*PanelBytes(n):], row%Lanes, code, step, square)
+			SetInt8Lane(blocks[row/Lanes*Int8BlockBytes(n):], row%Lanes, code, step, square)
 			for i := range code {
 				dot += int(code[i]) * int(query[i])
 			}
 			want = append(want, 5+700*square-2*step*float32(dot))
 		}
-		ScorePanels(got, panels, query, sum, 5, 700, -2)
+		ScoreInt8Blocks(got, blocks, query, sum, 5, 700, -2)
 		return got, want
 	})
 }
 
-func TestScoreSketches(t *testing.T) {
+func TestScoreInt4Blocks(t *testing.T) {
 	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		query, sum := extremes(r, n, QueryPeak, n == 4096)
-		got, sketches := make([]float32, 2*Lanes), make([]byte, 2*SketchBytes(n))
+		got, blocks := make([]float32, 2*Lanes), make([]byte, 2*Int4BlockBytes(n))
 		for row := range got {
-			// A sketch keeps these codes exactly.
+			// An int4 block keeps these codes exactly.
 			code, _ := extremes(r, n, 7, row == 0)
 			for i := range code {
 				if code[i] *= 16; i%8 >= 4 {
@@ -188,13 +188,13 @@ func TestScoreSketches(t *testing.T) {
 				}
 			}
 			step, square, dot := r.Float32(), r.Float32(), 0
-			SetSketch(sketches[row/Lanes*SketchBytes(n):], row%Lanes, code, step, square)
+			SetInt4Lane(blocks[row/Lanes*Int4BlockBytes(n):], row%Lanes, code, step, square)
 			for i := range code {
 				dot += int(code[i]) * int(query[i])
 			}
 			want = append(want, 5+700*square-2*step*float32(dot))
 		}
-		ScoreSketches(got, sketches, query, sum, 5, 700, -2)
+		ScoreInt4Blocks(got, blocks, query, sum, 5, 700, -2)
 		return got, want
 	})
 }
@@ -215,9 +215,9 @@ func TestCodesL2(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		v, list := normals(r, n), make([]Coded, 5)
 		for i := range list {
-			centre, step := normals(r, n), r.Float32()/50
+			centroid, step := normals(r, n), r.Float32()/50
 			code, _ := extremes(r, n, BytePeak, false)
-			list[i], want = Coded{&centre[0], &code[0], &step}, append(want, CodeL2(v, centre, code, step))
+			list[i], want = Coded{&centroid[0], &code[0], &step}, append(want, CodeL2(v, centroid, code, step))
 		}
 		got = make([]float32, len(list))
 		CodesL2(got, v, list, list)
@@ -306,7 +306,7 @@ func BenchmarkKernels(b *testing.B) {
 	const n = 128
 	r := rand.New(rand.NewPCG(1, 1))
 	u, v, out, code := normals(r, n), normals(r, n), make([]float32, 256), make([]int8, n)
-	tables, panels := make([]byte, TableBytes(n)), make([]byte, 16*PanelBytes(n))
+	tables, int8Blocks := make([]byte, TableBytes(n)), make([]byte, 16*Int8BlockBytes(n))
 	blocks := slices.Repeat([]*byte{&make([]byte, BlockBytes(n))[0]}, 16)
 	many, positions := normals(r, 2048), make([]uint32, 2048)
 	for _, routine := range []struct {
@@ -321,7 +321,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"Scan256", func() { ScanBlocks(out, blocks, blocks, tables, 0, Estimate{}) }},
 		{"CountBelow2048", func() { CountBelow(many, -2.6) }},
 		{"Below2048", func() { Below(positions, many, -2.6) }},
-		{"Score256", func() { ScorePanels(out, panels, code, 0, 0, 1, 1) }},
+		{"Score256", func() { ScoreInt8Blocks(out, int8Blocks, code, 0, 0, 1, 1) }},
 	} {
 		eachSet(func(name string) {
 			b.Run(fmt.Sprint(routine.name, "/", name), func(b *testing.B) {

@@ -220,9 +220,9 @@ func (s *study) recallRegrouped(rows schema.Rows, centres []float32, cells []uin
 		probes[cell] = ivf.Probe{Region: group, Cell: uint32(len(grouped[group]) / studyDim)}
 		grouped[group] = append(grouped[group], centres[cell*studyDim:][:studyDim]...)
 	}
-	var pieces []*ivf.Piece
+	var pieces []*ivf.RegionCentroids
 	for _, centres := range grouped {
-		pieces = append(pieces, ivf.NewPiece(studyDim, centres))
+		pieces = append(pieces, ivf.NewRegionCentroids(studyDim, centres))
 	}
 	return s.recall(ivf.NewTable(vector.L2, pieces), rows, func(row int) ivf.Probe { return probes[cells[row]] })
 }

@@ -41,7 +41,7 @@ func BenchmarkRead(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer shelf.Close([]*Region{loaded})
-	snapshot, table := shelf.Snapshot([]*Region{loaded}, v), ivf.NewTable(vector.L2, []*ivf.Piece{ivf.NewPiece(dim, centroids)})
+	snapshot, table := shelf.Snapshot([]*Region{loaded}, v), ivf.NewTable(vector.L2, []*ivf.RegionCentroids{ivf.NewRegionCentroids(dim, centroids)})
 	messages := make([]protocol.ReadSealed, 1000)
 	for i := range messages {
 		m := &messages[i]

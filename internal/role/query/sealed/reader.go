@@ -63,7 +63,7 @@ type Reader struct {
 
 	searcher  rabitq.Searcher
 	scanned   []*source // in the order that the searcher was given them
-	original  rabitq.ReadOriginal
+	original  rabitq.ReadRaw
 	cells     []uint32 // 0, 1, 2 and so on
 	named     bitmap   // of cells
 	filtering filtering

@@ -73,14 +73,14 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 			shown[p.region] = append(shown[p.region], p.version)
 		}
 	}
-	pacer, mark, copied := s.host.newUpkeepPacer(), rabitq.FindTidemark(), 0
+	pacer, mark, copied := s.host.newUpkeepPacer(), rabitq.FindHighWaterMark(), 0
 	for _, r := range regions {
 		more = r.closeSpent() || more
 		// The first test spares most regions the union of their bitmaps.
 		wasteful := r.wastes(r.settled.count) && r.wastes(r.needed(shown[r]).count())
 		if copied < shedRows && (wasteful || r.slowedByFragments() || mark.Strands(r.codes.Load().Index)) {
 			r.repack(r.needed(shown[r]), &pacer)
-			mark, copied, more = rabitq.FindTidemark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
+			mark, copied, more = rabitq.FindHighWaterMark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
 		}
 	}
 	return more

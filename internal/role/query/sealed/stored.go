@@ -185,6 +185,6 @@ func (r *searchedRows) Refinement(source int, row uint32) (rabitq.Refinement, er
 	return refinement, err
 }
 
-func (r *searchedRows) ExpectOriginal(source int, row uint32) {
+func (r *searchedRows) ExpectRaw(source int, row uint32) {
 	(*Reader)(r).expectVector(r.scanned[source], row)
 }

@@ -15,12 +15,12 @@ const (
 	// wideFrom is the width at which memory is worth more than those reads. A row then
 	// takes 230 bytes in place of 650, and at 768 dimensions 330 in place of 950.
 	wideFrom = 512
-	// coarseStep is the grid, in standard deviations, that best fits a Gaussian with a sign and
-	// two bits of magnitude. For ten results a search read 52, 20, 14 and 12 originals with
+	// extendedStep is the grid, in standard deviations, that best fits a Gaussian with a sign and
+	// two bits of magnitude. For ten results a search read 52, 20, 14 and 12 raw vectors with
 	// none to three such bits.
-	coarseStep = 0.586
-	// foretellRows bounds the reads that one search has in the disk's queue.
-	foretellRows = 64
+	extendedStep = 0.586
+	// prefetchRows bounds the reads that one search has in the disk's queue.
+	prefetchRows = 64
 )
 
 // scannedSigns returns how many of a wide row's signs make up its short code. The others lie
@@ -28,11 +28,11 @@ const (
 // out all but a few rows in a thousand. Fewer would cost too many reranks on harder data.
 func scannedSigns(width int) int { return width / 2 &^ 31 }
 
-// coarseRecord precedes the planes of a row's magnitudes. With its
+// extendedRecord precedes the planes of a row's magnitudes. With its
 // signs they expand to a code, and step*code less the residual is at right angles to
 // the residual, so that estimates have no bias. This is extended RaBitQ (Gao and
 // others, SIGMOD 2025), with one grid for all rows in place of a search for the best.
-type coarseRecord struct {
+type extendedRecord struct {
 	record
 	miss float32 // the squared distance from the residual to step*code
 	// bias is |r|² + 2 step c·code, for the residual r and the centroid c. It lets a rerank do
@@ -42,25 +42,25 @@ type coarseRecord struct {
 	bias float32
 }
 
-func coarse(r *record) *coarseRecord { return (*coarseRecord)(unsafe.Pointer(r)) }
+func extended(r *record) *extendedRecord { return (*extendedRecord)(unsafe.Pointer(r)) }
 
-func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(coarseRecord{}):] }
+func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(extendedRecord{}):] }
 
-// encodeCoarse stores the coarse code of x.residual, given its signs and squared length.
-func (x *Index) encodeCoarse(r *record, block []byte, lane int, centroid []float32, squares float32) {
+// encodeExtended stores the extended code of x.residual, given its signs and squared length.
+func (x *Index) encodeExtended(r *record, block []byte, lane int, centroid []float32, squares float32) {
 	x.expanded = vector.Resize(x.expanded, x.width)
-	kernel.SetPlanes(x.planes(r), x.residual, 1/(coarseStep*sqrt(squares/float32(x.width))))
+	kernel.SetPlanes(x.planes(r), x.residual, 1/(extendedStep*sqrt(squares/float32(x.width))))
 	kernel.Expand(x.expanded, x.planes(r), block, lane)
 	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
 	clear(x.scratch)
-	coarse(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
-	coarse(r).bias = squares + 2*r.step*kernel.CodeDot(centroid, x.expanded)
+	extended(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
+	extended(r).bias = squares + 2*r.step*kernel.CodeDot(centroid, x.expanded)
 }
 
-// coarseDistance returns a row's distance by its coarse code, and a doubt that is
+// extendedDistance returns a row's distance by its extended code, and a doubt that is
 // never zero unless the distance is exact.
-func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
-	p, r, n := w.probe, coarse(w.record), int(w.place)
+func (s *Searcher) extendedDistance(w queuedRow) (distance, sigma float32) {
+	p, r, n := w.probe, extended(w.record), int(w.place)
 	if s.metric == vector.Cosine && (r.step == noDirection || s.length == 0) {
 		return rightAngle, 0
 	}
@@ -68,7 +68,7 @@ func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
 	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
 	toCentroid := p.distance
 	if p.listed {
-		toCentroid = s.centreDistance(p)
+		toCentroid = s.centroidDistance(p)
 	}
 	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.expanded), sqrt(r.miss/float32(s.width))
 	if s.metric == vector.IP {
@@ -82,40 +82,40 @@ func (s *Searcher) coarseDistance(w suspect) (distance, sigma float32) {
 	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
 }
 
-// withoutUnlikely drops the contenders that are not worth a disk read. They are in order of their
+// withoutUnlikely drops the candidates that are not worth a disk read. They are in order of their
 // estimates. The last few rows of a result are spares, which the gateway asked for in case some are
 // deleted. So a row whose estimate is more than a standard error beyond the kth is two or more beyond
 // the last row that the client will see. That does not hold where the estimates crowd together, as among
 // near-duplicates, since their order then says little.
-func (s *Searcher) withoutUnlikely(contenders []candidate) []candidate {
+func (s *Searcher) withoutUnlikely(candidates []candidate) []candidate {
 	k := s.best.k
-	if !s.wide || k == 0 || len(contenders) <= k || s.thorough() {
-		return contenders
+	if !s.wide || k == 0 || len(candidates) <= k || s.thorough() {
+		return candidates
 	}
-	kth, near := contenders[k-1].distance, 0
-	for _, c := range contenders {
+	kth, near := candidates[k-1].distance, 0
+	for _, c := range candidates {
 		if max(c.distance-kth, kth-c.distance) <= c.sigma {
 			near++
 		}
 	}
 	if near > 1+k/3 {
-		return contenders
+		return candidates
 	}
-	return slices.DeleteFunc(contenders, func(c candidate) bool { return c.distance-c.sigma > kth })
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return c.distance-c.sigma > kth })
 }
 
-// foretell is called before contender i is read. It tells Expect of the next ones
+// prefetchRaw is called before candidate i is read. It tells Expect of the next ones
 // that will probably be read too, unless it has done so already.
-func (s *Searcher) foretell(contenders []candidate, i int) {
-	if s.Expect == nil || i < s.foretold {
+func (s *Searcher) prefetchRaw(candidates []candidate, i int) {
+	if s.Expect == nil || i < s.prefetched {
 		return
 	}
 	limit := s.best.limit
 	if limit == infinity {
-		limit = contenders[min(s.best.k, len(contenders))-1].distance
+		limit = candidates[min(s.best.k, len(candidates))-1].distance
 	}
-	s.foretold = min(i+foretellRows, len(contenders))
-	for _, c := range contenders[i:s.foretold] {
+	s.prefetched = min(i+prefetchRows, len(candidates))
+	for _, c := range candidates[i:s.prefetched] {
 		if c.sigma > 0 && c.distance-rankSigmas*c.sigma <= limit {
 			s.Expect(int(c.source), c.row)
 		}

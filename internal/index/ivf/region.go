@@ -10,20 +10,20 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
-// Piece is one region's share of a Table. It is immutable, and costs far more
-// to make than a Table does, so keep it for as long as the centres stand.
+// RegionCentroids is one region's share of a Table. It is immutable, and costs far more
+// to make than a Table does, so keep it for as long as the centroids stand.
 //
-// A piece holds its centres as a cell holds rows: as signs to scan and bytes to
+// It holds its centroids as a cell holds rows: as signs to scan and bytes to
 // rerank, of the rotated difference from their middle.
-type Piece struct {
+type RegionCentroids struct {
 	cells  int
-	origin []float32 // the middle of the centres, rotated
+	origin []float32 // the middle of the centroids, rotated
 
 	blocks  []byte
 	codes   []int8
 	steps   []float32
-	squares []float32 // of the centres' lengths, in whole lanes
-	// exact has the rotated centres, end to end, if their bytes are too coarse to tell them apart. That
+	squares []float32 // of the centroids' lengths, in whole lanes
+	// exact has the rotated centroids, end to end, if their bytes are too coarse to tell them apart. That
 	// happens when a region spans clumps that lie much farther apart than the cells within each.
 	exact []float32
 
@@ -32,20 +32,20 @@ type Piece struct {
 	repeats  []cellRange // the cells whose centroid an earlier cell has too
 }
 
-// NewPiece prepares a region's cell centres, which lie end to end, for
+// NewRegionCentroids prepares a region's cell centroids, which lie end to end, for
 // routing. It does not keep the slice.
-func NewPiece(dim int, centres []float32) *Piece {
-	p := newPiece(matrix{dim, centres}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
-	p.findRepeats(matrix{dim, centres})
+func NewRegionCentroids(dim int, centroids []float32) *RegionCentroids {
+	p := encodeCentroids(matrix{dim, centroids}, vector.RotationOf(vector.CodeWidth(dim)).Apply)
+	p.findRepeats(matrix{dim, centroids})
 	return p
 }
 
-func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
+func encodeCentroids(points matrix, rotate func(v, scratch []float32)) *RegionCentroids {
 	n, dim, width := points.len(), points.width, vector.CodeWidth(points.width)
 	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(width)
 	// A query reads a little of each part, and one allocation puts them on the fewest pages.
 	memory := make([]float32, width+2*lanes+(lanes/kernel.Lanes*blockBytes+n*width)/4)
-	p := &Piece{cells: n}
+	p := &RegionCentroids{cells: n}
 	p.steps = carve[float32](&memory, lanes)
 	p.origin = carve[float32](&memory, width)
 	p.blocks = carve[byte](&memory, lanes/kernel.Lanes*blockBytes)
@@ -66,7 +66,7 @@ func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
 	}
 	rotate(p.origin, scratch)
-	if p.blurred() {
+	if p.needsFloats() {
 		p.exact = make([]float32, n*width)
 		for c := range n {
 			copy(p.exact[c*width:], points.row(c))
@@ -76,11 +76,11 @@ func newPiece(points matrix, rotate func(v, scratch []float32)) *Piece {
 	return p
 }
 
-// blurredWithin is a multiple of the squared rounding error of a centre's bytes.
-const blurredWithin = 16
+// needsFloatsWithin is a multiple of the squared rounding error of a centroid's bytes.
+const needsFloatsWithin = 16
 
-// blurred reports whether any two centres lie so close together that rounding matters.
-func (p *Piece) blurred() bool {
+// needsFloats reports whether any two centroids lie so close together that rounding matters.
+func (p *RegionCentroids) needsFloats() bool {
 	type entry struct {
 		cell  int
 		first float32 // coordinate
@@ -90,15 +90,15 @@ func (p *Piece) blurred() bool {
 		entries[c] = entry{c, p.steps[c] * float32(p.code(c)[0])}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.first, b.first) })
-	centre := make([]float32, width)
+	centroid := make([]float32, width)
 	for i, e := range entries {
-		limit := blurredWithin * float32(width) * p.steps[e.cell] * p.steps[e.cell] / 12
-		p.centre(centre, e.cell)
+		limit := needsFloatsWithin * float32(width) * p.steps[e.cell] * p.steps[e.cell] / 12
+		p.centroid(centroid, e.cell)
 		for _, other := range entries[i+1:] {
 			if gap := other.first - e.first; gap*gap > limit {
 				break
 			}
-			if kernel.CodeL2(centre, p.origin, p.code(other.cell), p.steps[other.cell]) < limit {
+			if kernel.CodeL2(centroid, p.origin, p.code(other.cell), p.steps[other.cell]) < limit {
 				return true
 			}
 		}
@@ -117,22 +117,22 @@ func carve[T float32 | byte | int8](memory *[]float32, n int) []T {
 }
 
 // Cells returns the number of cells in the region.
-func (p *Piece) Cells() int { return p.cells }
+func (p *RegionCentroids) Cells() int { return p.cells }
 
-func (p *Piece) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
+func (p *RegionCentroids) code(cell int) []int8 { return p.codes[cell*len(p.origin):][:len(p.origin)] }
 
-// noStep is the step of a code that adds nothing to its centre.
+// noStep is the step of a code that adds nothing to its centroid.
 var noStep float32
 
-func (p *Piece) coded(cell int) kernel.Coded {
+func (p *RegionCentroids) coded(cell int) kernel.Coded {
 	if p.exact != nil {
-		return kernel.Coded{Centre: &p.exact[cell*len(p.origin)], Code: &p.codes[cell*len(p.origin)], Step: &noStep}
+		return kernel.Coded{Centroid: &p.exact[cell*len(p.origin)], Code: &p.codes[cell*len(p.origin)], Step: &noStep}
 	}
-	return kernel.Coded{Centre: &p.origin[0], Code: &p.codes[cell*len(p.origin)], Step: &p.steps[cell]}
+	return kernel.Coded{Centroid: &p.origin[0], Code: &p.codes[cell*len(p.origin)], Step: &p.steps[cell]}
 }
 
-// centre sets dst to a cell's centre, rotated, as nearly as its code tells.
-func (p *Piece) centre(dst []float32, cell int) {
+// centroid sets dst to a cell's centroid, rotated, as nearly as its code tells.
+func (p *RegionCentroids) centroid(dst []float32, cell int) {
 	if p.exact != nil {
 		copy(dst, p.exact[cell*len(p.origin):][:len(p.origin)])
 		return
@@ -141,8 +141,8 @@ func (p *Piece) centre(dst []float32, cell int) {
 	kernel.AddCode(dst, p.code(cell), p.steps[cell])
 }
 
-// squareTo returns the squared distance from a rotated point to a cell's centre.
-func (p *Piece) squareTo(point []float32, cell uint32) float32 {
+// squareTo returns the squared distance from a rotated point to a cell's centroid.
+func (p *RegionCentroids) squareTo(point []float32, cell uint32) float32 {
 	if p.exact != nil {
 		return kernel.SquaredL2(point, p.exact[int(cell)*len(p.origin):][:len(p.origin)])
 	}

@@ -11,8 +11,8 @@ import (
 
 const wideDim = 768
 
-// Which originals are read rests on the coarse code's error being the Gaussian claimed.
-func TestCoarseErrorIsAsClaimed(t *testing.T) {
+// Which raw vectors are read rests on the extended code's error being the Gaussian claimed.
+func TestExtendedErrorIsAsClaimed(t *testing.T) {
 	for _, metric := range metrics {
 		for _, dim := range []int{wideFrom - 31, wideDim} {
 			r, zero := rand.New(rand.NewPCG(1, 2)), make([]float32, dim)
@@ -42,7 +42,7 @@ func TestWideScoresAreExactAndTheirReadsForetold(t *testing.T) {
 		var expected []uint32
 		w.s.Expect = func(_ int, row uint32) { expected = append(expected, row) }
 		queries := around(r, 20, zero, 1)
-		reads, foretold := 0, 0
+		reads, prefetched := 0, 0
 		for _, query := range queries {
 			expected = expected[:0]
 			for _, h := range w.search(t, query, 10, nil) {
@@ -50,14 +50,14 @@ func TestWideScoresAreExactAndTheirReadsForetold(t *testing.T) {
 					t.Errorf("%v: row %d scored %g, truly %g", metric, h.Row, h.Distance, want)
 				}
 				if slices.Contains(expected, h.Row) {
-					foretold++
+					prefetched++
 				}
 			}
 			reads += w.s.Work().Read
 		}
 		// Pure noise is the worst case: all its rows are at nearly the same distance.
-		if reads > len(w.rows)/10*len(queries) || foretold < 9*len(queries) {
-			t.Errorf("%v: %d searches read %d originals, and foretold %d of their results", metric, len(queries), reads, foretold)
+		if reads > len(w.rows)/10*len(queries) || prefetched < 9*len(queries) {
+			t.Errorf("%v: %d searches read %d raw vectors, and prefetched %d of their results", metric, len(queries), reads, prefetched)
 		}
 		if n := testing.AllocsPerRun(5, func() { expected = expected[:0]; w.search(t, queries[0], 10, nil) }); n > 0 {
 			t.Errorf("%v: %v allocations", metric, n)
@@ -100,12 +100,12 @@ func TestUnlikelyContendersAreReadOnlyWhenEstimatesAreCrowded(t *testing.T) {
 		var s Searcher
 		s.Reset(make([]float32, wideDim), vector.L2, k)
 		s.probed, s.cells = 1, 100
-		contenders := make([]candidate, 2*k)
-		for i := range contenders {
-			contenders[i] = candidate{distance: 100 + c.gap*float32(i), sigma: sigma}
+		candidates := make([]candidate, 2*k)
+		for i := range candidates {
+			candidates[i] = candidate{distance: 100 + c.gap*float32(i), sigma: sigma}
 		}
-		if kept := len(s.withoutUnlikely(contenders)); kept != c.kept {
-			t.Errorf("with estimates %g apart, %d contenders were kept, want %d", c.gap, kept, c.kept)
+		if kept := len(s.withoutUnlikely(candidates)); kept != c.kept {
+			t.Errorf("with estimates %g apart, %d candidates were kept, want %d", c.gap, kept, c.kept)
 		}
 	}
 }

@@ -11,31 +11,31 @@ import (
 
 // These were measured on ten million rows; see journal/search/routing-table.md.
 const (
-	// A new row's cell is sought among the signs of about homeBreadth centres,
-	// of which the best homeReranks or more are reranked. Each region costs a
-	// set of tables however few its cells, hence maxHomeRegions.
-	homeBreadth    = 2500
-	homeReranks    = 16
-	maxHomeRegions = 32
-	// A query scans routeBreadth more centroids for each unit of effort. With fewer, it overlooks
+	// A new row's cell is sought among the signs of about assignBreadth centroids,
+	// of which the best assignReranks or more are reranked. Each region costs a
+	// set of tables however few its cells, hence maxAssignRegions.
+	assignBreadth    = 2500
+	assignReranks    = 16
+	maxAssignRegions = 32
+	// A query scans routeBreadth more centroids for each unit of nprobe. With fewer, it overlooks
 	// near cells in outlying regions, and must probe many far cells to make up for them.
 	// See journal/search/fewer-cells.md.
 	routeBreadth = 60
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
-	// blurSigmas spans the least and the greatest of a few hundred rounding errors.
-	blurSigmas = 6
+	// tieSigmas spans the least and the greatest of a few hundred rounding errors.
+	tieSigmas = 6
 	// Up to maxTied cells within tieRatio of the least squared distance are always probed.
 	tieRatio, maxTied = 1.4, 128
 )
 
-// descent is the working memory of one vector's way down a Table.
+// searchState is the working memory of one vector's way down a Table.
 //
 // Inner products are found through distances, since 2 q·c = |q|² + |c|² - |q-c|².
-// The query is first scaled to the length of a typical centre, which changes no
+// The query is first scaled to the length of a typical centroid, which changes no
 // ranking and keeps |q-c|, and with it the codes' error, small.
-type descent struct {
+type searchState struct {
 	table     *Table
 	query     []float32 // placed, padded and rotated
 	byProduct bool      // scores are distances less |c|²
@@ -47,7 +47,7 @@ type descent struct {
 	skip []bool // by position, the regions that must not be opened; it may be nil
 
 	// These serve a table with a level above it, where regions holds the scores of above.found only.
-	above      *descent
+	above      *searchState
 	sought     int // how many regions have been asked for
 	candidates int // how many have bounds in above
 
@@ -57,7 +57,7 @@ type descent struct {
 	bounds  []float32 // on the score of each cell in blocks, or infinity once it is reranked
 	found   []Probe   // the cells reranked
 	scores  []float32 // theirs, in whole lanes
-	tied    []Probe   // see homes
+	tied    []Probe   // see nearestCells
 
 	likely []float32 // the least of bounds, in spread
 	nearby []float32 // the scores of the regions in queue
@@ -76,10 +76,10 @@ type descent struct {
 	chosen, order []uint32
 }
 
-var descents = sync.Pool{New: func() any { return new(descent) }}
+var searchStates = sync.Pool{New: func() any { return new(searchState) }}
 
-func (t *Table) beginDescent(vec []float32) *descent {
-	d := descents.Get().(*descent)
+func (t *Table) beginSearch(vec []float32) *searchState {
+	d := searchStates.Get().(*searchState)
 	d.table, d.byProduct, d.copyOf = t, false, nil
 	d.query, d.scratch = vector.Resize(d.query, t.width), vector.Resize(d.scratch, t.width)
 	if vec != nil {
@@ -91,57 +91,57 @@ func (t *Table) beginDescent(vec []float32) *descent {
 }
 
 // enter makes the query a point that is already placed, as a centroid is.
-func (d *descent) enter(point []float32) {
+func (d *searchState) enter(point []float32) {
 	clear(d.query[copy(d.query, point):])
 	d.table.rotation.Apply(d.query, d.scratch)
 }
 
-func (d *descent) end() {
+func (d *searchState) end() {
 	for level := d; level != nil; level = level.above {
 		level.table, level.skip = nil, nil
 	}
 	clear(d.nearests[:cap(d.nearests)])
-	descents.Put(d)
+	searchStates.Put(d)
 }
 
-// home finds the cell in which the vector belongs.
-func (d *descent) home() Probe {
+// nearestCell finds the cell in which the vector belongs.
+func (d *searchState) nearestCell() Probe {
 	d.scoreRegions(nil)
-	d.open(d.table.homeRegions())
+	d.open(d.table.assignRegions())
 	d.hideRepeats()
-	d.rerank(kernel.Cutoff(d.bounds, homeReranks, homeReranks/4))
+	d.rerank(kernel.Cutoff(d.bounds, assignReranks, assignReranks/4))
 	d.rerank(kernel.Min(d.scores))
 	d.restoreRepeats()
 	d.chosen = vector.Resize(d.chosen, len(d.scores))
 	return d.probe(argMin(d.scores, d.chosen))
 }
 
-// homes returns the cells that a query must probe at any effort: its home, and under
+// nearestCells returns the cells that a query must probe at any nprobe: its nearest cell, and under
 // IP those that tie with it. Products have no zero from which limit could measure a
 // tie, so a burst of near-duplicates is recognised here, while the scores are distances.
-func (d *descent) homes() []Probe {
-	d.tied = append(d.tied[:0], d.home())
+func (d *searchState) nearestCells() []Probe {
+	d.tied = append(d.tied[:0], d.nearestCell())
 	if d.copyOf != nil {
 		d.tied[0] = chooseCell(d.copyOf, 0)
 	}
 	if d.table.metric == vector.IP {
-		d.rerank(d.blur())
-		tied := d.below(d.scores, d.blur())
-		for _, i := range tied[:min(len(tied), homeBreadth)] { // From far away, all the cells tie.
+		d.rerank(d.tieRadius())
+		tied := d.below(d.scores, d.tieRadius())
+		for _, i := range tied[:min(len(tied), assignBreadth)] { // From far away, all the cells tie.
 			d.tied = append(d.tied, d.found[i])
 		}
 	}
 	return d.tied
 }
 
-// gather carries on from home, and scores the likeliest cells. It returns the score
-// below which they are worth probing, at an effort of n.
-func (d *descent) gather(n int) (limit float32) {
+// gather carries on from nearestCell, and scores the likeliest cells. It returns the score
+// below which they are worth probing, at an nprobe of n.
+func (d *searchState) gather(n int) (limit float32) {
 	breadth := routeBreadth * n
 	if d.table.metric == vector.IP {
 		d.turnToProducts()
 		d.scoreRegions(nil)
-		breadth += homeBreadth
+		breadth += assignBreadth
 	}
 	if regions := d.table.regionsHolding(breadth); d.byProduct || breadth < spreadBreadth {
 		d.open(regions)
@@ -156,7 +156,7 @@ func (d *descent) gather(n int) (limit float32) {
 }
 
 // appendProbes appends the cells whose scores are below limit, nearest first.
-func (d *descent) appendProbes(buf []Probe, limit float32) []Probe {
+func (d *searchState) appendProbes(buf []Probe, limit float32) []Probe {
 	// The chosen go to the front, to be put in order.
 	chosen := d.below(d.scores, limit)
 	for to, from := range chosen {
@@ -164,7 +164,7 @@ func (d *descent) appendProbes(buf []Probe, limit float32) []Probe {
 	}
 	d.scores = kernel.PadLanes(d.scores[:len(chosen)])
 	d.order = kernel.Order(d.order, d.scores, len(chosen))
-	buf = slices.Grow(buf, len(d.order)+1) // and the home
+	buf = slices.Grow(buf, len(d.order)+1) // and the nearest cell
 	for _, i := range d.order {
 		buf = append(buf, d.probe(int(i)))
 	}
@@ -172,33 +172,33 @@ func (d *descent) appendProbes(buf []Probe, limit float32) []Probe {
 }
 
 // limit is what gather returns, going by the cells scored so far.
-func (d *descent) limit(n int) float32 {
+func (d *searchState) limit(n int) float32 {
 	switch {
 	case n >= d.table.cells:
 		return infinity
 	case d.byProduct: // whose scores have no zero to take ratios from
 		return kernel.Cutoff(d.scores, n, 0)
 	}
-	return max(taper(d.scores, n, min(2*n, len(d.found)-1)), d.blur())
+	return max(adaptiveLimit(d.scores, n, min(2*n, len(d.found)-1)), d.tieRadius())
 }
 
-// blur returns the squared distance below which a cell is as likely as the best, or
-// the centres' codes cannot tell. That is usually a few cells, probed anyway. But a
-// burst of near-duplicates has many, whatever effort the other queries call for.
-func (d *descent) blur() float32 {
+// tieRadius returns the squared distance below which a cell is as likely as the best, or
+// the centroids' codes cannot tell. That is usually a few cells, probed anyway. But a
+// burst of near-duplicates has many, whatever nprobe the other queries call for.
+func (d *searchState) tieRadius() float32 {
 	d.chosen = vector.Resize(d.chosen, len(d.scores))
 	best := argMin(d.scores, d.chosen)
 	cell, square := d.found[best], d.scores[best]
-	step := d.table.pieces[cell.Region].steps[cell.Cell]
+	step := d.table.regions[cell.Region].steps[cell.Cell]
 	// Rounding to a step has a variance of a twelfth of its square.
-	rounding := blurSigmas * 2 * step * float32(math.Sqrt(float64(square)/12))
+	rounding := tieSigmas * 2 * step * float32(math.Sqrt(float64(square)/12))
 	if kernel.CountBelow(d.scores, tieRatio*square) > maxTied {
 		return max(square+rounding, kernel.Cutoff(d.scores, maxTied, 0))
 	}
 	return max(square+rounding, tieRatio*square)
 }
 
-func (d *descent) turnToProducts() {
+func (d *searchState) turnToProducts() {
 	d.byProduct, d.scale = true, 1
 	if length := float32(math.Sqrt(float64(kernel.Dot(d.query, d.query)))); length > 0 && d.table.length > 0 {
 		d.scale = d.table.length / length
@@ -209,7 +209,7 @@ func (d *descent) turnToProducts() {
 }
 
 // scoreRegions starts afresh, with no region opened. Those whose positions are set in skip never will be.
-func (d *descent) scoreRegions(skip []bool) {
+func (d *searchState) scoreRegions(skip []bool) {
 	t := d.table
 	d.skip = skip
 	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
@@ -219,7 +219,7 @@ func (d *descent) scoreRegions(skip []bool) {
 	}
 	d.regions = vector.Resize(d.regions, len(t.squares))
 	d.from.encode(d.query, t.origin, kernel.QueryPeak)
-	if !t.sketched.distances(d.regions, &d.from) {
+	if !t.int4Middles.distances(d.regions, &d.from) {
 		d.scoreRegionsFinely()
 	}
 	if d.byProduct {
@@ -232,14 +232,14 @@ func (d *descent) scoreRegions(skip []bool) {
 	}
 }
 
-// scoreRegionsFinely is for a table without sketches, or a query that they would not serve.
-func (d *descent) scoreRegionsFinely() {
+// scoreRegionsFinely is for a table without int4 blocks, or a query that they would not serve.
+func (d *searchState) scoreRegionsFinely() {
 	t := d.table
-	t.regions.distances(d.regions, &d.from)
+	t.middles.distances(d.regions, &d.from)
 	// Rounding moves a point by about 1% of its distance from the origin. If
-	// the data lies in far-flung clumps, that can blur a whole clump's regions.
+	// the data lies in far-flung clumps, that can confuse a whole clump's regions.
 	if kernel.Min(d.regions) < d.from.Exact/100 {
-		for r, p := range t.pieces {
+		for r, p := range t.regions {
 			if p.cells > 0 {
 				d.regions[r] = kernel.SquaredL2(d.query, p.origin)
 			}
@@ -248,7 +248,7 @@ func (d *descent) scoreRegionsFinely() {
 }
 
 // open scans the n best regions not yet opened.
-func (d *descent) open(n int) {
+func (d *searchState) open(n int) {
 	chosen := d.bestRegions(n, n/16)
 	for _, i := range chosen {
 		d.regions[i] = infinity
@@ -257,8 +257,8 @@ func (d *descent) open(n int) {
 }
 
 // bestRegions returns the indexes in d.regions of the n best not yet opened, and up to slack more.
-func (d *descent) bestRegions(n, slack int) []uint32 {
-	d.shortlist(n)
+func (d *searchState) bestRegions(n, slack int) []uint32 {
+	d.scoreNearestRegions(n)
 	if len(d.regions) == 0 {
 		return nil
 	}
@@ -266,13 +266,13 @@ func (d *descent) bestRegions(n, slack int) []uint32 {
 }
 
 // below returns the positions in v that are below limit, valid until the next call.
-func (d *descent) below(v []float32, limit float32) []uint32 {
+func (d *searchState) below(v []float32, limit float32) []uint32 {
 	d.chosen = vector.Resize(d.chosen, len(v))
 	return d.chosen[:kernel.Below(d.chosen, v, limit)]
 }
 
 // probe returns the ith cell found, with its score in the units of Metric.Distance.
-func (d *descent) probe(i int) Probe {
+func (d *searchState) probe(i int) Probe {
 	p := d.found[i]
 	switch p.Distance = d.scores[i]; {
 	case d.byProduct:

@@ -10,47 +10,47 @@ import (
 
 var infinity = float32(math.Inf(1))
 
-// panels holds points as 8-bit offsets from some origin, ready to be scored
+// int8 blocks holds points as 8-bit offsets from some origin, ready to be scored
 // against a query 16 at a time. The score is the exact squared distance between
 // the two rounded points, so its error shrinks as the origin comes nearer.
-type panels struct {
-	size int // of one panel
+type int8Blocks struct {
+	size int // of one block
 	data []byte
 }
 
 // reset makes room for n points, all infinitely far away.
-func (p *panels) reset(width, n int) {
-	p.size = kernel.PanelBytes(width)
+func (p *int8Blocks) reset(width, n int) {
+	p.size = kernel.Int8BlockBytes(width)
 	p.data = vector.Resize(p.data, kernel.WholeLanes(n)/kernel.Lanes*p.size)
 	for i := range kernel.WholeLanes(n) {
-		kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, nil, 0, infinity)
+		kernel.SetInt8Lane(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, nil, 0, infinity)
 	}
 }
 
-// set stores point i, of the panels' width, using o as working memory.
-func (p *panels) set(i int, point, origin []float32, o *offset) {
+// set stores point i, of the int8 blocks' width, using o as working memory.
+func (p *int8Blocks) set(i int, point, origin []float32, o *offset) {
 	o.encode(point, origin, kernel.BytePeak)
-	kernel.SetPanel(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
+	kernel.SetInt8Lane(p.data[i/kernel.Lanes*p.size:], i%kernel.Lanes, o.code, o.Step, o.square())
 }
 
 // gather makes p hold the chosen points of another, in that order.
-func (p *panels) gather(from *panels, chosen []uint32) {
+func (p *int8Blocks) gather(from *int8Blocks, chosen []uint32) {
 	p.size = from.size
 	p.data = vector.Resize(p.data, kernel.WholeLanes(len(chosen))/kernel.Lanes*p.size)
 	for i := range kernel.WholeLanes(len(chosen)) {
-		panel := p.data[i/kernel.Lanes*p.size:][:p.size]
+		block := p.data[i/kernel.Lanes*p.size:][:p.size]
 		if i < len(chosen) {
 			source := int(chosen[i])
-			kernel.CopyPanelLane(panel, i%kernel.Lanes, from.data[source/kernel.Lanes*p.size:], source%kernel.Lanes)
+			kernel.CopyInt8Lane(block, i%kernel.Lanes, from.data[source/kernel.Lanes*p.size:], source%kernel.Lanes)
 		} else {
-			kernel.SetPanel(panel, i%kernel.Lanes, nil, 0, infinity)
+			kernel.SetInt8Lane(block, i%kernel.Lanes, nil, 0, infinity)
 		}
 	}
 }
 
 // distances fills out with the squared distances from q to the points.
-func (p *panels) distances(out []float32, q *offset) {
-	kernel.ScorePanels(out, p.data, q.code, q.Sum, q.square(), 1, -2*q.Step)
+func (p *int8Blocks) distances(out []float32, q *offset) {
+	kernel.ScoreInt8Blocks(out, p.data, q.code, q.Sum, q.square(), 1, -2*q.Step)
 }
 
 // offset is a point's rounded difference from an origin.

@@ -9,7 +9,7 @@ import (
 )
 
 // maxTies bounds the rows kept beyond k because their codes cannot be told
-// apart, and so the originals that one search may read: about 20 ms of work.
+// apart, and so the raw vectors that one search may read: about 20 ms of work.
 // It does not apply to rows that may equal the query, or a row could not be found by its own vector.
 const maxTies = 16384
 
@@ -32,12 +32,12 @@ type candidate struct {
 const ownSigmas = 4
 
 // mayBeQuery reports whether a candidate's distance is in doubt, and may be that of the query from itself.
-func (l *shortlist) mayBeQuery(c candidate) bool {
+func (l *topK) mayBeQuery(c candidate) bool {
 	return max(c.distance-l.own, l.own-c.distance) < ownSigmas*c.sigma
 }
 
-// shortlist keeps the candidates that may yet be among the k nearest.
-type shortlist struct {
+// topK keeps the candidates that may yet be among the k nearest.
+type topK struct {
 	k    int
 	rows Rows // may be nil
 	// limit is just above a distance within which k candidates surely lie, or is the ceiling, from which on
@@ -57,23 +57,23 @@ type shortlist struct {
 	lowest  []keyed
 }
 
-func (l *shortlist) reset(k int, ceiling float32) {
+func (l *topK) reset(k int, ceiling float32) {
 	l.k, l.limit, l.ceiling, l.uppers, l.candidates = k, ceiling, ceiling, l.uppers[:0], l.candidates[:0]
 	l.kept = 0
 }
 
-func (l *shortlist) wants(c candidate) bool {
+func (l *topK) wants(c candidate) bool {
 	return c.distance-rankSigmas*c.sigma < l.limit || len(l.uppers) < l.k && l.ceiling == infinity
 }
 
 // justAbove returns the next float32, so that a test for less than it admits x.
 func justAbove(x float32) float32 { return math.Nextafter32(x, infinity) }
 
-func (l *shortlist) add(c candidate) { l.addScanned(c, -infinity) }
+func (l *topK) add(c candidate) { l.addScanned(c, -infinity) }
 
 // addScanned adds a candidate whose short code gave a lower bound. About one such bound in seventy is
 // too high. The limit stays above it, or the scan would pass over the row's copies, which have the same code.
-func (l *shortlist) addScanned(c candidate, bound float32) {
+func (l *topK) addScanned(c candidate, bound float32) {
 	if len(l.candidates) >= 2*max(l.k+maxTies, l.kept) {
 		l.trim(true)
 	}
@@ -102,7 +102,7 @@ func (l *shortlist) addScanned(c candidate, bound float32) {
 }
 
 // sink puts x in the heap at position i or below.
-func (l *shortlist) sink(i int, x float32) {
+func (l *topK) sink(i int, x float32) {
 	heap := l.uppers
 	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
 		if child+1 < len(heap) && heap[child+1] > heap[child] {
@@ -117,7 +117,7 @@ func (l *shortlist) sink(i int, x float32) {
 }
 
 // trim drops the candidates that the limit has overtaken, and surplus copies if thin is set. It sorts the rest.
-func (l *shortlist) trim(thin bool) {
+func (l *topK) trim(thin bool) {
 	l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool {
 		return c.distance-rankSigmas*c.sigma > l.limit
 	})
@@ -134,15 +134,15 @@ func (l *shortlist) trim(thin bool) {
 }
 
 // shrink gives up the memory that a search of a very large burst took.
-func (l *shortlist) shrink() {
+func (l *topK) shrink() {
 	if cap(l.candidates) > 4*(l.k+maxTies) {
-		*l = shortlist{}
+		*l = topK{}
 	}
 }
 
 // sort orders the candidates by distance. A comparison sort of a hundred would spend most of its
 // time on mispredicted branches, which kernel.Order does not have.
-func (l *shortlist) sort() {
+func (l *topK) sort() {
 	l.distances = l.distances[:0]
 	for i := range l.candidates {
 		l.distances = append(l.distances, l.candidates[i].distance)
@@ -160,7 +160,7 @@ func (l *shortlist) sort() {
 
 // drain empties the list and returns its candidates, nearest first. They share
 // its memory, which is safe for a caller who adds each back at most once, in order.
-func (l *shortlist) drain() []candidate {
+func (l *topK) drain() []candidate {
 	l.trim(true)
 	all := l.candidates
 	l.reset(l.k, l.ceiling)
@@ -168,7 +168,7 @@ func (l *shortlist) drain() []candidate {
 }
 
 // top returns the k nearest candidates, in order.
-func (l *shortlist) top() []candidate {
+func (l *topK) top() []candidate {
 	l.trim(false)
 	if l.k > 0 && len(l.candidates) > l.k {
 		l.orderTieAt(l.k)
