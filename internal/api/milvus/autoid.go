@@ -25,9 +25,6 @@ const (
 
 // chooseKeys fills in keys with auto IDs, and returns a time at which no row had any of them.
 func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry shardclient.Retry) (hlc.Timestamp, error) {
-	if retry.Expiry != 0 {
-		return 0, unsupported("a retry ID with auto IDs, which would differ on each attempt,")
-	}
 	// All the keys fall on one shard, which the request decides. So every attempt at a call
 	// goes to the shard that knows whether an earlier one was applied.
 	shards := max(len(c.Shards), 1)

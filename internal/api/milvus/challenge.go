@@ -18,7 +18,7 @@ import (
 //
 //   - Go numbers its attempts.
 //   - Node's attempts share an idempotency key, so it does not matter.
-//   - pymilvus carries only its backoff from attempt to attempt. It sleeps 10 ms before a call's
+//   - pymilvus and Java carry only their backoff from attempt to attempt. Each sleeps 10 ms before a call's
 //     first retry, and three times longer before each of the next, whether the cause was a broken
 //     connection or a rate limit. Sent back once, a new call returns after 10 ms. One that
 //     had already lost an attempt cannot return in less than 30 ms.
@@ -38,7 +38,7 @@ var errResend = errors.New("outcome unknown: this write may have been delayed, a
 
 // errSentBack is sent as the gRPC status Aborted, after which pymilvus backs off and resends a call, even with retry_on_rate_limit=False.
 // A Status would not do for a delete either. Behind some proxies AsyncMilvusClient passes for the synchronous client, and 3.0.2 does not report one.
-var errSentBack = errors.New("outcome unknown: this write may be a retry, and is sent back so that pymilvus's backoff shows whether it is")
+var errSentBack = errors.New("outcome unknown: this write may be a retry, and is sent back so that the SDK's backoff shows whether it is")
 
 // challengedRequests remembers which requests this gateway has challenged lately. It waits for the record
 // of such a request before it tries the write, and for that of any other only if the write fails.
@@ -69,7 +69,7 @@ func (c *writeCall) asking(op protocol.ChallengeOp) protocol.AskChallenge {
 func (c *writeCall) takeRecord(ctx context.Context) {
 	c.record, c.ended = make(chan protocol.ChallengeFound, 1), make(chan struct{})
 	ask := c.asking(protocol.TakeChallenge)
-	if c.sdk == pythonSDK {
+	if c.sdk.backsOff() {
 		ask.Op = protocol.NoteArrival
 	}
 	go func() { // The gateway bounds each wait.
@@ -111,7 +111,7 @@ func (c *writeCall) recall(ctx context.Context) {
 // nextRecord returns the call's record as it would be if the attempt were sent back now.
 func (c *writeCall) nextRecord() protocol.Challenge {
 	next := c.challenge
-	if next.Answers == 0 || c.sdk == pythonSDK && !next.New {
+	if next.Answers == 0 || c.sdk.backsOff() && !next.New {
 		first := c.Earliest
 		next.FirstSent = 0
 		if c.sendTime != 0 {
@@ -184,6 +184,9 @@ func (c *writeCall) testBackoff(ctx context.Context) error {
 	case protocol.Pass:
 		return nil
 	case protocol.SendBack:
+		if c.sdk == javaSDK {
+			return fmt.Errorf("%w; a client whose retries are off needs a retry ID instead: %.1000s", errSentBack, c.challenge.Reason)
+		}
 		if c.takedown {
 			return fmt.Errorf("%w; _async=True needs a retry ID, and so does AsyncMilvusClient unless a proxy passes on its user agent as user-agent or x-user-agent", errSentBack)
 		}

@@ -97,7 +97,7 @@ func (a arrival) undelayed(sent time.Time) time.Time {
 	return later(a.at.Add(-late), a.pausedSince)
 }
 
-// connect records a Connect call, and returns the client's identifier. Node and Go give a
+// connect records a Connect call, and returns the client's identifier. Node, Java and Go give a
 // send time, and pymilvus its local time.
 func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp, localTime string, a arrival) int64 {
 	state, identifier := clientState{peer: peerOf(ctx)}, rand.Int64N(1<<offsetTagShift)
@@ -106,7 +106,7 @@ func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp,
 	} else if local, err := time.Parse(time.DateTime, localTime); err == nil {
 		state.clock = clientClock{sent: local, arrived: a.undelayed(local)}
 	}
-	if !state.clock.sent.IsZero() {
+	if kind != otherSDK || !state.clock.sent.IsZero() { // With no clock, the offset is zero.
 		offset := withinZoneUnit(state.clock.arrived.UnixMilli() - state.clock.sent.UnixMilli())
 		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
 	}

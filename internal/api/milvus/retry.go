@@ -1,10 +1,12 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -28,7 +30,8 @@ import (
 //  2. If it conflicts with something newer, its caller must show that it is still waiting, and that
 //     the call is no retry. A stock SDK is challenged (see challenge.go). Any other caller is given
 //     a moment to hang up.
-//  3. The write is then tried under what is certain of its age.
+//  3. The write is then tried under what is left in doubt. A call of an unknown SDK may still be a
+//     retry, so its conflict stands, and the error asks for a retry ID.
 //
 // journal/api/what-clients-send.md has the evidence that each client gives.
 const (
@@ -100,7 +103,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		return call, err
 	}
 	identifier, sendTime := header(ctx, "identifier"), header(ctx, "client-request-unixmsec")
-	call.sendTime = millis(sendTime)
+	call.sendTime = cmp.Or(millis(sendTime), retryIDMade(ctx))
 	client := s.clients.observe(ctx, identifier, call.sendTime, call.arrived)
 	call.client, call.Earliest = client, call.arrived.Add(-client.delay)
 	if !client.clockMeasured {
@@ -153,8 +156,21 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		if !hasDeadline || timeout > maxCallTime-time.Minute { // That is the gateway's own limit.
 			call.resentSince = call.arrived.Add(-unknownAge)
 		}
+	case javaSDK: // Its deadline limits each attempt, and nothing limits the call.
+		call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
+	case unknownSDK:
+		call.cannotAnswer()
 	}
 	return call, nil
+}
+
+// cannotAnswer is for a call that may be a retry, and that no challenge could clear. Without a retry ID it is guarded as a retry in every step.
+func (c *writeCall) cannotAnswer() {
+	c.sdk = unknownSDK
+	if c.Expiry == 0 {
+		c.resentSince = time.Time{}
+		c.ResentSince, c.AnyAge = c.arrived.Add(-unknownAge), true
+	}
 }
 
 // allowForLostAttempts dates a call that has a retry ID, if its SDK gives each attempt a new send time.
@@ -162,11 +178,11 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 func (c *writeCall) allowForLostAttempts(ctx context.Context) {
 	sdk, made := sdkOf(ctx), retryIDMade(ctx)
 	switch {
-	case sdk == pythonSDK && made != 0 && c.sendTime != 0:
+	case (sdk.backsOff() || sdk == unknownSDK) && made != 0:
 		// Both times are by the client's clock. The margin spares a relisting that follows its takedown at once.
 		c.idAge = c.sendTime.Time().Sub(made.Time())
 		c.Earliest = c.Earliest.Add(-max(c.idAge-protocol.RaceWindow/2, 0))
-	case sdk == pythonSDK, sdk == goSDK && goRetries(ctx) > 0:
+	case sdk.backsOff(), sdk == unknownSDK, sdk == goSDK && goRetries(ctx) > 0:
 		c.undatedBy = sdk
 	}
 }
@@ -224,9 +240,9 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 		switch since := c.arrived.Add(-protocol.MaxRetryLife); {
 		case c.takedown:
 			c.Sent = 0 // Dated by its first attempt, it would not stop the inserts that were sent while it was being resent.
-		case c.undatedBy == pythonSDK:
-			c.sdk, c.resentSince = pythonSDK, since
-		case c.undatedBy == goSDK:
+		case c.undatedBy.backsOff():
+			c.sdk, c.resentSince = c.undatedBy, since
+		case c.undatedBy != otherSDK:
 			c.ResentSince = since
 		}
 	case c.sdk == nodeSDK && kind == keyedWrite:
@@ -235,9 +251,12 @@ func (c *writeCall) identify(kind writeKind, content uint64) {
 		c.Unique = c.sentAgo() >= nodeBackoff
 	}
 	c.Fingerprint = max(c.request%protocol.FingerprintLimit, 1)
-	if c.sdk == nodeSDK && kind == unkeyedWrite && c.ResentSince.IsZero() {
+	if kind == unkeyedWrite && (c.sdk == nodeSDK || c.Expiry != 0) {
 		// Attempts at these differ in the keys that they write, so they cannot share an ID. No other call has this fingerprint.
-		c.ResentSince = c.Earliest.Add(-2 * transitJitter)
+		c.ID, c.Expiry = [16]byte{}, 0
+		if c.ResentSince.IsZero() {
+			c.ResentSince = c.Earliest.Add(-2 * transitJitter)
+		}
 	}
 }
 
@@ -279,7 +298,7 @@ func (c *writeCall) worstCase() shardclient.Retry {
 
 // nameOf returns the shardclient.Retry.Name of an attempt's first step. An unkeyed call may make several writes, so it has none.
 func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
-	if c.sdk == pythonSDK && !c.Unkeyed {
+	if c.sdk.backsOff() && !c.Unkeyed {
 		binary.LittleEndian.PutUint64(name[:], attempt)
 		binary.LittleEndian.PutUint64(name[8:], c.request)
 	}
@@ -289,7 +308,7 @@ func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
 // submit takes a write through the three steps, and returns the error to report. It calls write with each guard.
 func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) error) error {
 	defer c.leave()
-	if c.sdk != otherSDK && c.server.challenged.has(c.client.key, c.request) {
+	if c.sdk.answersChallenges() && c.server.challenged.has(c.client.key, c.request) {
 		c.recall(ctx)
 	} else if !c.resentSince.IsZero() {
 		c.takeRecord(ctx) // even if the write applies, or a later call would inherit the record
@@ -299,7 +318,7 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 		if !errors.Is(err, shardclient.ErrSuperseded) {
 			return c.report(ctx, err)
 		}
-		if c.sdk != otherSDK {
+		if c.sdk.answersChallenges() {
 			c.recall(ctx)
 		}
 		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.Invalid
@@ -313,6 +332,9 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 	}
 	err := write(c.verified())
 	c.stopped = errors.Is(err, shardclient.ErrSuperseded) && (!c.ResentSince.IsZero() || c.Unique)
+	if c.stopped && c.sdk == unknownSDK {
+		err = fmt.Errorf("a new call of this kind looks like a retry, and needs a retry ID that says when it was made: %w", err)
+	}
 	c.challenge.Reason = ""
 	return c.report(ctx, err)
 }
@@ -320,11 +342,11 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 // verify is the second step. It returns the reply to the attempt, or nil if the write may go on.
 func (c *writeCall) verify(ctx context.Context) error {
 	switch {
-	case c.sdk == otherSDK || c.waiting:
+	case !c.sdk.answersChallenges() || c.waiting:
 		if c.timedOut || wait.Sleep(ctx, closeWait) != nil {
 			return errResent(c.challenge.Reason)
 		}
-	case c.sdk == pythonSDK:
+	case c.sdk.backsOff():
 		if err := c.testBackoff(ctx); err != nil {
 			return err
 		}
@@ -345,7 +367,7 @@ func (c *writeCall) verified() shardclient.Retry {
 	retry := c.Retry
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
-	if c.sdk != pythonSDK && c.sdk != goSDK {
+	if !c.sdk.backsOff() && c.sdk != goSDK {
 		if slack := c.client.slack; slack > transitJitter && slack <= c.maxSlack() {
 			// These attempts measure no round trip, so requests that have become late may have been held
 			// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
@@ -399,7 +421,7 @@ func (c *writeCall) report(ctx context.Context, err error) error {
 		return err
 	}
 	overloaded := failure.CodeOf(err) == failure.Overloaded
-	if c.sdk == pythonSDK && ctx.Err() == nil {
+	if c.sdk.backsOff() && ctx.Err() == nil {
 		c.recall(ctx)
 		if overloaded {
 			c.followOverload(ctx)
@@ -411,7 +433,7 @@ func (c *writeCall) report(ctx context.Context, err error) error {
 		}
 	}
 	resent := !c.resentSince.IsZero() && (!c.challenge.New || c.challenge.Shared) || c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff
-	if resent || c.stopped || c.challenge.Partial {
+	if resent || c.sdk == unknownSDK || c.stopped || c.challenge.Partial {
 		err = inDoubt(err)
 	}
 	return judged{err}
@@ -453,11 +475,10 @@ func errResent(reason string) error {
 //
 // With one, a write applies at most once. If it says when it was made, a pymilvus write is also spared the challenge,
 // which takes it from about 20 ms to 130 (journal/bugs/bug-032-identical-retries.md). It is optional because only the caller
-// knows which attempts are one call. Send one with any write that names its keys and may be resent. See journal/api/api.md.
+// knows which attempts are one call. Send one with any write that may be resent. See journal/api/api.md.
 func retryIDOf(ctx context.Context) (retry shardclient.Retry, err error) {
 	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
-	// This is the only metadata that pymilvus lets a call set.
-	if fields, ok := strings.CutPrefix(header(ctx, "client-request-id"), requestIDPrefix); ok {
+	if fields, ok := strings.CutPrefix(requestID(ctx), requestIDPrefix); ok {
 		id, expiry, _ = strings.Cut(fields, ":")
 		expiry, _, _ = strings.Cut(expiry, ":")
 	} else if id == "" {
@@ -472,12 +493,17 @@ func retryIDOf(ctx context.Context) (retry shardclient.Retry, err error) {
 	return retry, invalid("a retry ID must be 32 hex digits, and have an expiry in Unix milliseconds")
 }
 
+// requestID returns the only metadata that pymilvus and the Java SDK let a call set. They spell it differently.
+func requestID(ctx context.Context) string {
+	return cmp.Or(header(ctx, "client-request-id"), header(ctx, "client_request_id"))
+}
+
 // requestIDPrefix begins a request ID of the form "tidewater-retry:ID:EXPIRY:MADE", whose last field is optional.
 const requestIDPrefix = "tidewater-retry:"
 
 // retryIDMade returns when the client made the retry ID in its request ID, by its own clock, or 0.
 func retryIDMade(ctx context.Context) hlc.Timestamp {
-	fields, ok := strings.CutPrefix(header(ctx, "client-request-id"), requestIDPrefix)
+	fields, ok := strings.CutPrefix(requestID(ctx), requestIDPrefix)
 	if parts := strings.SplitN(fields, ":", 3); ok && len(parts) == 3 {
 		return millis(parts[2])
 	}

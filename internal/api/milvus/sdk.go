@@ -9,19 +9,30 @@ import (
 	"google.golang.org/grpc"
 )
 
-// sdk is a stock client that resends calls by itself.
+// sdk is a kind of client, by how it resends calls.
 type sdk int
 
 // An identifier holds these numbers, so they must not change.
 const (
+	// otherSDK is a caller that resends nothing by itself: a REST client, or a bare gRPC stub.
+	// In an identifier it stands for any SDK that is not listed here.
 	otherSDK sdk = iota
 	pythonSDK
 	// asyncPythonSDK is AsyncMilvusClient, which is pythonSDK except that it never resends a delete.
 	asyncPythonSDK
 	nodeSDK
 	goSDK
+	javaSDK
+	// unknownSDK may resend any call, and has no known way to show that one is new.
+	unknownSDK
 	sdks // their number
 )
+
+// backsOff reports whether an SDK's retries show only in its backoff, which is protocol.Backoff.
+func (k sdk) backsOff() bool { return k == pythonSDK || k == javaSDK }
+
+// answersChallenges reports whether an SDK can be made to send a call again.
+func (k sdk) answersChallenges() bool { return k != otherSDK && k != unknownSDK }
 
 // connectingSDK names the SDK that makes a Connect call. Its identifier then says so to every
 // gateway, even through a proxy that replaces the user agent.
@@ -34,8 +45,10 @@ func connectingSDK(ctx context.Context, sdkType string) sdk {
 		return pythonSDK
 	case "nodejs":
 		return nodeSDK
-	case "GoMilvusClient":
+	case "GoMilvusClient", "Golang":
 		return goSDK
+	case "Java":
+		return javaSDK
 	}
 	return otherSDK
 }
@@ -49,6 +62,8 @@ func sdkByAgent(ctx context.Context) sdk {
 		return pythonSDK
 	case strings.HasPrefix(agent, "grpc-node"):
 		return nodeSDK
+	case strings.HasPrefix(agent, "grpc-java"):
+		return javaSDK
 	}
 	return otherSDK
 }
@@ -63,11 +78,16 @@ func sdkOf(ctx context.Context) sdk {
 	if kind == otherSDK {
 		kind = sdkByAgent(ctx)
 	}
+	// Node does not wait for Connect, and older Java SDKs do not repeat the identifier that it gives.
+	known := kind != otherSDK && identifier != "" || kind == javaSDK
+	if kind == nodeSDK {
+		known = header(ctx, "client-request-unixmsec") != ""
+	}
 	switch method, _ := grpc.Method(ctx); {
-	case kind == nodeSDK && header(ctx, "client-request-unixmsec") == "":
-		return otherSDK
-	case kind != nodeSDK && identifier == "": // Only Node does not wait for Connect.
-		return otherSDK
+	case !known && identifier == "" && header(ctx, "grpc-previous-rpc-attempts") == "":
+		return otherSDK // A bare stub resends only under a gRPC retry policy, which marks its retries.
+	case !known:
+		return unknownSDK
 	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"):
 		return otherSDK
 	case kind == asyncPythonSDK:

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -170,17 +172,19 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	}
 	call.takedown = true
 	keys, _, sufficient := which.Keys()
-	switch {
-	case sufficient:
+	pastedByJava := call.sdk == javaSDK && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
+	if pastedByJava {
+		// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
+		call.cannotAnswer()
+	}
+	if sufficient {
 		call.setFormerID(c, keys, nil)
 		call.identify(keyedWrite, hashKeys(c, keys))
-	case call.Expiry != 0:
-		return nil, unsupported("a retry ID on a delete that does not simply list its keys")
-	default:
+	} else {
 		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
 	}
 	var start *firstSnapshot
-	if !sufficient && call.sdk != otherSDK {
+	if !sufficient && (call.sdk != otherSDK || !call.ResentSince.IsZero()) {
 		start = s.takeFirstSnapshot(ctx, c, call.arrived)
 		defer start.stop()
 	}
@@ -214,6 +218,9 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		return result, nil
+	}
+	if call.stopped && pastedByJava {
+		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
 	}
 	return result, err
 }

@@ -147,8 +147,6 @@ func (c *sdkClient) connect(ctx context.Context, index int) bool {
 		info.SdkType, info.LocalTime = "Python", time.Now().Format("2006-01-02 15:04:05.000000")
 	} else {
 		ctx = withSendTime(ctx)
-	}
-	if c.proxy != nil && !c.sdk.isPython() { // Nothing else says which SDK it is.
 		info.SdkType = map[SDK]string{NodeSDK: "nodejs", GoSDK: "GoMilvusClient"}[c.sdk]
 	}
 	reply, err := c.connection.api.Connect(ctx, &milvuspb.ConnectRequest{ClientInfo: info})
