@@ -1,4 +1,5 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
+# The tests of the Java SDK are skipped without a JDK and Maven.
 # Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
@@ -57,7 +58,9 @@ lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other ma
 	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
-tools: $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/venv/installed test/sdk/node_modules/installed
+HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
+tools: $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 clean:
 	rm -rf bin $(TOOLS) test/sdk/node_modules
@@ -74,6 +77,15 @@ $(TOOLS)/staticcheck: tools/staticcheck/go.mod
 $(TOOLS)/goclient.test: $(wildcard test/sdk/goclient/*)
 	CGO_ENABLED=0 go -C test/sdk/goclient test -c -vet=off -o $@
 	@touch $@
+
+$(TOOLS)/oldgo: $(wildcard test/sdk/oldgo/*)
+	CGO_ENABLED=0 go -C test/sdk/oldgo build -o $@
+	@touch $@
+
+$(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
+	rm -rf $(@D)
+	mvn --quiet --batch-mode -f test/sdk/java/pom.xml dependency:copy-dependencies -DoutputDirectory=$(@D)/lib
+	javac -proc:none -cp '$(@D)/lib/*' -d $(@D) $<
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt

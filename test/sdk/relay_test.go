@@ -126,3 +126,14 @@ func (r *relay) breakAndSwitch(gateway string) {
 	}
 	r.gateway, r.conns, r.held, r.backlog = gateway, nil, [2]bool{}, [2][]segment{}
 }
+
+// deliver lets through the first n bytes that were withheld, and goes on holding the rest.
+func (r *relay) deliver(d direction, n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for n > 0 {
+		s := r.backlog[d][0]
+		s.to.Write(s.data)
+		n, r.backlog[d] = n-len(s.data), r.backlog[d][1:]
+	}
+}

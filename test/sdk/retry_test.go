@@ -30,6 +30,8 @@ var drivers = map[string][]string{
 	"node_slow":      {"node", "retry_driver.js", "-3600000"},
 	"node_fast":      {"node", "retry_driver.js", "3600000"},
 	"go":             {goSDK, "-test.run", "TestRetryDriver", "-drive"},
+	"go_2_4":         {oldGo},
+	"java":           {"java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", javaSDK + ":" + javaSDK + "/lib/*", "Driver"},
 }
 
 // Each SDK writes through a relay that loses or delays its traffic, while a moderator works over REST.
@@ -43,7 +45,9 @@ func TestRetriesDoNotUndoLaterWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSeller(t, gateways, name, argv)
-			s.delayedUpsert(1)
+			if name != "go_2_4" { // It gives no send time, so nothing shows a delay (bug 40).
+				s.delayedUpsert(1)
+			}
 			s.lostInsertReply("insert", 2)
 			s.lostInsertReply("upsert", 3)
 			s.lostInsertReplyAndNoDelete(4)
@@ -412,6 +416,12 @@ type driver struct {
 func startDriver(t *testing.T, gateway string, argv []string) *driver {
 	if argv[0] == goSDK && run(t, nil, goSDK, "-test.list", "TestRetryDriver") == "" {
 		require(t, goSDK+" with TestRetryDriver")
+	}
+	switch argv[0] {
+	case oldGo:
+		require(t, oldGo)
+	case "java":
+		require(t, javaSDK+"/Driver.class")
 	}
 	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), "TIDEWATER_GATEWAYS="+gateway), t.Output()

@@ -23,6 +23,8 @@ const (
 	python  = "../../.tools/venv/bin/python"
 	nodeSDK = "node_modules/@zilliz/milvus2-sdk-node"
 	goSDK   = "../../.tools/goclient.test"
+	oldGo   = "../../.tools/oldgo"
+	javaSDK = "../../.tools/java"
 )
 
 // -vectordbbench shows that VectorDBBench runs unmodified; it has found no bug in the server, and no other gain was
@@ -96,10 +98,11 @@ func TestVectorDBBench(t *testing.T) {
 	}
 }
 
+// require skips the test if an SDK is not installed, or fails it in CI.
 func require(t *testing.T, paths ...string) {
 	for _, path := range paths {
 		if _, err := os.Stat(path); err != nil && os.Getenv("CI") == "" {
-			t.Skipf(`%s is missing; "make test" installs the SDKs`, path)
+			t.Skipf(`%s is missing; "make test" installs the SDKs, and needs a JDK and Maven for the Java one`, path)
 		} else if err != nil {
 			t.Fatal(err)
 		}

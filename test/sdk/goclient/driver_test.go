@@ -2,6 +2,7 @@ package goclient
 
 import (
 	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/milvus-io/milvus/client/v2/entity"
+	"github.com/milvus-io/milvus/client/v2/index"
 	milvus "github.com/milvus-io/milvus/client/v2/milvusclient"
 )
 
@@ -39,6 +42,10 @@ func TestRetryDriver(t *testing.T) {
 			_, err = client.Insert(ctx, row.WithInt64Column("id", []int64{key}))
 		case "upsert":
 			_, err = client.Upsert(ctx, row.WithInt64Column("id", []int64{key}))
+		case "delete_key":
+			_, err = client.Delete(ctx, milvus.NewDeleteOption(name).WithStringIDs("id", []string{argument}))
+		default:
+			err = define(ctx, client, verb, name)
 		}
 		if err == nil {
 			fmt.Println("result: ok")
@@ -46,4 +53,28 @@ func TestRetryDriver(t *testing.T) {
 			fmt.Printf("result: %q\n", err)
 		}
 	}
+}
+
+// define changes a collection's definition.
+func define(ctx context.Context, client *milvus.Client, verb, name string) (err error) {
+	switch verb {
+	case "create":
+		err = client.CreateCollection(ctx, milvus.NewCreateCollectionOption(name, entity.NewSchema().
+			WithField(entity.NewField().WithName("id").WithDataType(entity.FieldTypeInt64).WithIsPrimaryKey(true)).
+			WithField(entity.NewField().WithName("tag").WithDataType(entity.FieldTypeInt64)).
+			WithField(entity.NewField().WithName("vector").WithDataType(entity.FieldTypeFloatVector).WithDim(2))))
+	case "drop":
+		err = client.DropCollection(ctx, milvus.NewDropCollectionOption(name))
+	case "load":
+		_, err = client.LoadCollection(ctx, milvus.NewLoadCollectionOption(name))
+	case "release":
+		err = client.ReleaseCollection(ctx, milvus.NewReleaseCollectionOption(name))
+	case "create_index":
+		_, err = client.CreateIndex(ctx, milvus.NewCreateIndexOption(name, "vector", index.NewAutoIndex(entity.L2)).WithIndexName("vector"))
+	case "drop_index":
+		err = client.DropIndex(ctx, milvus.NewDropIndexOption(name, "vector"))
+	default:
+		err = fmt.Errorf("no such verb: %s", verb)
+	}
+	return err
 }
