@@ -27,6 +27,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 var (
@@ -124,7 +125,11 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 	for attempt := 0; ; attempt++ {
 		i := c.choose()
 		round := min(attempt/len(c.gateways), 5)
-		failed := c.attempt(ctx, c.gateways[i], probeWait<<round, method, request, reply)
+		sending := ctx
+		if effect != reads && !doubt {
+			sending = firstattempt.Mark(ctx)
+		}
+		failed := c.attempt(sending, c.gateways[i], probeWait<<round, method, request, reply)
 		if failed == nil {
 			return nil
 		}

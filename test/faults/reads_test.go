@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // getsByDirectory breaks the gateways that hold the directory of keys and the query
@@ -88,7 +89,7 @@ func gatewayReadiness(r *run) {
 
 // connect opens a new connection that never retries, and finds the recorded collection's name.
 func (r *run) connect(address string) (api milvuspb.MilvusServiceClient, collection string) {
-	conn, err := grpc.NewClient(address, append(r.admin.DialOptions(), grpc.WithNoProxy())...)
+	conn, err := grpc.NewClient(address, append(r.admin.DialOptions(), grpc.WithNoProxy(), firstattempt.DialOption())...)
 	r.must(err)
 	r.Cleanup(func() { r.must(conn.Close()) })
 	api = milvuspb.NewMilvusServiceClient(conn)

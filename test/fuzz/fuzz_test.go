@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 var (
@@ -109,7 +110,7 @@ func runRound(t *testing.T, actions []action, seed uint64, length time.Duration)
 	r := &round{actions: actions, counts: map[string]int{}}
 	r.cluster = localtest.Start(t, local.Options{Dir: dir, Binary: *binary, Meta: 1, Env: []string{"TIDEWATER_SEAL=" + policy}})
 	for _, address := range r.cluster.Gateways {
-		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), firstattempt.DialOption(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))
 		if err != nil {
 			t.Fatal(err)

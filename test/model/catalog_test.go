@@ -24,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // api calls one gateway, once for each call, which the Go client does not.
@@ -33,7 +34,7 @@ type api struct {
 }
 
 func dialAPI(t *testing.T, addr string) api {
-	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()), firstattempt.DialOption())
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return api{t, milvuspb.NewMilvusServiceClient(conn)}

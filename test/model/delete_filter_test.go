@@ -14,11 +14,12 @@ import (
 	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // milvusStub connects to one gateway, for calls that the Go client does not make.
 func milvusStub(t *testing.T, gateway string) milvuspb.MilvusServiceClient {
-	conn, err := grpc.NewClient(gateway, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := grpc.NewClient(gateway, grpc.WithTransportCredentials(insecure.NewCredentials()), firstattempt.DialOption())
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return milvuspb.NewMilvusServiceClient(conn)

@@ -53,8 +53,18 @@ def live_keys(k, name="c", gateway=0):
     return sorted(int(r["id"]) for r in reply["data"]) if reply.get("code") == 0 else None
 
 
+class FirstAttempts(grpc.UnaryUnaryClientInterceptor):
+    def intercept_unary_unary(self, proceed, details, request):
+        return proceed(details._replace(metadata=[*(details.metadata or []), ("tidewater-first-attempt", "true")]), request)
+
+
+def plain_channel(address, options=None):
+    """A channel whose calls say that they are no retries."""
+    return grpc.intercept_channel(grpc.insecure_channel(address, options), FirstAttempts())
+
+
 def stub_of(k, gateway=0):
-    return MilvusServiceStub(grpc.insecure_channel(k.gateways[gateway]))
+    return MilvusServiceStub(plain_channel(k.gateways[gateway]))
 
 
 def upsert_request(key, dynamic=b"{}", name="c"):

@@ -9,7 +9,7 @@ from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc, schema_pb2
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import S3Request, background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
+from scenarios import plain_channel, S3Request, background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
 
 pytestmark = pytest.mark.cores(6)
 
@@ -261,7 +261,7 @@ class Writer(threading.Thread):
 
     def __init__(self, cluster, name="c", dimension=768, rate=10_000, keys=40_000, batch=250):
         super().__init__(daemon=True)
-        self.stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(cluster.gateways[0]))
+        self.stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(cluster.gateways[0]))
         self.rate, self.batch, self.acknowledged, self.errors, self.stopping = rate, batch, [], [], False
         random, self.requests = np.random.default_rng(1), []
         for first in range(0, keys, batch):
@@ -820,7 +820,7 @@ def test_counts_go_on_after_many_upserts_without_the_meta_nodes(up):
     a second are sent for 10 s. With the meta node up, all are answered. So must they be with it down, when nothing is sealed."""
     k = up(gateways=1)
     create(client := k.client(), shards=2)
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(k.gateways[0]))
     count = milvus_pb2.QueryRequest(collection_name="c", output_fields=["count(*)"], consistency_level=common_pb2.Bounded)
     upsert = milvus_pb2.UpsertRequest(collection_name="c", num_rows=10_000)
     upsert.fields_data.add(field_name="id", type=schema_pb2.Int64).scalars.long_data.data.extend(range(10_000))
@@ -854,7 +854,7 @@ def test_inserts_go_on_during_a_backfill_of_identical_vectors(up):
     for 5 s. With distinct vectors the longest gap is about 0.1 s."""
     k, dimension, batch = up(gateways=1), 128, 2000
     create(k.client(), dimension=dimension)
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(k.gateways[0]))
     values = np.full((batch, dimension), 0.3, "f4")
     values[::200] = np.random.default_rng(0).random((10, dimension))
     vector = schema_pb2.FieldData(field_name="vector", type=schema_pb2.FloatVector)

@@ -3,7 +3,6 @@ import os, random, re, signal, time
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
-import grpc
 import numpy as np
 import pytest
 from pymilvus import DataType
@@ -11,7 +10,7 @@ from pymilvus.client.prepare import Prepare
 from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import bare_schema, metric
+from scenarios import plain_channel, bare_schema, metric
 
 pytestmark = pytest.mark.cores(6)
 
@@ -200,7 +199,7 @@ def test_deletes_of_overlong_keys_unseat_no_leader(up):
     is broken. No row can have such a key, so the calls are refused or do nothing. The shard keeps its leader, and others' deletes go on."""
     k = up()
     string_keys(k, 100)
-    channel = grpc.insecure_channel(k.gateways[0], options=[("grpc.max_send_message_length", -1)])
+    channel = plain_channel(k.gateways[0], options=[("grpc.max_send_message_length", -1)])
     delete = channel.unary_unary("/milvus.proto.milvus.MilvusService/Delete")
 
     def send(n):
@@ -266,7 +265,7 @@ def test_takedown_of_a_large_category_under_searches(up):
     vectors = np.random.default_rng(1).standard_normal((1_200_000, 16), "f4")
     vectors[:1_000_000, 0] += 8
     cluster.load("c", vectors)
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(cluster.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(cluster.gateways[0]))
     searches = [Prepare.search_requests_with_expr("c", "vector", {}, 10, data=[v.tolist()], consistency_level="Bounded") for v in vectors[:500]]
     assert stub.Search(searches[0], timeout=8).status.code == 0, "set-up: the search is not valid"
     began, calls, deleted = time.monotonic(), [], []
@@ -302,7 +301,7 @@ def test_counts_beside_a_backlog_fit_in_memory(up):
     cluster = up(gateways=1)
     create(cluster.client(), dimension=16)
     cluster.load("c", np.random.default_rng(1).standard_normal((50_000, 16), "f4"))
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(cluster.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(cluster.gateways[0]))
     count = milvus_pb2.QueryRequest(collection_name="c", output_fields=["count(*)"], consistency_level=common_pb2.Bounded)
     assert stub.Query(count, timeout=8).status.code == 0, "set-up: the count is not valid"
     cluster.failpoint(["index-1"], "index/job", "sleep 5s")  # only so that the test does not race the seal
@@ -319,7 +318,7 @@ def test_flood_of_large_deletes_fits_in_memory(up):
     cluster = up(stream=1, gateways=1)
     create(cluster.client(), dimension=16)
     cluster.load("c", np.random.default_rng(1).standard_normal((50_000, 16), "f4"))
-    delete = grpc.insecure_channel(cluster.gateways[0]).unary_unary("/milvus.proto.milvus.MilvusService/Delete")
+    delete = plain_channel(cluster.gateways[0]).unary_unary("/milvus.proto.milvus.MilvusService/Delete")
     lists = (list(range(n * 100_000, (n + 1) * 100_000)) for n in range(10, 110))
     requests = [milvus_pb2.DeleteRequest(collection_name="c", expr=f"id in {keys}").SerializeToString() for keys in lists]
     end, sent = time.monotonic() + 30, []
@@ -340,7 +339,7 @@ def test_takedowns_pass_while_large_deletes_are_refused(up):
     k = up(stream=1, gateways=1)
     create(client := k.client())
     client.insert("c", [row(key) for key in range(10)])
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(k.gateways[0]))
     request = lambda n: milvus_pb2.DeleteRequest(collection_name="c", expr=f"id in {list(range(n * 100_000, (n + 1) * 100_000))}")
     delete = lambda n: stub.Delete(request(n), timeout=30).status
     k.signal("index-1", SIGSTOP)
@@ -363,7 +362,7 @@ def test_delete_by_filter_waits_for_a_slow_seal(up):
     k = up(stream=1, gateways=1)
     create(client := k.client())
     client.insert("c", [row(key) for key in range(20_000)])
-    stub = milvus_pb2_grpc.MilvusServiceStub(grpc.insecure_channel(k.gateways[0]))
+    stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(k.gateways[0]))
     delete = lambda expr: stub.Delete(milvus_pb2.DeleteRequest(collection_name="c", expr=expr), timeout=40)
     k.signal("index-1", SIGSTOP)
     refused = any(delete(f"id in {list(range(n * 250_000, (n + 1) * 250_000))}").status.code for n in range(1, 41))

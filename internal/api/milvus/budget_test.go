@@ -19,6 +19,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
@@ -50,6 +51,7 @@ func startAPI(t *testing.T, g Gateway) (*server, func(name string, body []byte) 
 		}
 		request, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+listener.Addr().String()+path, bytes.NewReader(body))
 		request.Header.Set("Content-Type", "application/grpc")
+		request.Header.Set(firstattempt.Header, "true")
 		response, err := transport.RoundTrip(request)
 		if err != nil {
 			t.Fatal(err)

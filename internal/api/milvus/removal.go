@@ -72,6 +72,9 @@ func (r removal) check(made uint64, earlier []catalog.Drop) error {
 
 // mayPrecede compares versions of the catalog, so it does not matter whether the gateways' clocks agree.
 func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
+	if r.retry.RepeatsOnly { // A drop with no name stands for those that the catalog has forgotten.
+		earlier = slices.DeleteFunc(slices.Clone(earlier), func(d catalog.Drop) bool { return d.Name == "" })
+	}
 	if !r.retry.ResentSince.IsZero() && len(earlier) > 0 {
 		// Its first attempt may be of any age. That would cover the making of every
 		// collection, so it is stopped only if that attempt may have applied.
@@ -135,6 +138,7 @@ func (a addition) checkNote(c *collection, note string) error {
 	if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
 		return nil
 	}
+	last.Name = c.Name
 	return a.check([]catalog.Drop{last})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // A resent or late write must not undo a later one. The shards decide whether it would (see
@@ -160,6 +161,10 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		call.resentSince, call.anyAge = call.arrived.Add(-unknownAge), true
 	case unknownSDK:
 		call.cannotAnswer()
+	case otherSDK:
+		if isUnmarkedStub(ctx) {
+			call.ResentSince, call.RepeatsOnly = call.arrived, true
+		}
 	}
 	return call, nil
 }
@@ -332,7 +337,10 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 	}
 	err := write(c.verified())
 	c.stopped = errors.Is(err, shardclient.ErrSuperseded) && (!c.ResentSince.IsZero() || c.Unique)
-	if c.stopped && c.sdk == unknownSDK {
+	switch {
+	case c.stopped && c.RepeatsOnly:
+		err = fmt.Errorf("a new call that repeats an earlier one needs a retry ID, or the metadata \"%s: true\": %w", firstattempt.Header, err)
+	case c.stopped && c.sdk == unknownSDK:
 		err = fmt.Errorf("a new call of this kind looks like a retry, and needs a retry ID that says when it was made: %w", err)
 	}
 	c.challenge.Reason = ""

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // sdk is a kind of client, by how it resends calls.
@@ -14,7 +16,7 @@ type sdk int
 
 // An identifier holds these numbers, so they must not change.
 const (
-	// otherSDK is a caller that resends nothing by itself: a REST client, or a bare gRPC stub.
+	// otherSDK is a caller that is no SDK: a REST client, or a bare gRPC stub.
 	// In an identifier it stands for any SDK that is not listed here.
 	otherSDK sdk = iota
 	pythonSDK
@@ -85,8 +87,8 @@ func sdkOf(ctx context.Context) sdk {
 	}
 	switch method, _ := grpc.Method(ctx); {
 	case !known && identifier == "" && header(ctx, "grpc-previous-rpc-attempts") == "":
-		return otherSDK // A bare stub resends only under a gRPC retry policy, which marks its retries.
-	case !known:
+		return otherSDK
+	case !known: // It has called Connect, or a gRPC retry policy is resending it.
 		return unknownSDK
 	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"):
 		return otherSDK
@@ -94,6 +96,13 @@ func sdkOf(ctx context.Context) sdk {
 		return pythonSDK
 	}
 	return kind
+}
+
+// isUnmarkedStub reports whether a caller that is otherSDK uses gRPC, and does not say that this attempt is its call's first.
+// An SDK that never calls Connect looks the same. HTTP clients do not resend a POST.
+func isUnmarkedStub(ctx context.Context) bool {
+	_, isGRPC := grpc.Method(ctx)
+	return isGRPC && header(ctx, firstattempt.Header) != "true"
 }
 
 // isPython reports whether a call comes from either of pymilvus's clients.

@@ -106,7 +106,7 @@ func TestOnlyAnSDKNeedsAFilterOrALimit(t *testing.T) {
 	api := milvuspb.NewMilvusServiceClient(dial(t, g))
 	for name, ctx := range callers(t, api) {
 		reply, err := api.Query(ctx, &milvuspb.QueryRequest{CollectionName: "items"})
-		if err != nil || (reply.Status.Code == 0) != strings.HasPrefix(name, "plain") {
+		if err != nil || (reply.Status.Code == 0) != (strings.HasPrefix(name, "plain") || name == "Golang") { // That SDK writes "id in []".
 			t.Errorf("%s: a query for every row gave %v, %v", name, reply, err)
 		}
 	}

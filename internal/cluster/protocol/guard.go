@@ -59,6 +59,9 @@ type GuardFlags struct {
 	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
 	// before ResentSince whose key has been written again, and a gap before that time in the shard's durable record.
 	AnyAge bool
+	// RepeatsOnly narrows ResentSince to the second rule, and to the calls that are on record, at any age.
+	// It is for a caller that may never resend anything, and whose relistings must not fail.
+	RepeatsOnly bool
 	// GapsSince, unless zero, is a time before which the call cannot have begun. A gap counts from then on, even before ResentSince.
 	// It then counts against a takedown only if all its keys are known to have been deleted since, and one may have been written again.
 	GapsSince hlc.Timestamp
@@ -81,8 +84,8 @@ type GuardFlags struct {
 	DryRun bool
 }
 
-func (f *GuardFlags) all() [8]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique}
+func (f *GuardFlags) all() [9]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
 }
 
 // Encode implements codec.Encoder.
@@ -91,13 +94,13 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.ResentSince))
 	w.Uint(uint64(g.Watched))
 	w.Uint(g.Fingerprint)
-	var bits byte
+	var bits uint64
 	for i, flag := range g.all() {
 		if *flag {
 			bits |= 1 << i
 		}
 	}
-	w.Byte(bits)
+	w.Uint(bits)
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
 }
@@ -105,7 +108,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (g *Guard) Decode(r *codec.Reader) {
 	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
-	bits := r.Byte()
+	bits := r.Uint()
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}

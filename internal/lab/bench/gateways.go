@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 const (
@@ -58,7 +59,7 @@ func dialGateways(target Target, failover bool) (*gateways, error) {
 		return nil, errors.New("no server address was given")
 	}
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
-	options := append(target.Caller.DialOptions(), grpc.WithDisableRetry(),
+	options := append(target.Caller.DialOptions(), grpc.WithDisableRetry(), firstattempt.DialOption(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: callTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))

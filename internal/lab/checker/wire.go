@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 // gateway turns calls into the requests that stock Milvus clients send.
@@ -37,7 +38,7 @@ func dial(address, collection string, caller auth.Caller) (*gateway, error) {
 		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
 		MinConnectTimeout: 2 * time.Second,
 	}
-	conn, err := grpc.NewClient(address, append(caller.DialOptions(), grpc.WithConnectParams(eager), grpc.WithNoProxy())...)
+	conn, err := grpc.NewClient(address, append(caller.DialOptions(), grpc.WithConnectParams(eager), grpc.WithNoProxy(), firstattempt.DialOption())...)
 	return &gateway{conn: conn, api: milvuspb.NewMilvusServiceClient(conn), collection: collection, rest: newREST(address, collection, caller)}, err
 }
 

@@ -53,7 +53,11 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 			return true
 		}
 	}
-	if g.ResentSince != 0 {
+	if g.RepeatsOnly {
+		if c.isRecordedRepeat(g, inserted, deleted) {
+			return true
+		}
+	} else if g.ResentSince != 0 {
 		since := g.ResentSince
 		if g.AnyAge || g.Unkeyed {
 			since = 0
@@ -153,6 +157,13 @@ func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, s
 		likely = since
 	}
 	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely) && !c.isFirstTakedown(deleted, likely)) || c.mayRepeatFromGap(deleted)
+}
+
+// isRecordedRepeat is repeats for a call that is taken to be new unless an identical one is on record.
+func (c *lateCheck) isRecordedRepeat(g *protocol.Guard, inserted, deleted []schema.Key) bool {
+	remembered, _ := c.find(appliedCalls, g.Fingerprint, 0)
+	applied := max(remembered.time, c.recorded(appliedCalls))
+	return applied != 0 && (g.Unkeyed || c.changed(inserted, deleted, applied))
 }
 
 // isFirstTakedown reports whether a takedown has a key with no delete on record, and every delete after likely is on record.
