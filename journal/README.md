@@ -38,6 +38,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Drops and other catalog changes](handoff/catalog-changes.md)
 - [A panic in one collection](handoff/panics.md)
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
+- [One rule for restores, which never orders two histories](handoff/restore-rule.md)
 
 ## Searching
 

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -20,11 +21,15 @@ func main() {
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), forceCommand(), clusterVersionCommand())
-	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand())
+	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), retireCommand())
 	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
-	if stop(); err != nil {
+	stop()
+	if errors.Is(err, errHeldForOthers) {
+		os.Exit(heldStatus)
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

@@ -185,7 +185,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [146](bug-146-delete-by-filter-outlives-its-retry.md) | The first attempt at a delete by filter outlived its retry, and erased a later insert | partly fixed |
 | [147](bug-147-election-during-a-large-insert.md) | An insert of 60 MB now and then caused an election | fixed |
 | [148](bug-148-identical-calls-from-several-threads.md) | Identical honest calls from several threads of one pymilvus client fail | partly fixed |
-| [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | partly fixed |
+| [149](bug-149-order-of-write-and-takedown-unrecorded.md) | A restore leaves out a relisted row if its order after the takedown could not be recorded | fixed |
 | [150](bug-150-store-put-back-just-before-a-view.md) | Rows are lost if the store is swapped just before a view's put, and the query nodes then restart | fixed |
 | [151](bug-151-query-node-with-slow-reads.md) | Counts and queries with a limit wait 0.25 s for a query node whose reads are slow but whose link is not | fixed |
 | [152](bug-152-saturated-store-after-a-pause.md) | After a pause of the store, reads of vectors keep it saturated, and nearly all of them fail | fixed |
@@ -257,8 +257,8 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | open |
 | [215](bug-215-import-overwrote-auto-ids.md) | An import overwrote rows that were inserted with auto IDs while it ran | fixed |
 | [216](bug-216-failback-lost-a-row-silently.md) | A restore from another cluster left out live rows, and said that they were deleted since | fixed |
-| [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignores the takedowns of its original in another cluster | open |
-| [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | open |
+| [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignores the takedowns of its original in another cluster | fixed |
+| [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | fixed |
 | [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
 | [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
@@ -292,17 +292,18 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | partly fixed |
 | [260](bug-260-delete-by-filter-stopped-by-another.md) | A new delete by filter gives up half done when another caller's identical delete ends | open |
 | [244](bug-244-older-foreign-backup-removed-live-rows.md) | An older backup from another cluster removed live rows from every later restore | fixed |
-| [246](bug-246-lost-write-overrules-a-takedown.md) | A write that a rollback lost overrules a takedown in a restore | partly fixed |
-| [247](bug-247-backup-made-during-an-undone-rollback.md) | A restore undoes a takedown after machines are rolled back and then forward | partly fixed |
-| [248](bug-248-lost-copy-after-a-second-rollback.md) | A lost test copy's old deletes remove live rows after a second rollback | open |
+| [246](bug-246-lost-write-overrules-a-takedown.md) | A write that a rollback lost overrules a takedown in a restore | fixed |
+| [247](bug-247-backup-made-during-an-undone-rollback.md) | A restore undoes a takedown after machines are rolled back and then forward | fixed |
+| [248](bug-248-lost-copy-after-a-second-rollback.md) | A lost test copy's old deletes remove live rows after a second rollback | fixed |
 | [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | partly fixed |
-| [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | open |
+| [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | fixed |
 | [261](bug-261-load-refused-beside-a-create-index.md) | A new load was refused if a create_index ran beside it | fixed |
 | [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | open |
 | [263](bug-263-escaped-cursor-was-refused.md) | A correctly escaped page of a plain gRPC client's iterator was refused | fixed |
-| [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | open |
+| [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | fixed |
 | [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
-| [266](bug-266-lost-copy-and-a-restored-collection.md) | A copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster | open |
+| [266](bug-266-lost-copy-and-a-restored-collection.md) | A copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster | fixed |
+| [270](bug-270-failed-read-after-a-rollback.md) | One failed read in the first backup after a rollback let a restore undo a takedown | fixed |
 | [271](bug-271-kept-log-and-a-rolled-back-store.md) | A node without the stream role accepted a rolled-back store, and deleted a log with acknowledged rows | fixed |
 | [272](bug-272-pasted-keys-of-unlisted-sdks.md) | A takedown of a key with a backslash missed its row in any SDK but three | fixed |
 | [273](bug-273-vectors-of-uneven-length.md) | An SDK joins vectors of wrong lengths, and they are stored shifted | shown impossible |

@@ -16,9 +16,9 @@ each row was written, so the delete also won over a later write.
 ## Fix
 
 Once a restore links a collection to another, each [seal](../../internal/role/stream/calls.go) also records the digests and times of the keys that were written. A [restore](../../internal/api/backup/plan.go) keeps a
-row that was written after the namesake's delete, in the collection that was backed up or in those that it was [restored from](../../internal/api/admin/rewrites.go).
+row that was written after the namesake's delete, in the collection that was backed up or in those that it was restored from.
 
-The times in two logs cannot be compared, so they are ordered by [checkpoints](../../internal/storage/takedown/checkpoint.go). After a delete or a drop, the
+The times in two logs cannot be compared, so they are ordered by checkpoints. After a delete or a drop, the
 gateway notes how far that log has got, then takes a strong snapshot of each related collection, and stores the pair.
 A write that is later than such a snapshot certainly followed the delete. In any other case the delete wins, with a warning if the clocks put
 the write later or the record has a gap. Backups copy the record and the checkpoints ([bug 126](bug-126-record-of-writes-expires.md)).

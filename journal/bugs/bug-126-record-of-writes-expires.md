@@ -15,7 +15,7 @@ Backups copied the record of deletes, but not that of writes, which the cluster 
 
 ## Fix
 
-A [backup](../../internal/api/backup/writes.go) of a collection with relatives copies the digests of the keys written since its previous backup, and the checkpoints
+A backup of a collection with relatives copies the digests of the keys written since its previous backup, and the checkpoints
 that order them. A restore reads those as well as the cluster's. If neither has an interval, the delete still wins with a warning.
 
 ## Tests

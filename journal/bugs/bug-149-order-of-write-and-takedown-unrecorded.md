@@ -1,6 +1,6 @@
 # Bug 149: a restore leaves out a relisted row if its order after the takedown could not be recorded
 
-State: partly fixed; the rest is shown impossible
+State: fixed by [the restore rule](../handoff/restore-rule.md). Nothing can order the two changes, so the row is held, named and listed, and `--release` writes it. The test now requires all of that. The rest of this file describes the design that the rule replaced.
 
 Found by: the independent [review of the gaps in restores](../reviews/review-of-the-gaps-in-restores.md).
 
@@ -18,8 +18,8 @@ Only a checkpoint in the store ordered the two ([bug 141](bug-141-write-just-aft
 
 ## Fix
 
-All three cases are fixed. Every change to a collection that has relatives now carries [their positions](../../internal/role/gateway/relatives.go) in its own log entry. The seal copies them to the record of deletes or of writes,
-and backups copy those. Gateways take no more checkpoints, though a restore still reads the old ones. A [restore](../../internal/api/backup/rewrites.go) keeps the row if either change shows the order:
+All three cases are fixed. Every change to a collection that has relatives now carries their positions in its own log entry. The seal copies them to the record of deletes or of writes,
+and backups copy those. Gateways take no more checkpoints, though a restore still reads the old ones. A restore keeps the row if either change shows the order:
 
 - **The write saw the delete.** A write carries how far the gateway's mirror of the key's shard had got. If that covers the delete, the delete was committed before the write was sent. This fixes cases 1 and 2.
 - **The delete did not see the write.** A delete first takes a barrier in each relative, which covers every write acknowledged there. A later write was not acknowledged when the delete was

@@ -15,7 +15,7 @@ A backup has no position for a collection in another cluster. Every delete there
 
 ## Fix
 
-Such a delete is now compared with the writes in the backed-up collection and its ancestors, which are found from the backups if the cluster does not know them. [Restores order some of these changes](../../internal/api/backup/lineage.go), with no clock:
+Such a delete is now compared with the writes in the backed-up collection and its ancestors, which are found from the backups if the cluster does not know them. Restores order some of these changes, with no clock:
 
 | What is known | Result |
 |---|---|

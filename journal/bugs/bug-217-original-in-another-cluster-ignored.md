@@ -1,6 +1,6 @@
 # Bug 217: a restore of a copy ignores the takedowns of its original in another cluster
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). A restore reads every related backup in the place, and needs consent for each cluster that the rows have passed through until `tidewater retire` records its end. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of operations.
 

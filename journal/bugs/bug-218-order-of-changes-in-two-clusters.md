@@ -1,6 +1,6 @@
 # Bug 218: a restore leaves out a row that was listed again in one cluster after its takedown in another
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). Nothing can order two clusters' changes, so the row is held, named and listed, and `--release` writes it. The test now requires all of that. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of operations. It is what remains of [bug 216](bug-216-failback-lost-a-row-silently.md).
 

@@ -1,6 +1,6 @@
 # Bug 246: a write that a rollback lost overrules a takedown in a restore
 
-State: partly fixed
+State: fixed by [the restore rule](../handoff/restore-rule.md). No write overrules another collection's delete any more, so a lost one cannot. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 
@@ -11,11 +11,11 @@ The copy's next backup, restored under the original's name, **had the row that w
 
 ## Cause
 
-A restore [believes every backup's copy of the record of writes](../../internal/api/backup/writes.go), except in the intervals that `force-recover` gave up. A rollback of whole machines needs no recovery, so nothing marks the write as lost.
+A restore believes every backup's copy of the record of writes, except in the intervals that `force-recover` gave up. A rollback of whole machines needs no recovery, so nothing marks the write as lost.
 
 ## Fix
 
-A backup [looks for the previous backup's last write](../../internal/api/backup/rollback.go) in the cluster's record. If the record is complete there and lacks it, the manifest lists that backup as undone,
+A backup looks for the previous backup's last write in the cluster's record. If the record is complete there and lacks it, the manifest lists that backup as undone,
 and the one before it is checked in turn. The new backup copies the writes again from the last one that is not undone, and later backups inherit the list.
 A restore disregards the writes of the backups that its own backup lists, and those of an earlier collection that had the same ID. A backup from before the rollback lists nothing, and so keeps its new row.
 

@@ -1,6 +1,6 @@
 # Bug 247: a restore undoes a takedown after machines are rolled back and then forward
 
-State: partly fixed
+State: fixed by [the restore rule](../handoff/restore-rule.md). A backup lists the deletes that it knew of, and a restore counts every other, whatever its time. The next backup also copies any hour of the record that differs from what the last one saw. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 
@@ -17,7 +17,7 @@ A restore [assumes that a backup reflects all its own collection's deletes up to
 Replaying the earlier deletes too would lose every row that was listed again, because a collection with no copies keeps no record of writes.
 A fingerprint of the record would also differ after an ordinary rollback, which leaves the cluster with fewer deletes than the backup reflects.
 
-Instead, a manifest [notes the 256 longest intervals in which its collection had no delete](../../internal/api/backup/rollback.go). The time that a rollback skips is such an interval.
+Instead, a manifest notes the 256 longest intervals in which its collection had no delete. The time that a rollback skips is such an interval.
 If the cluster has a delete inside one, the backup's history certainly lacks it. The restore then leaves the row out, under any name, and prints its key in a warning, since it may have been listed again.
 
 These cases remain:

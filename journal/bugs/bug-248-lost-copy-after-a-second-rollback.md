@@ -1,6 +1,6 @@
 # Bug 248: a lost test copy's old deletes remove live rows after a second rollback
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). A backup lists the deletes that it knew of, those in the place included, so the lost copy's do not count. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of restores. It is in b67bba4 too.
 

@@ -1,6 +1,6 @@
 # Bug 254: a restore in another cluster does not warn of a copy whose drop a rollback undid
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). The warning names every collection that the backups know of in the other cluster, dropped or not. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of restores. It is what remains of [bug 201](bug-201-takedown-after-an-undone-drop.md).
 

@@ -1,6 +1,6 @@
 # Bug 264: after a rollback of whole machines, a restore can leave out a row that was listed again
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). The row is held, named and listed, and `--release` writes it. The tests now require all of that. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of the fixes of bugs 246 and 247.
 

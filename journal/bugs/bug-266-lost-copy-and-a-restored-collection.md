@@ -1,6 +1,6 @@
 # Bug 266: a copy that a rollback had lost removes live rows from a restored collection's backup, in another cluster
 
-State: open
+State: fixed by [the restore rule](../handoff/restore-rule.md). A backup lists the deletes that it knew of, and that list is read alike in every cluster. The rest of this file describes the design that the rule replaced.
 
 Found by: an independent tester of the fix of bug 253.
 

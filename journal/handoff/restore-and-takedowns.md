@@ -1,3 +1,5 @@
+Superseded in part by [one rule for restores](restore-rule.md), which decides which deletes count. The record, its gaps and the opening still work as described here.
+
 # A restore that can prove it knows every takedown
 
 ## The problem

@@ -71,7 +71,8 @@ func (r *run) command(securityDir string) func(context.Context, ...string) error
 			cmd.Env = append(os.Environ(), "TIDEWATER_TOKEN="+r.admin.Token, "TIDEWATER_CA="+filepath.Join(securityDir, auth.CAFile))
 		}
 		out, err := cmd.CombinedOutput()
-		if err != nil {
+		// A restore that holds rows for a copy's takedowns exits with 3. It has opened its collection, which is judged as any other.
+		if err != nil && cmd.ProcessState.ExitCode() != 3 {
 			return fmt.Errorf("%w: %s", err, out)
 		}
 		return nil

@@ -8,22 +8,23 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-// command runs the program against the cluster, as an operator would.
-func (c *caller) command(args ...string) *outcome {
+// command runs the program against the cluster, as an operator would. It also returns what that printed.
+func (c *caller) command(args ...string) (*outcome, string) {
 	ctx, cancel := context.WithTimeout(c.round.ctx, callTimeout)
 	defer cancel()
 	o := &outcome{sent: c.round.now()}
 	gateway := pick(c.Rand, c.round.cluster.WithRole("gateway")...)
 	out, err := exec.CommandContext(ctx, *binary, append(args, "--node", gateway.StatusURL)...).CombinedOutput()
-	// A restore warns if it cannot know of every delete, which in a healthy cluster it can.
-	if err != nil || strings.Contains(string(out), "WARNING") {
+	// A restore warns if it cannot know of every delete, which in a healthy cluster it can. It may warn only of held rows.
+	if err != nil || strings.Count(string(out), "WARNING") > strings.Count(string(out), "rows are held for") {
 		o.err = fmt.Errorf("%v: %s", err, out)
 	}
 	c.finish(o, "tidewater "+strings.Join(args, " "))
-	return o
+	return o, string(out)
 }
 
 func (c *caller) backupAndRestore() error { return c.copyCollection("backup", "restore") }
@@ -40,7 +41,7 @@ func (c *caller) copyCollection(save, load string) error {
 		return err
 	}
 	place := filepath.Join(dir, source.name)
-	saved := c.command(save, source.name, place)
+	saved, _ := c.command(save, source.name, place)
 	err = saved.failure()
 	for i := c.IntN(6); i > 0 && err == nil; i-- {
 		err = pick(c.Rand, c.upsert, c.deleteKeys, c.deleteKeys, c.deleteByFilter, c.bulkInsert, c.compact, c.changeVectorIndex)()
@@ -63,8 +64,9 @@ func (c *caller) copyCollection(save, load string) error {
 		args = []string{"restore", source.name, place, "--as", name}
 	}
 	var loaded *outcome
+	var printed string
 	err = c.whileProbing(name, func() error {
-		loaded = c.command(args...)
+		loaded, printed = c.command(args...)
 		return loaded.failure()
 	})
 	if err == nil && beside {
@@ -76,7 +78,13 @@ func (c *caller) copyCollection(save, load string) error {
 	w := strong(saved)
 	if load == "restore" { // which leaves out the rows that have been deleted since
 		w.deletesFrom, w.deletesTo = loaded.sent, c.round.now()
-		c.applyLateDeletes(source, w, name)
+		takenDown := c.applyLateDeletes(source, w, name)
+		if strings.Contains(printed, "WARNING") {
+			err = c.releaseRelisted(args, source.name, name, takenDown)
+		}
+		if err != nil {
+			return err
+		}
 	} else {
 		c.lateDeletes = nil // An import links nothing.
 	}
@@ -113,8 +121,9 @@ func (c *caller) noteLateDeletes(source *model, restored *outcome) {
 }
 
 // applyLateDeletes marks the rows of a backup that must not return under a name: those that have a
-// late delete there, and have not been written since. The window w is the backup's.
-func (c *caller) applyLateDeletes(source *model, w window, name string) {
+// late delete there, and have not been written since. The window w is the backup's. It returns their keys, as text.
+func (c *caller) applyLateDeletes(source *model, w window, name string) map[string]bool {
+	marked := map[string]bool{}
 	var remaining []lateDelete
 	for _, d := range c.lateDeletes {
 		versions := source.rows[d.key]
@@ -125,12 +134,41 @@ func (c *caller) applyLateDeletes(source *model, w window, name string) {
 		}
 		if d.name == name {
 			versions[0].deletions = append(versions[0].deletions, d.deletion)
+			marked[fmt.Sprint(d.key)] = true
 			continue
 		}
 		d.certain = d.certain && len(possible) == 1
 		remaining = append(remaining, d)
 	}
 	c.lateDeletes = remaining
+	return marked
+}
+
+// releaseRelisted releases the rows that a restore has held only for deletes under the target's
+// name, other than those that must stay down. They were written again in the source after those deletes.
+func (c *caller) releaseRelisted(restore []string, source, target string, takenDown map[string]bool) error {
+	if source == target {
+		return errors.New("a restore in place holds rows in doubt")
+	}
+	listed, lines := c.command(slices.Concat(restore, []string{"--list-held"})...)
+	if err := listed.failure(); err != nil {
+		return err
+	}
+	var flags []string
+	for line := range strings.Lines(lines) {
+		key, reasons, _ := strings.Cut(line, "\t")
+		if text, err := strconv.Unquote(key); err == nil {
+			key = text
+		}
+		if !takenDown[key] && strings.Count(reasons, "deleted in ") == strings.Count(reasons, "deleted in "+target+" ") {
+			flags = append(flags, "--release="+key)
+		}
+	}
+	if len(flags) == 0 {
+		return nil
+	}
+	released, _ := c.command(slices.Concat(restore, flags)...)
+	return released.failure()
 }
 
 // adopt reads all of a copy, checks it against its source, and makes it the model.

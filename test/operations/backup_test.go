@@ -93,8 +93,8 @@ func TestBackupsUnderChurnAndTheTakedownsSince(t *testing.T) {
 	folder := filepath.Join(place, "listings", name)
 	s.check(os.WriteFile(filepath.Join(folder, "rows-00000.parquet"), []byte("rot"), 0o644))
 	s.refuses("damaged", "restore", "listings", place, "--backup", name, "--as", "other")
-	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 3}`), 0o644))
-	s.refuses("has version 3", "restore", "listings", place, "--as", "other")
+	s.check(os.WriteFile(filepath.Join(folder, "manifest.json"), []byte(`{"Version": 99}`), 0o644))
+	s.refuses("has version 99", "restore", "listings", place, "--as", "other")
 }
 
 func TestARestoreKnowsOfEveryDeleteBeforeADrop(t *testing.T) {

@@ -2,11 +2,16 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +59,44 @@ func (s *site) restoreAs(from, place, as string, want rows) {
 	s.expect(as, want)
 }
 
+// restoreHolding is restoreAs for a restore that must exit with that status, and name just these keys as held in doubt.
+func (s *site) restoreHolding(from, place, as string, want rows, status int, named ...int64) {
+	s.t.Helper()
+	out := s.exits(status, "restore", from, place, "--as", as)
+	var got []int64
+	for _, match := range regexp.MustCompile(`(?m)^  (\d+)$`).FindAllStringSubmatch(out, -1) {
+		key, _ := strconv.ParseInt(match[1], 10, 64)
+		got = append(got, key)
+	}
+	if !slices.Equal(got, named) || strings.Count(out, "WARNING") != 1 {
+		s.t.Fatalf("the restore should warn only of rows %v, but names %v", named, got)
+	}
+	s.expect(as, want)
+}
+
+// heldForOthers is the exit status of a restore that holds rows for other collections' deletes.
+const heldForOthers = 3
+
+// exits runs a command that must exit with that status, and returns what it printed.
+func (s *site) exits(status int, args ...string) string {
+	s.t.Helper()
+	out, err := s.try(args...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !(err == nil && status == 0 || ok && exit.ExitCode() == status) {
+		s.t.Fatalf("the command should exit with %d, but gave: %v", status, err)
+	}
+	return out
+}
+
+func (s *site) release(from, place, as string, want rows, keys ...int64) {
+	s.t.Helper()
+	args := []string{"restore", from, place, "--as", as}
+	for _, key := range keys {
+		args = append(args, fmt.Sprint("--release=", key))
+	}
+	s.run(args...)
+	s.expect(as, want)
+}
+
 func TestARestoreFollowsTheWholeLineage(t *testing.T) {
 	t.Parallel()
 	s, place := start(t, small), t.TempDir()
@@ -74,8 +117,8 @@ func TestARestoreFollowsTheWholeLineage(t *testing.T) {
 	s.delete("c", 2)
 	s.drop("c")
 	s.delete("a", 3)
-	s.restoreAs("a", place, "from_a", all.less(1, 2, 3))
-	s.restoreAs("b", place, "from_b", all.less(1, 2, 3))
+	s.restoreHolding("a", place, "from_a", all.less(1, 2, 3), heldForOthers, 1, 2)
+	s.restoreHolding("b", place, "from_b", all.less(1, 2, 3), heldForOthers, 2, 3)
 	s.run("restore", "a", place, "--as", "ignoring", "--ignore-deletes-in", "b,c")
 	s.expect("ignoring", all.less(3))
 
@@ -89,7 +132,7 @@ func TestARestoreFollowsTheWholeLineage(t *testing.T) {
 	// But no row returns under a name in which it was deleted.
 	for range 2 {
 		s.drop("b")
-		s.restoreAs("a", place, "b", all.less(1))
+		s.restoreHolding("a", place, "b", all.less(1), 0, 1)
 	}
 
 	// A key that was written again in a copy survives the move back to the first name.
@@ -101,7 +144,7 @@ func TestARestoreFollowsTheWholeLineage(t *testing.T) {
 	s.delete("a", 5)
 	s.drop("a")
 	s.run("backup", "moved", place)
-	s.restoreAs("moved", place, "a", all.less(5))
+	s.restoreHolding("moved", place, "a", all.less(5), 0, 5)
 }
 
 func TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy(t *testing.T) {
@@ -116,12 +159,15 @@ func TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy(t *testing.T) {
 
 	s = start(t, small)
 	s.refuses("rows deleted in b", "restore", "a", place)
-	s.run("restore", "a", place, "--accept-missing-takedowns")
+	s.exits(heldForOthers, "restore", "a", place, "--accept-missing-takedowns")
 	s.expect("a", all.less(1))
 
-	// Backups made in the new cluster owe nothing to the old one.
+	// Backups made in the new cluster owe nothing to the old one, once that has been retired.
 	s.run("backup", "a", place)
 	s.delete("a", 2)
+	warning := s.exits(1, "restore", "a", place, "--as", "c")
+	s.refuses("know of no cluster", "retire", "a", place, "--cluster", "misspelt")
+	s.run("retire", "a", place, "--cluster", regexp.MustCompile(`--cluster (\S+)'`).FindStringSubmatch(warning)[1])
 	s.restoreAs("a", place, "c", all.less(1, 2))
 }
 
@@ -138,6 +184,7 @@ func TestDeletesDuringARestoreHold(t *testing.T) {
 	job := backup.Job{Gateway: gateway, Collection: "b"}
 	plan, err := job.Plan(t.Context(), store, backups[0], backup.Options{Until: hlc.Max})
 	s.check(err)
+	defer plan.Close()
 
 	// The restore stands still once its rows are loaded, as it would if its command were killed.
 	loaded, resume, done := make(chan struct{}), make(chan struct{}), make(chan error, 1)
@@ -185,6 +232,9 @@ func TestDeletesDuringARestoreHold(t *testing.T) {
 	close(resume)
 	s.check(<-done)
 	s.expect("b", want.less(1, 2, 3))
+	if plan.Restored() != 97 || plan.Held.TakenDown != 2 || plan.Held.InDoubt["c"] != 1 {
+		t.Fatalf("the rows that were deleted during the restore are miscounted: %+v", plan.Held)
+	}
 	if through := plan.ReplayedThrough; len(through) != 1 || through["a"] < hlc.Timestamp(written) {
 		t.Fatalf("the restore should have followed a, and only a, past %d: %v", written, through)
 	}
@@ -245,6 +295,11 @@ func TestADeleteHoldsIfTheCopyIsStillClosedAfterIt(t *testing.T) {
 		}
 	}
 	s.check(<-done)
+	count, err := copied.Count(t.Context(), client.Options{Level: client.Strong})
+	s.check(err)
+	if listed := strings.Count(s.run("restore", "a", place, "--as", "b", "--list-held"), "\n"); int64(count.Count) != plan.Restored() || int(count.Count)+listed != filled {
+		t.Fatalf("the copy has %d rows and lists %d as held, and the restore counts %d as restored", count.Count, listed, plan.Restored())
+	}
 }
 
 func TestARestoreRefusesAnIncompleteRecord(t *testing.T) {
@@ -304,7 +359,11 @@ func TestARestoreNeedsTheRecordOfEveryNamesakeThatHadDeletes(t *testing.T) {
 	var records []string // of each collection named b
 	for night := range 3 {
 		s.run("backup", "a", filepath.Join(place, fmt.Sprint(night)))
-		s.restoreAs("a", filepath.Join(place, fmt.Sprint(night)), "b", all)
+		if night < 2 {
+			s.restoreAs("a", filepath.Join(place, fmt.Sprint(night)), "b", all)
+		} else {
+			s.restoreHolding("a", filepath.Join(place, fmt.Sprint(night)), "b", all, 0, 7)
+		}
 		if night == 1 {
 			s.delete("b", 7)
 			all = all.less(7)
@@ -318,7 +377,7 @@ func TestARestoreNeedsTheRecordOfEveryNamesakeThatHadDeletes(t *testing.T) {
 
 	// The first is known to have had no deletes, so its record may expire.
 	s.check(os.RemoveAll(records[0]))
-	s.restoreAs("a", place, "b", all)
+	s.restoreHolding("a", place, "b", all, 0, 7)
 	s.drop("b")
 
 	// The loss of the second's takes the operator's consent, once.
@@ -327,7 +386,7 @@ func TestARestoreNeedsTheRecordOfEveryNamesakeThatHadDeletes(t *testing.T) {
 	s.run("restore", "a", place, "--as", "b", "--accept-missing-takedowns")
 	s.delete("b", 7)
 	s.drop("b")
-	s.restoreAs("a", place, "b", all)
+	s.restoreHolding("a", place, "b", all, 0, 7)
 }
 
 // holdOpening starts to restore a as b, with each replay held up once it has read a's deletes, and returns
@@ -398,7 +457,7 @@ func TestAKilledRestoreDoesNotOpen(t *testing.T) {
 	})
 }
 
-func TestARestoreKeepsARowThatWasWrittenAfterItsTakedown(t *testing.T) {
+func TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease(t *testing.T) {
 	t.Parallel()
 	s, place := start(t, small), t.TempDir()
 	all := s.fill(s.create("a"), 100)
@@ -415,40 +474,20 @@ func TestARestoreKeepsARowThatWasWrittenAfterItsTakedown(t *testing.T) {
 	s.drop("b")
 	write("a", 2)
 	s.run("backup", "a", place)
-	s.restoreAs("a", place, "b", all.less(1, 3, 4))
+	s.restoreHolding("a", place, "b", all.less(1, 2, 3, 4), 0, 1, 2, 3, 4)
+	s.release("a", place, "b", all.less(1, 3, 4), 2)
 	s.drop("b")
 
-	// The writes are known through a chain of copies, and a restore's own are not taken for new ones.
+	// The takedowns count through a chain of copies.
 	s.restoreAs("a", place, "c", all)
 	write("c", 3)
 	s.run("backup", "c", place)
 	write("c", 4)
-	s.restoreAs("c", place, "b", all.less(1, 4))
-	s.drop("b")
-
-	lose := func(pattern ...string) {
-		t.Helper()
-		records, err := filepath.Glob(filepath.Join(pattern...))
-		s.check(err)
-		for _, record := range records {
-			s.check(os.Rename(record, filepath.Join(t.TempDir(), "lost")))
-		}
-	}
-	// The backups have copied the cluster's records, which expire.
-	lose(s.Dir, "store", "takedowns", "*-writes")
-	lose(s.Dir, "store", "takedowns", "*-before-*")
-	s.restoreAs("c", place, "b", all.less(1, 4))
-	s.drop("b")
-
-	// Without either, the takedowns win and the operator is told.
-	lose(place, "*", "*", "writes-*")
-	if out := s.run("restore", "c", place, "--as", "b"); !strings.Contains(out, "WARNING: 4 rows are left out") {
-		t.Fatal("the restore should warn")
-	}
-	s.expect("b", all.less(1, 2, 3, 4))
+	s.restoreHolding("c", place, "b", all.less(1, 2, 3, 4), 0, 1, 2, 3, 4)
+	s.release("c", place, "b", all.less(1, 4), 2, 3)
 }
 
-func TestARowThatIsWrittenBetweenATakedownAndADropIsKept(t *testing.T) {
+func TestARowThatIsWrittenBetweenATakedownAndADropIsHeldForRelease(t *testing.T) {
 	t.Parallel()
 	s, place := start(t, small), t.TempDir()
 	all := s.fill(s.create("a"), 100)
@@ -460,5 +499,6 @@ func TestARowThatIsWrittenBetweenATakedownAndADropIsKept(t *testing.T) {
 	all[1] = 2
 	s.run("backup", "a", place)
 	s.drop("b")
-	s.restoreAs("a", place, "b", all.less(2))
+	s.restoreHolding("a", place, "b", all.less(1, 2), 0, 1, 2)
+	s.release("a", place, "b", all.less(2), 1)
 }

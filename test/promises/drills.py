@@ -358,7 +358,8 @@ class Drills:
             self.saw("interrupted drop", point=point, ended=ended, write=write, found=self.keys(name))
 
     def rollbacks(self):
-        """A collection is dropped and restored under its own name, three times from one backup, with takedowns between. The second restore is killed."""
+        """A collection is dropped and restored under its own name, three times from one backup, with takedowns between. The second restore is killed.
+        A fourth follows the emptying of a staging copy, and its rows are released after one more takedown."""
         name, backups, live = self.collection(range(3000)), str(self.k.data / "backups"), set(range(3000))
         assert self.k.cli("backup", name, backups).returncode == 0
 
@@ -382,6 +383,16 @@ class Drills:
         look("killed", restore.wait())
         self.must("collections/drop", name)
         look("last", self.k.cli("restore", name, backups).returncode)
+        self.must("collections/drop", name)
+        assert self.k.cli("restore", name, backups, "--as", staging := name + "staging").returncode == 0
+        self.must("entities/delete", staging, filter="id >= 0")
+        self.must("collections/drop", staging)
+        emptied = self.k.cli("restore", name, backups)
+        counted = re.search(r"(\d+) were restored, (\d+) are held and (\d+) are banned", emptied.stdout)
+        self.saw("held rows", status=emptied.returncode, counted=[int(n) for n in counted.groups()] if counted else [], found=self.keys(name, patience=2),
+                 listed=len(self.k.cli("restore", name, backups, "--list-held").stdout.splitlines()))
+        self.must("entities/delete", name, filter=f"id in [{live.pop()}]")
+        look("released", self.k.cli("restore", name, backups, "--release-deleted-in", staging).returncode)
         self.must("collections/drop", name)
         for how in "a file of rows", "the manifest":
             name = self.collection(range(3000))

@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from restores import release_relisted
 from scenarios import all_ready, live, lone, one_sealed_row, rest, restart, s3_behind_a_proxy, sealed_and_unsealed, start_all, stop_all, store_vanishes
 
 
@@ -408,7 +409,7 @@ def test_restore_keeps_a_takedown_though_the_originals_clock_gains(up):
 @bug(126)
 def test_restore_keeps_a_rewritten_row_after_the_records_expire(up):
     """A key is deleted in a copy named c2, which is dropped, and is then written anew in c. Backups of c go to one place throughout.
-    The cluster's records expire, as they do after 7 days. The last backup, restored as c2, still has the new row."""
+    The cluster's records expire, as they do after 7 days. The last backup, restored as c2, holds the new row for release."""
     k = up()
     client, place = k.client(), k.dir / "backups"
     create(client)
@@ -425,7 +426,8 @@ def test_restore_keeps_a_rewritten_row_after_the_records_expire(up):
         file.unlink()
     done = k.cli("restore", "c", place, "--as", "c2", "--accept-missing-takedowns")
     assert 8 not in ids(client, "c2"), f"a takedown was undone: {done.stdout}"
-    assert 7 in ids(client, "c2"), f"the new row is left out: {done.stdout}"
+    assert release_relisted(k, "c", place, "c2", done.stdout, [7]) == set(range(10)) - {8}, f"a row is missing: {done.stdout}"
+    assert client.get("c2", [7], consistency_level="Strong")[0]["edition"] == 2, "the release wrote the older row"
 
 
 @bug(140)
@@ -448,7 +450,7 @@ def test_copy_whose_opening_stalled_never_shows_a_deleted_row(up):
 @bug(141)
 def test_restore_keeps_a_row_written_just_after_its_takedown(up):
     """Ten keys are each deleted in a copy, and written to the original as soon as that is acknowledged. A new backup of the original
-    is restored under the copy's name. It has the ten new rows."""
+    is restored under the copy's name. It holds the ten new rows, and has them after a release."""
     k = up()
     client, place = k.client(), k.dir / "backups"
     create(client)
@@ -460,8 +462,8 @@ def test_restore_keeps_a_row_written_just_after_its_takedown(up):
         client.upsert("c", [row(key, title="listed again")])
     k.cli("backup", "c", place)
     client.drop_collection("copy")
-    k.cli("restore", "c", place, "--as", "copy")
-    lost = set(range(20)) - set(ids(client, "copy"))
+    printed = k.cli("restore", "c", place, "--as", "copy").stdout
+    lost = set(range(20)) - release_relisted(k, "c", place, "copy", printed, range(10))
     assert not lost, f"the restore left out {len(lost)} of 10 rows, each written after its key's delete was acknowledged"
 
 
@@ -485,7 +487,7 @@ def test_copy_is_served_without_the_row_though_its_restore_stalls_after_the_open
 @pytest.mark.parametrize("fault", ["gateways die", "store is down"])
 def test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault(up, fault):
     """Keys are deleted in a copy through one gateway, and each is at once written to the original through the other. Either both gateways
-    then die, or the store is down throughout. A restore under the copy's name has those rows, but not one that was written before its delete."""
+    then die, or the store is down throughout. After a restore under the copy's name and a release, it has those rows, but not one that was written before its delete."""
     k = up()
     first, second, place = k.client(0), k.client(1), k.dir / "backups"
     create(first)
@@ -503,8 +505,8 @@ def test_restore_keeps_a_row_written_just_after_its_takedown_through_a_fault(up,
         assert eventually(lambda: live(k, gateway=0) and live(k, gateway=1), 20), "set-up: the gateways did not come back"
     k.cli("backup", "c", place)
     k.client(0).drop_collection("copy")
-    k.cli("restore", "c", place, "--as", "copy")
-    kept = set(live(k, "copy"))
+    printed = k.cli("restore", "c", place, "--as", "copy").stdout
+    kept = release_relisted(k, "c", place, "copy", printed, range(10))
     assert 10 not in kept, "a takedown was undone"
     assert len(kept) == 19, f"the restore left out {19 - len(kept)} of 10 rows, each written after its key's delete was acknowledged"
 
@@ -544,24 +546,20 @@ def backup_and_copy(k, shards=1):
     k.cli("restore", "c", k.dir / "backups", "--as", "copy")
 
 
-def restore_the_copy_again(k, *flags):
-    """Backs up c, and restores it in place of `copy`. Returns the copy's keys, and what the restore printed."""
+def restore_the_copy_again(k, relisted, *flags):
+    """Backs up c, and restores it in place of `copy`. That must hold the relisted rows. Releases those, and returns the copy's keys."""
     assert eventually(lambda: all(live(k, name, gateway=g) for name in ("c", "copy") for g in (0, 1)), 30), "set-up: the cluster did not come back"
     k.cli("backup", "c", k.dir / "backups")
     k.client().drop_collection("copy")
     printed = k.cli("restore", "c", k.dir / "backups", "--as", "copy", *flags).stdout
-    return set(live(k, "copy")), printed
-
-
-def keys_after_restoring_the_copy_again(k):
-    return restore_the_copy_again(k)[0]
+    return release_relisted(k, "c", k.dir / "backups", "copy", printed, relisted)
 
 
 @bug(141)
 @pytest.mark.parametrize("case", ["gateway stays", "gateway restarts"])
 def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stalled(up, case):
     """Keys are deleted in a copy, whose shard then loses its majority. One of them is written to the original meanwhile.
-    A restore under the copy's name has that row, but not one that was written before its delete."""
+    After a restore under the copy's name and a release, it has that row, but not one that was written before its delete."""
     k = up(stream=6)
     backup_and_copy(k)
     first, second = k.client(0), k.client(1)
@@ -579,7 +577,7 @@ def test_restore_keeps_a_row_written_while_the_namesake_that_deleted_it_is_stall
     assert rest(k, 1, "entities/upsert", collectionName="c", data=[row(7, title="listed again")])["code"] == 0, "set-up: the original took no write"
     for node in stalled:
         k.start(node)
-    kept = keys_after_restoring_the_copy_again(k)
+    kept = restore_the_copy_again(k, [7])
     assert 8 not in kept, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -594,7 +592,7 @@ def test_restore_keeps_a_row_written_after_its_takedown_though_the_store_was_dow
     k.client(1).upsert("c", [row(7, title="listed again")], timeout=10)
     restart(k, "gateway-1", "gateway-2")
     k.failpoint([node for node in k.nodes if not node.startswith("gateway")], "blob/write", "")
-    assert 7 in keys_after_restoring_the_copy_again(k), "the restore left out a row that was written after its key's delete was acknowledged"
+    assert 7 in restore_the_copy_again(k, [7]), "the restore left out a row that was written after its key's delete was acknowledged"
 
 
 def majority_of(k, shard, *spared):
@@ -629,7 +627,7 @@ def take_down(k, *keys):
 @bug(141)
 def test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_the_namesake_is_stalled(up):
     """One of a copy's two shards loses its majority. Keys of the other are then deleted, and all but one are written to the original.
-    A restore under the copy's name has those rows, but not the one that was last written before its delete."""
+    After a restore under the copy's name and a release, it has those rows, but not the one that was last written before its delete."""
     k = up(stream=7)
     backup_and_copy(k, shards=2)
     with paused(k, majority_of(k, "copy/0", "copy/1", "c/0", "c/1")):
@@ -641,7 +639,7 @@ def test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_t
         assert 2 <= len(deleted) < 10, f"set-up: the deletes of {deleted} were acknowledged"
         for key in deleted[1:]:
             relist(k, key)
-    kept = keys_after_restoring_the_copy_again(k)
+    kept = restore_the_copy_again(k, deleted[1:])
     assert deleted[0] not in kept, "a takedown was undone"
     assert kept >= set(deleted[1:]), "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -649,7 +647,7 @@ def test_restore_keeps_a_row_written_after_its_takedown_while_another_shard_of_t
 @bug(141)
 def test_restore_keeps_a_row_written_after_a_takedown_that_could_not_reach_the_original(up):
     """The store takes no writes. Keys are deleted in a copy while the original is stalled. When that is back, one of them is written to it,
-    and both gateways die. A restore under the copy's name has that row, but not the one that was written before its delete."""
+    and both gateways die. After a restore under the copy's name and a release, it has that row, but not the one that was written before its delete."""
     k = up(stream=6)
     backup_and_copy(k)
     original = majority_of(k, "c/0", "copy/0")
@@ -660,7 +658,7 @@ def test_restore_keeps_a_row_written_after_a_takedown_that_could_not_reach_the_o
     relist(k, 7)
     restart(k, "gateway-1", "gateway-2")
     k.failpoint([node for node in k.nodes if not node.startswith("gateway")], "blob/write", "")
-    kept = keys_after_restoring_the_copy_again(k)
+    kept = restore_the_copy_again(k, [7])
     assert 8 not in kept, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -685,21 +683,14 @@ def change_each_while_the_other_is_stalled(k):
     with paused(k, original):
         take_down(k, 8)
     k.failpoint(k.nodes, "blob/write", "")
-    return restore_the_copy_again(k)
-
-
-@bug(141)
-def test_restore_names_the_rows_whose_order_nobody_could_know_and_undoes_no_takedown(up):
-    """See change_each_while_the_other_is_stalled. The restore leaves out key 8, and either keeps key 7 or names it in its warning."""
-    kept, printed = change_each_while_the_other_is_stalled(up(stream=6))
-    assert 8 not in kept, "a takedown was undone"
-    assert 7 in kept or "WARNING" in printed and "  7" in printed.splitlines(), f"the restore left out a new row, and did not say which: {printed}"
+    return restore_the_copy_again(k, [7])
 
 
 @bug(149)
 def test_restore_keeps_a_row_written_after_its_takedown_though_neither_collection_could_reach_the_other(up):
-    """See change_each_while_the_other_is_stalled. Only clocks tell key 7 from key 8."""
-    kept, _ = change_each_while_the_other_is_stalled(up(stream=6))
+    """See change_each_while_the_other_is_stalled. Only clocks tell key 7 from key 8, so both are held, and the operator releases one."""
+    kept = change_each_while_the_other_is_stalled(up(stream=6))
+    assert 8 not in kept, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
 
@@ -752,7 +743,7 @@ def test_copy_whose_records_are_lost_as_it_opens_says_so_and_can_be_resumed(up, 
 @bug(141)
 def test_restore_keeps_a_row_written_after_its_takedown_though_the_backup_was_made_while_the_namesake_was_stalled(up):
     """Keys are deleted in a copy, which stalls before they are sealed. One of them is written to the original, which is backed up during the stall.
-    When the copy is back, another key is deleted there. A restore of that backup under the copy's name has the new row, and neither of the others."""
+    When the copy is back, another key is deleted there. Restored under the copy's name, and after a release, that backup has the new row, and neither of the others."""
     k = up(stream=6)
     backup_and_copy(k)
     copy = majority_of(k, "copy/0", "c/0")
@@ -767,8 +758,8 @@ def test_restore_keeps_a_row_written_after_its_takedown_though_the_backup_was_ma
     k.failpoint(copy, "seal/before", "")
     take_down(k, 9)
     k.client().drop_collection("copy")
-    k.cli("restore", "c", k.dir / "backups", "--as", "copy")
-    kept = set(live(k, "copy"))
+    printed = k.cli("restore", "c", k.dir / "backups", "--as", "copy").stdout
+    kept = release_relisted(k, "c", k.dir / "backups", "copy", printed, [7])
     assert not kept & {8, 9}, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -795,14 +786,14 @@ def test_restore_of_a_copy_under_its_originals_name_undoes_no_takedown(up):
 @bug(141)
 def test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_takedown(up):
     """Two rows are taken down in c just before its copy opens, and one is listed again at once. The restore repeats both deletes
-    in the open copy, later than that write. A new backup of c, restored under the copy's name, has the new row."""
+    in the open copy, later than that write. A new backup of c, restored under the copy's name, has the new row after a release."""
     k = up()
     job = restore_in_its_last_step(k)
     k.client(1).delete("c", ids=[7, 8])
     relist(k, 7)
     assert job.wait(60) == 0 and 7 not in live(k, "copy"), "set-up: the restore did not repeat the delete"
     k.failpoint(k.nodes, "restore/replay", "")
-    kept = keys_after_restoring_the_copy_again(k)
+    kept = restore_the_copy_again(k, [7])
     assert 8 not in kept, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -810,7 +801,7 @@ def test_restore_keeps_a_row_written_before_an_earlier_restore_repeated_its_take
 @bug(141)
 def test_restore_keeps_a_row_written_before_force_recover_repeated_its_takedown(up):
     """One of the copy's replicas is down while two keys are deleted there, one before and one after its write to the original. The other
-    replicas are lost, and force-recover repeats both deletes. A restore under the copy's name has only the row that was written after its delete."""
+    replicas are lost, and force-recover repeats both deletes. After a restore under the copy's name and a release, it has only the row that was written after its delete."""
     k = up(stream=6)
     backup_and_copy(k)
     lost = majority_of(k, "copy/0", "c/0")
@@ -826,7 +817,7 @@ def test_restore_keeps_a_row_written_before_force_recover_repeated_its_takedown(
     k.start(survivor)
     assert eventually(lambda: k.cli("force-recover", "copy/0", "--accept-data-loss", node="meta-1"), 40), "set-up: force-recover failed"
     k.failpoint([node for node in k.streams if node not in (*lost, survivor)], "seal/before", "")
-    kept, _ = restore_the_copy_again(k, "--accept-missing-takedowns")
+    kept = restore_the_copy_again(k, [7], "--accept-missing-takedowns")
     assert 8 not in kept, "a takedown was undone"
     assert 7 in kept, "the restore left out a row that was written after its key's delete was acknowledged"
 
@@ -906,12 +897,13 @@ def test_restore_undoes_no_takedown_by_a_write_that_force_recover_gave_up(up):
     backup_and_copy(k)
     lost = majority_of(k, "c/0", "copy/0")
     (survivor,) = set(k.replicas("c/0")) - set(lost)
-    record = k.dir / f"store/takedowns/{k.client().describe_collection('c')['collection_id']}-writes"
+    record = k.dir / f"store/takedowns/{k.client().describe_collection('c')['collection_id']}"
     take_down(k, 7, 8)
     k.failpoint(k.streams, "seal/after", "fail")
     k.kill(survivor)
     relist(k, 7)
-    recorded = lambda: attempt(k.client().flush, "c", timeout=1) is None and any(file.name.split("-")[3] != "0" for file in record.glob("*/0-*"))
+    written = int(time.time() * 1000) << 18  # A seal's file of takedowns is named after the interval that it covers.
+    recorded = lambda: attempt(k.client().flush, "c", timeout=1) is None and any(int(file.name.split("-")[2]) > written for file in record.glob("*/0-*"))
     assert eventually(recorded, 60), "set-up: no seal recorded the write"
     for node in lost:
         k.kill(node)
@@ -920,6 +912,6 @@ def test_restore_undoes_no_takedown_by_a_write_that_force_recover_gave_up(up):
     k.failpoint([node for node in k.streams if node not in (*lost, survivor)], "seal/after", "")
     relist(k, 8)
     assert eventually(lambda: "title" not in k.client().get("c", ids=[7], consistency_level="Strong")[0]), "set-up: the write was not given up"
-    kept, printed = restore_the_copy_again(k, "--accept-missing-takedowns")
-    assert 7 not in kept, f"a takedown was undone: {printed}"
-    assert 8 in kept, f"the restore left out a row that was written after the recovery: {printed}"
+    kept = restore_the_copy_again(k, [8], "--accept-missing-takedowns")
+    assert 7 not in kept, "a takedown was undone"
+    assert 8 in kept, "the restore left out a row that was written after the recovery"

@@ -6,12 +6,13 @@ import time
 import pytest
 
 from conftest import bug, row
+from restores import HELD_FOR_OTHERS, release_relisted, restore_holding
 from scenarios import live
 from test_two_clusters import second, two
 from test_undone_drops import call, listed_and_backed_up, restore, roll_back, save
 
 
-@bug(246, case="expired")
+@bug(246)
 @pytest.mark.parametrize("record", ["kept", "expired"])
 def test_write_that_a_rollback_lost_overrules_no_takedown(up, record):
     """Row 7 is taken down in c, and stays in a copy. It is written anew in the copy, which is backed up, but a rollback loses that write.
@@ -40,7 +41,7 @@ def test_write_that_a_rollback_lost_overrules_no_takedown(up, record):
     assert len(live(k)) == 19, "live rows are left out"
 
 
-@bug(247, case="copy")
+@bug(247)
 @pytest.mark.parametrize("backed_up", ["c", "copy"])
 def test_takedown_survives_a_rollback_that_was_itself_undone(up, backed_up):
     """Row 7 is taken down. The machines are put back to an older state by mistake, and the nightly backup runs. The current state is
@@ -106,7 +107,7 @@ def test_lost_copys_old_deletes_spare_a_restore_in_another_cluster(two):
     out = b.cli("restore", "c", place, "--as", "new", "--accept-missing-takedowns").stdout
     assert live(b, "new") == list(range(10)), "rows that were live in the backup, and never deleted since, are left out"
     assert "WARNING: rows deleted in trial " in out, "this cluster cannot know that the copy is still lost, but does not warn of it"
-    b.cli("restore", "c", place, "--as", "trial", "--accept-missing-takedowns")
+    restore_holding(b, "c", place, "--as", "trial", "--accept-missing-takedowns")
     assert live(b, "trial") == [8, 9], "under the copy's own name, its takedowns must still count"
 
 
@@ -154,7 +155,7 @@ def test_relisted_row_survives_a_rollback_that_was_undone(up, second):
     roll_back(k, folders)
     assert k.client().get("copy", [7], consistency_level="Strong")[0]["edition"] == 2, "set-up"
     k.cli("backup", "copy", place)
-    restore(second, "copy", place, "--as", "c")
+    release_relisted(second, "copy", place, "c", restore(second, "copy", place, "--as", "c", status=HELD_FOR_OTHERS), [7])
     assert live(second) == list(range(20)), "a row that was listed again after its takedown, and is live, is left out"
 
 
@@ -181,7 +182,7 @@ def test_relisted_row_survives_a_rollback_after_its_record_expired(up):
         f.unlink()  # as takedown.Prune does
     k.cli("backup", "copy", place)
     call(k, "collections/drop", collectionName="c")
-    restore(k, "copy", place, "--as", "c")
+    release_relisted(k, "copy", place, "c", restore(k, "copy", place, "--as", "c"), [7])
     assert live(k) == list(range(20)), "a row that was listed again after its takedown, and is live, is left out"
 
 
@@ -212,5 +213,5 @@ def test_restore_under_the_name_of_an_original_in_another_cluster(two):
     a.cli("backup", "c", place)
     b.client().upsert("copy", [row(0, title="x")])
     b.cli("backup", "copy", place)
-    restore(b, "copy", place, "--as", "c")
+    restore(b, "copy", place, "--as", "c", status=HELD_FOR_OTHERS)
     assert 6 not in live(b), "a namesake's takedown was undone"

@@ -1,4 +1,4 @@
-"""Random sequential histories of writes, deletes, backups, drops and restores, with no faults, judged by docs/operations.md.
+"""Random sequential histories of writes, deletes, backups, drops and restores, with no faults, judged by docs/operate/backup-and-restore.md.
 
 RESTORE_SEEDS=100-199 plays those seeds instead of the usual ones. A history that fails is shrunk before it is reported.
 """
@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from conftest import bug, create, row
+from restores import HELD_FOR_OTHERS, held
 
 NAMES, KEYS, STEPS = "abc", range(60), 80
 
@@ -105,7 +106,7 @@ def play(k, clients, prefix, steps, counts):
             else:
                 backup = backups[argument]
                 done = k.cli("restore", prefix + backup.of.name, backup.place, "--backup", backup.name, "--as", full, check=False)
-                if done.returncode:
+                if done.returncode not in (0, HELD_FOR_OTHERS):
                     return f"step {time} was refused: {done.stdout}"
                 found = client.query(full, "id >= 0", ["version"], consistency_level="Strong", timeout=30)
                 live[name] = Collection(name, time, backup.of.root, {r["id"]: r["version"] for r in found})
@@ -113,6 +114,8 @@ def play(k, clients, prefix, steps, counts):
                 named = {int(key) for key in re.findall(r"^  (\d+)$", done.stdout, re.M)}
                 if fault := judge(backup, name, everyone, live[name].rows, named, counts):
                     return f"in step {time}, {fault}: {done.stdout}"
+                if (listed := held(k, prefix + backup.of.name, backup.place, full)) != set(backup.rows) - set(live[name].rows):
+                    return f"in step {time}, the held rows {listed} are not those that were left out: {done.stdout}"
                 everyone.append(live[name])
         return None
     finally:

@@ -4,6 +4,7 @@ import re, signal
 import numpy as np
 import pytest
 
+import restores
 from conftest import BINARY, Cluster, bug, create, eventually, ids, row
 from scenarios import all_ready, restart
 
@@ -57,13 +58,22 @@ def two(up, second, tmp_path):
 
 
 def restore(k, name, place, target):
-    """Returns the keys that are left out, those that the restore warns may be newer than their takedowns, and how many it says were deleted since.
-    It must name every other key that it leaves out."""
-    out = k.cli("restore", name, place, "--as", target, "--accept-missing-takedowns").stdout
-    keys_in = lambda text: {int(key) for key in re.findall(r"^  (\d+)$", text, re.M)}
+    """Returns the keys that are left out, those that the restore names as in doubt, and how many it says were deleted since.
+    It must name every other key that it leaves out, and list them all as held."""
+    done = k.cli("restore", name, place, "--as", target, "--accept-missing-takedowns", check=False)
+    out = done.stdout
+    assert done.returncode in (0, restores.HELD_FOR_OTHERS), f"set-up: {out}"
     left_out, deleted_since = set(range(10)) - set(ids(k.client(), target)), int(re.search(r"(\d+) were deleted since", out)[1])
-    assert len(left_out - keys_in(out)) == deleted_since, f"set-up: rows {left_out} are left out, and the restore does not account for them: {out!r}"
-    return left_out, keys_in(out.partition("WARNING")[2]), deleted_since
+    assert len(left_out - restores.named(out)) == deleted_since, f"rows {left_out} are left out, and the restore does not account for them: {out!r}"
+    assert restores.held(k, name, place, target) == left_out, f"rows {left_out} are left out, but are not all listed as held"
+    return left_out, restores.named(out), deleted_since
+
+
+def release(k, name, place, target, key):
+    """Releases a row that was listed again, and returns the keys that are still left out."""
+    k.cli("restore", name, place, "--as", target, f"--release={key}")
+    assert k.client().get(target, [key], consistency_level="Strong")[0]["title"] == "listed again", "the release wrote the older row"
+    return set(range(10)) - set(ids(k.client(), target))
 
 
 def fail_over_and_back(two, target, copies=("copy",)):
@@ -84,16 +94,15 @@ def fail_over_and_back(two, target, copies=("copy",)):
 @bug(216)
 @pytest.mark.parametrize("target, copies", [("c", ["copy"]), ("other", ["copy", "copy_of_copy"])], ids=["own_name", "copy_of_a_copy"])
 def test_failback_names_a_row_listed_again_in_the_other_cluster_and_undoes_no_takedown(two, target, copies):
-    left_out, named, deleted_since = fail_over_and_back(two, target, copies)
-    assert 8 in left_out and 8 not in named, "key 8 was not written again, so its takedown is beyond doubt"
-    assert left_out - {8} == named, f"rows {left_out} are left out, and the restore names {named}"
-    # Key 8 was deleted before the backup. That counts, with no need to name the key, only under the name that deleted it.
-    assert deleted_since == (target == "c"), f"the restore says that {deleted_since} rows were deleted since"
+    assert fail_over_and_back(two, target, copies) == ({7, 8}, {7, 8}, 0), "nothing orders two clusters' changes, so both rows must be held and named"
 
 
 @bug(218)
 def test_failback_keeps_a_row_listed_again_in_the_other_cluster(two):
-    left_out, _, _ = fail_over_and_back(two, "c")
+    a, _, place = two
+    left_out, named, _ = fail_over_and_back(two, "c")
+    assert left_out == named == {7, 8}, f"rows {left_out} are left out, and the restore names {named}"
+    left_out = release(a, "copy", place, "c", 7)
     assert left_out == {8}, f"row 7 was listed again after its takedown, but rows {left_out} are left out"
 
 
@@ -108,19 +117,20 @@ def test_failback_keeps_rows_whose_takedowns_came_before_the_failover(two):
     a.client().delete("trial", ids=[3])
     b.client().upsert("copy", [row(2, title="listed again")])
     b.cli("backup", "copy", place)
-    assert restore(a, "copy", place, "back") == ({3}, set(), 0), "only the delete that may be later than the backup should count"
+    assert restore(a, "copy", place, "back") == ({3}, {3}, 0), "only the delete that may be later than the backup should count"
     a.client().drop_collection("trial")
-    assert restore(a, "copy", place, "trial") == ({1, 3}, set(), 2), "under the name that deleted them, only the row that was written again should return"
+    assert restore(a, "copy", place, "trial") == ({1, 2, 3}, {1, 2, 3}, 0), "under the name that deleted them, no row should return by itself"
+    assert release(a, "copy", place, "trial", 2) == {1, 3}, "only the row that was written again should return"
 
 
 @bug(216)
-def test_takedowns_in_another_clusters_copy_of_the_backup_are_beyond_doubt(two):
+def test_takedowns_in_another_clusters_copy_of_the_backup_count(two):
     a, b, place = two
     restore(b, "c", place, "copy")
     b.client().delete("copy", ids=[7])
     b.cli("backup", "copy", place)
     for k in a, b:
-        assert restore(k, "c", place, "again") == ({7}, set(), 1), "the copy was made from this backup, so its delete came later"
+        assert restore(k, "c", place, "again") == ({7}, {7}, 0), "the backup did not know of the copy's delete, so it counts"
 
 
 @bug(217)
@@ -174,6 +184,7 @@ def test_row_listed_again_in_both_clusters_survives_a_local_restore(two):
     b.client().upsert("c", [row(0, title="edited after the original's backup")])
     b.cli("backup", "c", place)
     b.client().drop_collection("c")
+    restores.retire(b, "c", place)
     left_out, _ = restore_without_consent(b, "c", place, "c")
     assert not left_out, f"rows {left_out} were live in both clusters, and in the backup, but are left out"
 
@@ -188,9 +199,9 @@ def test_only_the_originals_takedowns_since_the_backup_of_a_copy_count(two):
     b.client().upsert("copy", [row(0, title="edited after the original's backup")])
     b.cli("backup", "copy", place)
     a.client().delete("c", ids=[7])
-    left_out, out = restore_without_consent(b, "copy", place, "again")
-    assert 6 not in left_out, "row 6 was live in the backup, and not deleted since, but is left out"
-    assert out.count("descends from c in cluster") == 1, f"the restore does not say whose deletes it cannot know: {out!r}"
+    refused = b.cli("restore", "copy", place, "--as", "again", check=False)
+    assert refused.returncode == 1 and refused.stdout.count("WARNING: rows deleted in c ") == 1, f"the restore does not say whose deletes it cannot know: {refused}"
+    assert not restore(b, "copy", place, "again")[0], "row 6 was live in the backup, and not deleted since, but is left out"
     a.cli("backup", "c", place)
     assert restore(b, "copy", place, "later")[0] == {7}, "only the takedown since the copy's backup should count"
 
@@ -229,5 +240,6 @@ def test_copy_that_was_ignored_at_a_failover_stays_ignored(two):
     a.cli("backup", "trial", place)
     b.cli("restore", "c", place, "--as", "moved", "--ignore-deletes-in", "trial", "--accept-missing-takedowns")
     b.cli("backup", "moved", place)
+    restores.retire(b, "c", place)
     left_out, _ = restore_without_consent(b, "moved", place, "again")
     assert not left_out, f"rows {left_out} were live in the backup, and not deleted since, but are left out"

@@ -4,6 +4,7 @@ import os, shutil
 import pytest
 
 from conftest import bug, create, eventually, row
+from restores import HELD_FOR_OTHERS
 from scenarios import all_ready, live, rest, start_all, stop_all
 
 
@@ -35,12 +36,15 @@ def call(k, path, **body):
     assert eventually(lambda: rest(k, 0, path, **body)["code"] == 0), f"set-up: {path} failed"
 
 
-def restore(k, *args):
+def restore(k, *args, status=0):
+    """Restores, with consent if that is needed, and returns what the command printed."""
     done = k.cli("restore", *args, check=False)
     print("restore", *args, "->", done.returncode, done.stdout)
-    if done.returncode:
-        done = k.cli("restore", *args, "--accept-missing-takedowns")
+    if done.returncode == 1:
+        done = k.cli("restore", *args, "--accept-missing-takedowns", check=False)
         print("with consent ->", done.stdout)
+    assert done.returncode == status, f"the restore exited with {done.returncode}: {done.stdout}"
+    return done.stdout
 
 
 def listed_and_backed_up(k):
@@ -67,7 +71,7 @@ def test_takedown_in_a_copy_whose_drop_was_rolled_back(up, what):
     roll_back(k, folders)
     call(k, "entities/delete", collectionName="copy", filter="id in [7]")
     assert 7 not in live(k, "copy"), "set-up: the row is not deleted"
-    restore(k, "c", place, "--as", "new")
+    restore(k, "c", place, "--as", "new", status=HELD_FOR_OTHERS)
     assert live(k, "new") == [key for key in range(20) if key != 7], "the restore undid a takedown that was made after the backup"
 
 
@@ -112,7 +116,7 @@ def test_later_backup_copies_the_takedowns_of_a_copy_whose_drop_was_rolled_back(
     for record in {file.parent.parent for file in tails}:
         shutil.rmtree(record)
     done = k.cli("restore", "c", place, "--backup", backup, "--as", "new", check=False)
-    assert done.returncode == 0, f"the restore was refused: {done.stdout}"
+    assert done.returncode == HELD_FOR_OTHERS, f"the restore was refused: {done.stdout}"
     assert live(k, "new") == [key for key in range(20) if key != 7], f"a takedown was undone, or a row is missing: {done.stdout}"
 
 

@@ -90,19 +90,19 @@ func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, req
 	backedUp := &catalog.Collection{ID: from.ID, Name: from.Name, Origin: &catalog.Origin{Root: def.Origin.Root}}
 	f := Finish{
 		Target: def.ID, Backup: Snapshot{Cluster: from.Cluster, Collection: backedUp}, Until: from.Until,
-		Positions: maps.Clone(from.Positions), Replayed: maps.Clone(def.Origin.Replayed), catchUpOnly: true,
+		Positions: maps.Clone(from.Positions), catchUpOnly: true,
 	}
 	err := s.catchUp(ctx, f)
 	if !errors.Is(err, errBehind) && !errors.Is(err, errWritesUnrecorded) {
 		return Unreplayed{}, err
 	}
-	f.Positions, f.Replayed = from.Positions, def.Origin.Replayed
+	f.Positions = from.Positions
 	unreplayed, err := s.replayRecorded(ctx, f, request != nil)
 	if errors.Is(err, errCaughtUp) {
 		return Unreplayed{}, nil
 	}
 	if err == nil && (request != nil && request.Accept || unreplayed.None()) {
-		err = s.endCatchUp(ctx, def, f)
+		err = s.endCatchUp(ctx, def)
 	}
 	if errors.Is(err, errCaughtUp) {
 		err = nil
@@ -121,7 +121,7 @@ func (s *Server) catchUp(ctx context.Context, f Finish) error {
 	}
 	_, err := s.replayRecent(ctx, f)
 	if err == nil {
-		err = s.endCatchUp(ctx, def, f)
+		err = s.endCatchUp(ctx, def)
 	}
 	if errors.Is(err, errCaughtUp) {
 		return nil
@@ -130,7 +130,7 @@ func (s *Server) catchUp(ctx context.Context, f Finish) error {
 }
 
 // endCatchUp lets reads in: at once on this gateway, and through the catalog on the others.
-func (s *Server) endCatchUp(ctx context.Context, def *catalog.Collection, f Finish) error {
+func (s *Server) endCatchUp(ctx context.Context, def *catalog.Collection) error {
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	s.Gateway.AdmitReads(def.ID)
@@ -141,7 +141,7 @@ func (s *Server) endCatchUp(ctx context.Context, def *catalog.Collection, f Fini
 		if !newest.CatchingUp() {
 			return errCaughtUp
 		}
-		newest.Origin.CatchUp, newest.Origin.Replayed = nil, maps.Clone(f.Replayed)
+		newest.Origin.CatchUp = nil
 		return nil
 	})
 }
@@ -167,7 +167,7 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool)
 	}
 	deleted := map[takedown.Digest]bool{}
 	for _, r := range relatives {
-		position, known := f.Positions[r.GlobalID()]
+		position, known := f.position(r)
 		if !known {
 			position = r.Since
 		}

@@ -232,7 +232,7 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 		if err := takedown.NewRecord(j.Store, uint64(j.id.Collection)).AddLost(blob.UsingReserve(ctx), lost); err != nil {
 			return fmt.Errorf("cannot record the loss in the object store: %w", err)
 		}
-		// A lost write that stayed on record would make a restore take the key's older row for one that followed a takedown.
+		// A lost write that stayed on record would make a restore take its own row for a client's, and spare it a takedown.
 		if err := takedown.NewWriteRecord(j.Store, uint64(j.id.Collection)).DiscardAfter(ctx, j.id.Index, loss.Certain); err != nil {
 			return fmt.Errorf("cannot remove the lost writes from the record in the object store: %w", err)
 		}

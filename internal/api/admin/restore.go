@@ -48,13 +48,18 @@ type Finish struct {
 	Positions map[catalog.GlobalID]hlc.Timestamp
 	// No delete later than Until is replayed.
 	Until hlc.Timestamp
-	// Replayed becomes the target's Origin.Replayed. An entry that equals its position advances with it.
-	Replayed map[catalog.GlobalID]hlc.Timestamp
-	// Drops becomes the target's Origin.Drops.
-	Drops map[catalog.GlobalID]hlc.Timestamp
 
 	// catchUpOnly marks a replay that no restore command is waiting for. It applies nothing once the target has caught up.
 	catchUpOnly bool
+}
+
+// position returns up to when a relative's deletes have been applied, if the restore knows of it.
+func (f Finish) position(r Relative) (hlc.Timestamp, bool) {
+	position, known := f.Positions[r.GlobalID()]
+	if !known && f.catchUpOnly && f.Backup.Replaced(r) { // An older program opened the target.
+		return hlc.Max, true
+	}
+	return position, known
 }
 
 // Finished is the answer to Finish.
@@ -151,10 +156,10 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 	if err != nil {
 		return false, err
 	}
-	keys, last := make([][]schema.Key, len(relatives)), make([]hlc.Timestamp, len(relatives))
-	for i, r := range relatives {
+	var keys []schema.Key
+	for _, r := range relatives {
 		id := r.GlobalID()
-		position, known := f.Positions[id]
+		position, known := f.position(r)
 		if r.ID == f.Target || position >= f.Until {
 			continue
 		}
@@ -166,14 +171,11 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 			return false, errBehind
 		}
 		for _, change := range recent.Changes {
-			if change.Time <= f.Until && len(change.Deletes) > 0 {
-				keys[i], last[i], found = append(keys[i], change.Deletes...), max(last[i], change.Time), true
+			if change.Time <= f.Until {
+				keys = append(keys, change.Deletes...)
 			}
 		}
 		f.Positions[id] = max(position, recent.Through)
-		if replayed, ok := f.Replayed[id]; ok && replayed == position {
-			f.Replayed[id] = f.Positions[id]
-		}
 	}
 	if f.catchUpOnly {
 		if err := s.checkCatchingUp(ctx, f.Target); err != nil {
@@ -184,27 +186,24 @@ func (s *Server) replayRecent(ctx context.Context, f Finish) (found bool, err er
 	if err != nil {
 		return false, err
 	}
-	for i, r := range relatives {
-		source := takedown.Position{Collection: uint64(r.ID), Time: last[i], Current: true}
-		for batch := range slices.Chunk(keys[i], keysPerDelete) {
-			if err := s.deleteRestored(ctx, f.Target, batch, source); err != nil {
-				return false, err
-			}
+	for batch := range slices.Chunk(keys, keysPerDelete) {
+		if err := s.deleteRestored(ctx, f.Target, batch); err != nil {
+			return false, err
 		}
 	}
-	return found, nil
+	return len(keys) > 0, nil
 }
 
 // deleteRestored deletes the rows that a restore wrote under some keys, and none that a client has
 // written since the target opened. The deletes are conditional, so that holds however late they arrive.
-func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []schema.Key, source ...takedown.Position) error {
+func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []schema.Key) error {
 	for {
 		restored, at, err := s.stillRestored(ctx, target, keys)
 		if err != nil || len(restored) == 0 {
 			return err
 		}
 		n := gateway.ConditionalBatch(restored)
-		m := gateway.Mutation{Deletes: restored[:n], Restore: true, Repeats: source}
+		m := gateway.Mutation{Deletes: restored[:n], Restore: true}
 		_, skipped, err := s.Gateway.WriteIf(ctx, target, m, protocol.Condition{UnchangedSince: at})
 		keys = slices.Concat(skipped, restored[n:])
 		if err != nil || len(keys) == 0 {
@@ -293,10 +292,9 @@ func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collecti
 		if next == catalog.RestoreDone && time.Now().After(deadline) {
 			return errStaleReplay
 		}
-		// The catalog is immutable, and later replays advance f's maps.
-		newest.Origin.Phase, newest.Origin.Opened, newest.Origin.Replayed = next, logs.Through, maps.Clone(f.Replayed)
-		newest.Origin.Drops = f.Drops
+		newest.Origin.Phase, newest.Origin.Opened = next, logs.Through
 		if next == catalog.RestoreDone {
+			// The catalog is immutable, and later replays advance f's positions.
 			backedUp := f.Backup.Collection
 			newest.Origin.CatchUp = &catalog.CatchUp{
 				Cluster: f.Backup.Cluster, ID: backedUp.ID, Name: backedUp.Name, Positions: maps.Clone(f.Positions), Until: f.Until,

@@ -89,7 +89,10 @@ func (s *Server) Handler() http.Handler {
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
-	route("writes", s.Gateway != nil, decoded(s.writes))
+	route("store-settled", s.Gateway != nil, decoded(s.storeSettled))
+	route("settled", s.Gateway != nil, decoded(s.settled))
+	route("changes", s.Gateway != nil, decoded(s.changes))
+	route("release", s.Gateway != nil, decoded(s.release))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
 	for name, serve := range s.banRoutes() {

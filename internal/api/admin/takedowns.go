@@ -49,31 +49,16 @@ func (r Relative) Is(other Relative) bool {
 	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || r.Name == other.Name && r.Since == other.Since)
 }
 
-// RelatedTo reports whether another collection may hold the same rows as s: because backups and
-// restores link the two, or because it had the same name afterwards, whether created or restored.
+// RelatedTo reports whether another collection may hold the same rows as s: because
+// backups and restores link the two, or because it has had the same name, or may have.
 func (s Snapshot) RelatedTo(other Relative) bool {
-	if other.Root == s.Collection.Root(s.Cluster) {
-		return true
-	}
-	later := other.Cluster != s.Cluster || other.ID > s.Collection.ID
-	return later && (other.Name == s.Collection.Name || other.Name == "")
+	return other.Root == s.Collection.Root(s.Cluster) || other.Name == s.Collection.Name || other.Name == ""
 }
 
-// mayBeOf reports whether a definition in the cluster's history may be that of the snapshot's collection.
-// Either may lack its time of creation, and one whose catalog is lost has only an ID.
-func (s Snapshot) mayBeOf(def *catalog.Collection) bool {
-	own := s.Collection
-	if def.ID != own.ID || def.Name != own.Name {
-		return def.ID == own.ID && def.Name == ""
-	}
-	return def.Created() == 0 || own.Created() == 0 || def.Created() == own.Created() && openedAt(def) == openedAt(own)
-}
-
-func openedAt(def *catalog.Collection) hlc.Timestamp {
-	if def.Origin == nil {
-		return 0
-	}
-	return def.Origin.Opened
+// Replaced reports whether s's collection shares nothing with another but its name, and has a higher ID in the same cluster.
+// Older programs took such a collection for unrelated, so their backups and restores say nothing of it.
+func (s Snapshot) Replaced(other Relative) bool {
+	return other.Cluster == s.Cluster && other.ID < s.Collection.ID && other.Root != s.Collection.Root(s.Cluster)
 }
 
 type relativesReply struct {
@@ -107,8 +92,6 @@ func (s *Server) findRelatives(ctx context.Context, of Snapshot) ([]Relative, er
 }
 
 func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collection, of Snapshot) (relatives []Relative) {
-	// A store that was rolled back to before the collection gives out lower IDs again, so they no longer show which had the name first.
-	forgotten := !slices.ContainsFunc(all, of.mayBeOf)
 	for _, def := range all {
 		// A collection whose restore has not finished has never accepted a client's delete.
 		if def.Restoring() {
@@ -119,7 +102,7 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}
-		if of.RelatedTo(r) || forgotten && r.Name == of.Collection.Name {
+		if of.RelatedTo(r) {
 			relatives = append(relatives, r)
 		}
 	}
@@ -158,14 +141,18 @@ type takedownsRequest struct {
 // Takedowns passes to visit the deletes later than after in a collection, which may have been
 // dropped. With an after of hlc.Max it only finds out how far the collection has got.
 func (c Client) Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (r Reading, err error) {
-	err = c.call(ctx, "takedowns", takedownsRequest{id, after}, &r, func(next chunk) error {
+	err = c.call(ctx, "takedowns", takedownsRequest{id, after}, &r, decodeEntries(visit))
+	return r, err
+}
+
+func decodeEntries(visit func([]takedown.Entry) error) func(chunk) error {
+	return func(next chunk) error {
 		entries, err := takedown.Unmarshal(next.Data)
 		if err != nil {
 			return err
 		}
 		return visit(entries)
-	})
-	return r, err
+	}
 }
 
 func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) error {
@@ -222,7 +209,7 @@ func (s *Server) readLive(ctx context.Context, def *catalog.Collection, after hl
 	for _, change := range recent.Changes {
 		entries := make([]takedown.Entry, len(change.Deletes))
 		for i, key := range change.Deletes {
-			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time, Positions: change.Positions}
+			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time}
 		}
 		if err := send(entries); err != nil {
 			return Reading{}, err

@@ -44,34 +44,13 @@ func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) 
 	if err == nil {
 		err = def.Schema.Check()
 	}
-	if err == nil && def.Origin != nil {
-		err = s.markCopied(ctx, def.Origin.Root)
-	}
 	if err == nil {
-		def.Copied = false
 		err = s.Gateway.Create(ctx, def, len(def.Shards))
 	}
 	if err != nil {
 		return err
 	}
 	return s.describe(ctx, def.Name, out)
-}
-
-// markCopied has the writes to a restore's root recorded from now on, if that collection still exists here.
-func (s *Server) markCopied(ctx context.Context, root catalog.GlobalID) error {
-	all, err := s.Gateway.List(ctx)
-	for _, def := range all {
-		if def.ID.In(s.ClusterID) == root && !def.Copied {
-			err = s.Gateway.Alter(ctx, def.Name, func(newest *catalog.Collection) error {
-				newest.Copied = newest.Copied || newest.ID == def.ID
-				return nil
-			})
-		}
-	}
-	if errors.Is(err, failure.NotFound) {
-		return nil
-	}
-	return err
 }
 
 type writeRequest struct {

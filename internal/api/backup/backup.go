@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"path"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -24,248 +23,12 @@ import (
 )
 
 const (
-	version      = 2
-	manifestFile = "manifest.json"
 	// takedownsPerPart makes files of about 17 MB.
 	takedownsPerPart = 1 << 20
 	// A backup whose name is taken begins again after namePause, at most nameAttempts times in all.
 	namePause    = 250 * time.Millisecond
 	nameAttempts = 10
 )
-
-// Manifest describes one backup. It is written last, so a folder without one is not a backup.
-type Manifest struct {
-	Version int
-	// Checksum is the SHA-256 of the manifest's text, with this field empty. Older programs wrote none.
-	Checksum string
-	// Sequence is above that of every backup that was in the collection's folder when this one began.
-	// Times cannot order backups, since a log follows a wrong clock. Older programs wrote none.
-	Sequence uint64
-	admin.Snapshot
-	Rows  int64
-	Parts []Part
-	// Related lists the collections that share this one's rows, itself included.
-	Related []Related
-	// Writes is set only if a restore links the collection to another.
-	Writes *Writes `json:",omitempty"`
-	// Quiet has the longest intervals before the backup in which its collection certainly had no delete, oldest first.
-	Quiet []takedown.Interval `json:",omitempty"`
-}
-
-// Related is what a backup knows of one related collection in its cluster.
-type Related struct {
-	admin.Relative
-	// Position is how far that collection's logs had got when the backup was made. Clocks
-	// differ, so this, and not the backup's time, says which of its deletes came later.
-	// It is hlc.Max if the collection had been dropped, which holds only while that drop does: see reach.
-	Position hlc.Timestamp
-	// Takedowns has its deletes since the previous backup, for the sake of earlier backups.
-	// They are complete over the intervals in Covered.
-	Takedowns []Part              `json:",omitempty"`
-	Covered   []takedown.Interval `json:",omitempty"`
-}
-
-// position returns how far a collection's logs had got when the backup was made, if it knew of it.
-// The description must be the newest that is known.
-func (m *Manifest) position(of admin.Relative) (hlc.Timestamp, bool) {
-	noted, ok := m.note(of)
-	return m.reach(noted, of), ok
-}
-
-// note returns what the backup knows of a collection, if anything.
-func (m *Manifest) note(of admin.Relative) (Related, bool) {
-	for _, r := range m.Related {
-		if r.Is(of) {
-			return r, true
-		}
-	}
-	return Related{}, false
-}
-
-// reach returns the position that m has noted for a collection, given the newest description of that one.
-func (m *Manifest) reach(noted Related, now admin.Relative) hlc.Timestamp {
-	return limitToDrop(noted.Position, noted.DroppedAt, m.Time, now)
-}
-
-// limitToDrop interprets a position that was noted at some time. One of hlc.Max says that the collection had been dropped, and
-// so can have no later deletes. But a rollback of the store may have undone that drop, and the collection is then live, or has been
-// dropped at another time. The note then reaches only to the drop, or to its own time if an older program made the drop.
-func limitToDrop(position, droppedAt, notedAt hlc.Timestamp, now admin.Relative) hlc.Timestamp {
-	sameDrop := now.DroppedAt == droppedAt && (now.Dropped || droppedAt != 0)
-	if position != hlc.Max || sameDrop {
-		return position
-	}
-	return cmp.Or(droppedAt, notedAt)
-}
-
-// mayFollow reports whether m may be no older than another backup. Their times alone cannot
-// show that it is older, since they may be from different logs, and a log follows a wrong clock.
-func (m *Manifest) mayFollow(other *Manifest) bool {
-	sameName := m.Collection.Name == other.Collection.Name
-	if m.Time >= other.Time || sameName && m.Sequence > other.Sequence {
-		return true
-	}
-	id := other.subject().GlobalID()
-	if origin := m.Collection.Origin; origin != nil && origin.Parent == id && origin.BackupTime >= other.Time {
-		return true
-	}
-	for _, r := range other.Related {
-		if r.GlobalID() != id {
-			continue
-		}
-		noted, ok := m.note(r.Relative)
-		if ok && noted.Position != hlc.Max {
-			return noted.Position >= other.Time
-		}
-		// A backup of a collection that is later than its drop was made after a rollback had undone that drop.
-		if ok && noted.DroppedAt != 0 {
-			return noted.DroppedAt >= other.Time
-		}
-	}
-	return !sameName || m.Sequence == other.Sequence
-}
-
-// subject identifies the collection that was backed up.
-func (m *Manifest) subject() admin.Relative {
-	return admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID, Name: m.Collection.Name, Root: m.Collection.Root(m.Cluster)}
-}
-
-// Part is a file in a backup's folder.
-type Part struct {
-	Name   string
-	SHA256 []byte
-}
-
-// Name is the backup's time, in a form that sorts.
-func (m *Manifest) Name() string { return m.Time.Time().UTC().Format("20060102T150405.000Z") }
-
-func (m *Manifest) path(file string) string { return path.Join(m.Collection.Name, m.Name(), file) }
-
-func (m *Manifest) put(ctx context.Context, store blob.Store, parts *[]Part, format string, data []byte) error {
-	sum := sha256.Sum256(data)
-	part := Part{fmt.Sprintf(format, len(*parts)), sum[:]}
-	*parts = append(*parts, part)
-	return store.Put(ctx, m.path(part.Name), data)
-}
-
-func (m *Manifest) get(ctx context.Context, store blob.Store, part Part) ([]byte, error) {
-	data, err := store.Get(ctx, m.path(part.Name))
-	if sum := sha256.Sum256(data); err == nil && !bytes.Equal(sum[:], part.SHA256) {
-		err = fmt.Errorf("%s is damaged: it fails its checksum", m.path(part.Name))
-	}
-	return data, err
-}
-
-// List returns the backups of a collection, oldest first. It also returns, by name, why any others cannot be read.
-func List(ctx context.Context, store blob.Store, collection string) (backups []*Manifest, unreadable map[string]error, err error) {
-	objects, err := store.List(ctx, collection+"/")
-	unreadable = map[string]error{}
-	for _, object := range objects {
-		if path.Base(object.Name) != manifestFile {
-			continue
-		}
-		// A manifest that merely could not be fetched may be whole, and later backups must be numbered after it.
-		text, err := store.Get(ctx, object.Name)
-		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
-			return nil, nil, err
-		}
-		var m *Manifest
-		if err == nil {
-			m, err = parseManifest(object.Name, text)
-		}
-		if err != nil {
-			unreadable[path.Base(path.Dir(object.Name))] = err
-			continue
-		}
-		backups = append(backups, m)
-	}
-	slices.SortFunc(backups, compareAge)
-	return backups, unreadable, err
-}
-
-// compareAge orders two backups of one name. Sequences are equal if the backups overlapped or
-// have none. Within a cluster, a collection with a higher ID had the name later.
-func compareAge(a, b *Manifest) int {
-	order := cmp.Compare(a.Sequence, b.Sequence)
-	if a.Cluster == b.Cluster {
-		order = cmp.Or(order, cmp.Compare(a.Collection.ID, b.Collection.ID))
-	}
-	return cmp.Or(order, cmp.Compare(a.Time, b.Time))
-}
-
-// marshal returns the manifest's text, and sets its checksum.
-func (m *Manifest) marshal() ([]byte, error) {
-	m.Checksum = ""
-	text, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	m.Checksum = checksum(text)
-	return json.MarshalIndent(m, "", "  ")
-}
-
-func checksum(text []byte) string {
-	sum := sha256.Sum256(text)
-	return hex.EncodeToString(sum[:])
-}
-
-func readManifest(ctx context.Context, store blob.Store, name string) (*Manifest, error) {
-	text, err := store.Get(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return parseManifest(name, text)
-}
-
-func parseManifest(name string, text []byte) (*Manifest, error) {
-	m := &Manifest{}
-	err := json.Unmarshal(text, m)
-	if m.Version != version && m.Version != 0 {
-		return nil, fmt.Errorf("%s has version %d, and this program reads only %d", name, m.Version, version)
-	}
-	if err != nil || m.Collection == nil || m.path(manifestFile) != name {
-		return nil, errors.Join(fmt.Errorf("%s is damaged, or has been moved", name), err)
-	}
-	// Either field marks a manifest that has a checksum, so damage to one cannot turn the check off.
-	if (m.Checksum != "" || m.Sequence != 0) && m.Checksum != checksum(bytes.Replace(text, []byte(m.Checksum), nil, 1)) {
-		return nil, fmt.Errorf("%s is damaged: it fails its checksum", name)
-	}
-	// This is as much as can be checked in a manifest that has none.
-	if own, ok := m.note(admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID}); !ok || own.Position != m.Time {
-		return nil, fmt.Errorf("%s is damaged: it disagrees with itself about the backup's time", name)
-	}
-	for i := range m.Related {
-		if r := &m.Related[i]; r.ID == m.Collection.ID && r.Created == 0 {
-			r.Created = m.Collection.Created()
-		}
-		// The programs that did not record roots listed a restored collection only if it had the backup's.
-		switch r := &m.Related[i]; {
-		case r.Root != "":
-		case r.Restored:
-			r.Root = m.subject().Root
-		default:
-			r.Root = r.GlobalID()
-		}
-	}
-	return m, nil
-}
-
-// listRelated returns the backups, under any name, of the collections related to one, oldest
-// first. It skips unreadable manifests: a restore reports what they alone covered as a gap.
-func listRelated(ctx context.Context, store blob.Store, to admin.Snapshot) (backups []*Manifest, err error) {
-	objects, err := store.List(ctx, "")
-	for _, object := range objects {
-		if path.Base(object.Name) != manifestFile {
-			continue
-		}
-		m, err := readManifest(ctx, store, object.Name)
-		if err == nil && to.RelatedTo(m.subject()) {
-			backups = append(backups, m)
-		}
-	}
-	slices.SortFunc(backups, func(a, b *Manifest) int { return cmp.Compare(a.Time, b.Time) })
-	return backups, cmp.Or(err, ctx.Err())
-}
 
 // Backup adds a backup to those in store.
 //
@@ -288,146 +51,239 @@ func (j Job) backupOnce(ctx context.Context, store blob.Store) (*Manifest, error
 	if err != nil {
 		return nil, err
 	}
-	earlier, _, err := List(ctx, store, def.Name)
+	d, err := beginBackup(ctx, j.Gateway, store, def)
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{Version: version, Sequence: 1}
-	if len(earlier) > 0 {
-		m.Sequence = earlier[len(earlier)-1].Sequence + 1
-	}
-	m.Related, err = j.positions(ctx, def)
-	if err != nil {
-		return nil, err
-	}
-	err = j.Gateway.Snapshot(ctx, j.Collection, &m.Snapshot, func(rows *schema.Rows, share float64) error {
+	var keys keySorter
+	defer keys.close()
+	err = j.Gateway.Snapshot(ctx, j.Collection, &d.Snapshot, func(rows *schema.Rows, share float64) error {
 		var file bytes.Buffer
-		w, err := parquetio.NewWriter(&file, m.Collection)
-		if err := errors.Join(err, w.Write(rows), w.Close()); err != nil {
+		w, err := parquetio.NewWriter(&file, d.Collection)
+		if err := errors.Join(err, w.Write(rows), w.Close(), keys.add(rows)); err != nil {
 			return err
 		}
-		m.Rows += int64(rows.Len())
-		defer j.Progress(m.Rows, share)
-		return m.put(ctx, store, &m.Parts, "rows-%05d.parquet", file.Bytes())
+		d.Rows += int64(rows.Len())
+		defer j.Progress(d.Rows, share)
+		return d.put(ctx, store, &d.Parts, "rows-%05d.parquet", file.Bytes())
 	})
 	if err != nil {
 		return nil, err
 	}
-	if m.Collection.ID != def.ID {
+	if d.Collection.ID != def.ID {
 		return nil, fmt.Errorf("collection %q was dropped and created again meanwhile", def.Name)
 	}
-	previous, err := m.previous(ctx, store, earlier)
-	if err != nil {
+	if err := d.recordDeletes(ctx, &keys); err != nil {
 		return nil, err
 	}
-	for i := range m.Related {
-		r := &m.Related[i]
-		if r.ID == def.ID {
-			r.Position = m.Time
-			if err := j.noteQuiet(ctx, m, r.Since); err != nil {
-				return nil, err
-			}
-		}
-		if err := j.copyTakedowns(ctx, store, m, previous, r); err != nil {
-			return nil, err
-		}
-	}
-	if err := j.copyWrites(ctx, store, m, earlier); err != nil {
-		return nil, err
-	}
-	return m, m.commit(ctx, store)
+	return d.Manifest, d.commit(ctx, store)
 }
 
-// commit makes the backup one that can be restored. It reads every file back, since a place may
-// damage what it is given, or be unmounted part of the way through.
-func (m *Manifest) commit(ctx context.Context, store blob.Store) error {
-	parts := slices.Clone(m.Parts)
-	for _, r := range m.Related {
-		parts = append(parts, r.Takedowns...)
-	}
-	if m.Writes != nil {
-		parts = slices.Concat(parts, m.Writes.Keys, m.Writes.Checkpoints)
-	}
-	for _, part := range parts {
-		if _, err := m.get(ctx, store, part); err != nil {
-			return fmt.Errorf("the backup cannot be read back: %w", err)
-		}
-	}
-	text, err := m.marshal()
-	if err != nil {
-		return err
-	}
-	name := m.path(manifestFile)
-	if err := store.Put(ctx, name, text); err != nil {
-		return err
-	}
-	if _, err := readManifest(ctx, store, name); err != nil {
-		return errors.Join(fmt.Errorf("the backup cannot be read back: %w", err), store.Delete(ctx, name))
-	}
-	return nil
+// draft is a backup that is being made.
+type draft struct {
+	*Manifest
+	records records
+	store   blob.Store
+	earlier []*Manifest // the related backups that were in the store when it began
+	// previous is the backup whose copy of the record this one continues, or nil.
+	previous *Manifest
 }
 
-// positions notes how far each related collection has got. It runs before the snapshot
-// is taken, so that a delete that races with the backup counts as a later one.
-func (j Job) positions(ctx context.Context, def *catalog.Collection) (related []Related, err error) {
-	_, relatives, err := j.Gateway.Relatives(ctx, admin.Snapshot{Collection: def})
+// beginBackup notes which backups exist, and how far each related collection has got. It runs before
+// the snapshot is taken, so that the backup does not know of a delete that races with it.
+func beginBackup(ctx context.Context, records records, store blob.Store, def *catalog.Collection) (*draft, error) {
+	d := &draft{Manifest: &Manifest{Version: version, Sequence: 1}, records: records, store: store}
+	cluster, relatives, err := records.Relatives(ctx, admin.Snapshot{Collection: def})
 	if err != nil {
 		return nil, err
 	}
+	sameName, _, err := List(ctx, store, def.Name)
+	if err != nil {
+		return nil, err
+	}
+	if len(sameName) > 0 {
+		d.Sequence = sameName[len(sameName)-1].Sequence + 1
+	}
+	// What a backup cannot read, it does not know of. That can only make its restore hold more rows.
+	d.earlier, _, err = listRelated(ctx, store, admin.Snapshot{Cluster: cluster, Collection: def})
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range d.earlier {
+		d.Earlier = append(d.Earlier, m.path(""))
+	}
+	d.previous = choosePrevious(cluster, d.earlier, sameName)
 	for _, r := range relatives {
-		reading, err := j.Gateway.Takedowns(ctx, r.ID, hlc.Max, nil)
+		reading, err := records.Takedowns(ctx, r.ID, hlc.Max, nil)
 		if err != nil {
 			return nil, err
 		}
 		r.Dropped, r.DroppedAt = reading.Through == hlc.Max, reading.DroppedAt // It may have been dropped since it was listed.
-		related = append(related, Related{Relative: r, Position: reading.Through})
+		d.Related = append(d.Related, Related{Relative: r, Position: reading.Through})
 	}
-	return related, nil
+	return d, nil
 }
 
-// previous returns the backup whose copy of the record m continues, or nil. One of the same
-// name is preferred, so that deleting another collection's backups leaves no gap in this one's.
-func (m *Manifest) previous(ctx context.Context, store blob.Store, sameName []*Manifest) (*Manifest, error) {
-	related, err := listRelated(ctx, store, m.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	for _, earlier := range slices.Backward(append(related, sameName...)) {
-		if earlier.Cluster == m.Cluster {
-			return earlier, nil
+// choosePrevious prefers a backup of the same name, so that deleting another collection's backups leaves no gap in this one's.
+func choosePrevious(cluster string, related, sameName []*Manifest) *Manifest {
+	for _, earlier := range slices.Backward(slices.Concat(related, sameName)) {
+		if earlier.Cluster == cluster {
+			return earlier
 		}
 	}
 	if len(related) > 0 { // The collection was restored here from another cluster's backup.
-		return related[len(related)-1], nil
+		return related[len(related)-1]
 	}
-	return nil, nil
+	return nil
 }
 
-// copyTakedowns copies into the backup the deletes made in r since the previous backup.
-func (j Job) copyTakedowns(ctx context.Context, store blob.Store, m, previous *Manifest, r *Related) error {
-	if previous == nil {
-		return nil
+// recordDeletes copies the deletes that the place lacks, for the sake of earlier backups, and writes this one's list of known deletes.
+func (d *draft) recordDeletes(ctx context.Context, keys *keySorter) error {
+	index, err := keys.index()
+	if err != nil {
+		return err
 	}
-	after, _ := previous.position(r.Relative)
-	after = max(after, r.Since)
-	if after >= r.Position {
-		return nil
-	}
-	var entries []takedown.Entry
-	flush := func(atLeast int) error {
-		if len(entries) < atLeast {
-			return nil
+	defer index.close()
+	deletes := newDeleteSet(index)
+	defer deletes.close()
+
+	gaps := map[catalog.ID][]takedown.Interval{}
+	for i := range d.Related {
+		r := &d.Related[i]
+		if r.ID == d.Collection.ID {
+			r.Position = d.Time
 		}
-		defer func() { entries = entries[:0] }()
-		return m.put(ctx, store, &r.Takedowns, fmt.Sprintf("takedowns-%d-%%05d", r.ID), takedown.Marshal(entries))
+		gaps[r.ID], err = d.readCluster(ctx, r, deletes)
+		if err != nil {
+			return err
+		}
 	}
-	reading, err := j.Gateway.Takedowns(ctx, r.ID, after, func(batch []takedown.Entry) error {
-		entries = append(entries, batch...)
-		return flush(takedownsPerPart)
+	if err := d.readEarlier(ctx, gaps, deletes); err != nil {
+		return err
+	}
+	if d.Collection.Origin != nil {
+		_, err = readSettled(ctx, d.records, d.Collection.ID, func(x deletion) error {
+			if x.flags.has(held | applied) {
+				x.flags = known | applied // A row that was held has since been released, or written anew.
+			} else {
+				x.flags = known | settled
+			}
+			return deletes.add(x)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	out := deletionWriter{store: func(file []byte) error { return d.put(ctx, d.store, &d.Known, "writes-%05d", file) }}
+	err = deletes.each(func(_ row, deletions []deletion) error {
+		for i := range deletions {
+			if deletions[i].flags.has(settled) { // The collection's restore saw this delete, and loaded the row all the same.
+				deletions[i].flags = known
+			}
+		}
+		return out.add(deletions)
 	})
 	if err != nil {
 		return err
 	}
-	r.Covered = takedown.Interval{After: after, Through: r.Position}.Without(slices.Concat(reading.Gaps, reading.Lost))
-	return flush(1)
+	return out.flush()
+}
+
+// readCluster adds one collection's record to the set, and copies what the previous backup lacks. It returns the record's gaps.
+func (d *draft) readCluster(ctx context.Context, r *Related, deletes *deleteSet) ([]takedown.Interval, error) {
+	in, reflected := collectionOf(r.Relative), d.reflected(r.Relative)
+	copyAfter := hlc.Max
+	if d.previous != nil {
+		copyAfter = max(d.previous.position(r.Relative), r.Since)
+	}
+	var copied []takedown.Entry
+	flush := func(atLeast int) error {
+		if len(copied) < atLeast {
+			return nil
+		}
+		defer func() { copied = copied[:0] }()
+		return d.put(ctx, d.store, &r.Takedowns, fmt.Sprintf("takedowns-%d-%%05d", r.ID), takedown.Marshal(copied))
+	}
+	copyEntry := func(e takedown.Entry) error {
+		copied = append(copied, e)
+		return flush(takedownsPerPart)
+	}
+	sums, atPrevious := hourlySums{}, hourlySums{}
+	reading, err := d.records.Takedowns(ctx, r.ID, r.Since, eachEntry(func(e takedown.Entry) error {
+		if e.Time <= r.Position {
+			sums.add(e)
+			x := deletion{e.Key, e.Time, in, known}
+			if e.Time <= reflected { // The cluster's record is of the backup's own history, so a position in it is exact.
+				x.flags |= applied
+			}
+			if err := deletes.add(x); err != nil {
+				return err
+			}
+		}
+		if e.Time > copyAfter {
+			return copyEntry(e)
+		}
+		atPrevious.add(e)
+		return nil
+	}))
+	if err != nil {
+		return nil, err
+	}
+	r.Sums = sums
+	r.Covered = takedown.Interval{After: copyAfter, Through: r.Position}.Without(slices.Concat(reading.Gaps, reading.Lost))
+	if d.previous != nil {
+		// The previous backup may be from a history that lacked some older deletes, as when a rollback was undone.
+		noted, _ := d.previous.note(r.Relative)
+		maps.DeleteFunc(atPrevious, func(hour int64, sum uint64) bool { return noted.Sums[hour] == sum })
+		if len(atPrevious) > 0 {
+			_, err = d.records.Takedowns(ctx, r.ID, r.Since, eachEntry(func(e takedown.Entry) error {
+				if _, differs := atPrevious[hourOf(e)]; differs && e.Time <= copyAfter {
+					return copyEntry(e)
+				}
+				return nil
+			}))
+		}
+	}
+	return reading.Gaps, cmp.Or(err, flush(1))
+}
+
+// readEarlier adds to the set the deletes that earlier backups have copied, given the gaps in the cluster's records.
+func (d *draft) readEarlier(ctx context.Context, gaps map[catalog.ID][]takedown.Interval, deletes *deleteSet) error {
+	parent := restoredFrom(d.Collection, d.earlier)
+	for _, m := range d.earlier {
+		inherited := parent != nil && (m == parent || parent.follows(m))
+		for _, r := range m.Related {
+			if !d.RelatedTo(r.Relative) {
+				continue // It is related only to a namesake.
+			}
+			in := collectionOf(r.Relative)
+			now, inCatalog := d.note(r.Relative)
+			_, err := m.readTakedowns(ctx, d.store, r, func(e takedown.Entry) error {
+				x := deletion{e.Key, e.Time, in, known}
+				switch {
+				case !inCatalog && inherited && parent.hasOwnName(in):
+					x.flags |= applied // The collection was restored after it, from the one that made it.
+				case !inCatalog || !d.hasOwnName(in):
+				case e.Time <= now.Position && takedown.Contains(gaps[r.ID], e.Time):
+					x.flags |= applied // It has expired from the cluster's record.
+				default:
+					x.flags = 0 // If the cluster's record lacks it, a rollback has lost it, and a restore must repeat it.
+				}
+				return deletes.add(x)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hourlySums has, for each hour in which a collection had deletes, the sum of their hashes.
+type hourlySums map[int64]uint64
+
+func hourOf(e takedown.Entry) int64 { return e.Time.Time().Unix() / 3600 }
+
+func (sums hourlySums) add(e takedown.Entry) {
+	sums[hourOf(e)] += codec.Mix(binary.LittleEndian.Uint64(e.Key[:]) ^ uint64(e.Time))
 }

@@ -20,25 +20,26 @@ const (
 	// enough, and a few more cover a failover or a burst of deletes.
 	finishAttempts = 30
 	finishPause    = 200 * time.Millisecond
+	// deletesAtOnce bounds the keys in memory while a restore catches up.
+	deletesAtOnce = 1 << 16
 )
 
 // Restore creates the collection and fills it. Until it has finished, gateways refuse to read or
 // write the collection for anybody else, so no client sees it half full or with a deleted row.
 // To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	origin := &catalog.Origin{
-		Root: p.Collection.Root(p.Cluster), Parent: p.Collection.ID.In(p.Cluster), BackupTime: p.Time,
-		Phase: catalog.RestoreLoading, Follows: p.followedByTarget(), Namesakes: p.namesakesForTarget(),
-	}
 	like := *p.Collection
 	if p.Cluster != p.cluster {
 		like.SkipForeignAutoIDs()
 	}
-	def, err := j.Gateway.Create(ctx, j.Collection, like, origin)
+	def, err := j.Gateway.Create(ctx, j.Collection, like, p.origin())
 	if err != nil {
 		return err
 	}
-	err = j.loadKept(ctx, def, p)
+	err = j.storeSettled(ctx, def, p)
+	if err == nil {
+		err = j.loadKept(ctx, def, p)
+	}
 	if err == nil {
 		err = j.finish(ctx, def, p)
 	}
@@ -56,14 +57,51 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 	return fmt.Errorf("%w; collection %q is incomplete: drop it and restore again", err, j.Collection)
 }
 
+// storeSettled moves the deletes that have been read to the target's list.
+func (j Job) storeSettled(ctx context.Context, def *catalog.Collection, p *Plan) error {
+	out := deletionWriter{store: func(file []byte) error { return j.Gateway.StoreSettled(ctx, def.ID, file) }}
+	err := p.eachSettled(func(r row, deletions []deletion) error {
+		p.hold(r, deletions)
+		return out.add(deletions)
+	})
+	if err == nil {
+		err = out.flush()
+	}
+	if err == nil {
+		p.deletes.close()
+	}
+	return err
+}
+
+// deleteHeld deletes from the target the loaded rows that the deletes which have just been read hold.
+func (j Job) deleteHeld(ctx context.Context, def *catalog.Collection, p *Plan) error {
+	var keys []schema.Key
+	err := p.eachSettled(func(r row, deletions []deletion) error {
+		if anyHas(deletions, held) && !p.heldRows.has(r.number) {
+			keys = append(keys, r.key)
+		}
+		if len(keys) < deletesAtOnce {
+			return nil
+		}
+		defer func() { keys = keys[:0] }()
+		return j.Gateway.Delete(ctx, def, keys)
+	})
+	if err != nil {
+		return err
+	}
+	return j.Gateway.Delete(ctx, def, keys)
+}
+
 func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	source := func(write func(*schema.Rows) error) error {
-		return p.read(ctx, func(rows *schema.Rows) error {
+		number := uint64(0)
+		return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
 			kept := &schema.Rows{}
-			for i, key := range rows.Keys {
-				if _, ok := p.kept[takedown.DigestOf(key)]; ok {
+			for i := range rows.Len() {
+				if !p.heldRows.has(number) {
 					kept.Append(rows.Row(i))
 				}
+				number++
 			}
 			if kept.Len() == 0 {
 				return nil
@@ -71,17 +109,16 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 			return write(kept)
 		})
 	}
-	done := int64(0)
+	done, total := int64(0), p.Restored()
 	return j.load(ctx, def, source, func(n int) {
 		done += int64(n)
-		j.Progress(done, float64(done)/float64(len(p.kept)))
+		j.Progress(done, float64(done)/float64(total))
 	})
 }
 
 // finish applies the deletes that were made during the load, and has the collection opened.
 func (j Job) finish(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	var err error
-	p.loaded = true
 	for range finishAttempts {
 		var done bool
 		done, err = j.tryToFinish(ctx, def, p)
@@ -97,27 +134,27 @@ func (j Job) finish(ctx context.Context, def *catalog.Collection, p *Plan) error
 }
 
 func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) (done bool, err error) {
-	gaps, err := j.replayCluster(ctx, p, def.ID)
+	gaps, err := p.readCluster(ctx, def.ID)
 	if err != nil {
 		return false, err
 	}
 	if len(gaps) > 0 {
 		return false, failure.Unavailable.Errorf("deletes made in %s during the restore may be missing: %s", gaps[0].Name, gaps[0].Reason)
 	}
-	if err := j.Gateway.Delete(ctx, def, p.deletedSinceLoad); err != nil {
+	if err := j.deleteHeld(ctx, def, p); err != nil {
 		return false, err
 	}
-	p.deletedSinceLoad = nil
-
-	f := admin.Finish{
-		Target: def.ID, Backup: p.Snapshot, Until: p.Until,
-		Positions: map[catalog.GlobalID]hlc.Timestamp{}, Replayed: p.replayedByTarget(),
+	if err := j.storeSettled(ctx, def, p); err != nil {
+		return false, err
 	}
-	f.Drops = p.dropsAmong(f.Replayed)
-	for id, s := range p.sources {
-		f.Positions[id] = s.position
-		if s.abandoned {
-			f.Positions[id] = hlc.Max
+
+	f := admin.Finish{Target: def.ID, Backup: p.Snapshot, Until: p.Until, Positions: map[catalog.GlobalID]hlc.Timestamp{}}
+	for _, s := range p.sources.all {
+		switch {
+		case s.local && s.abandoned:
+			f.Positions[s.GlobalID()] = hlc.Max
+		case s.local:
+			f.Positions[s.GlobalID()] = s.position
 		}
 	}
 	p.noteReplayed(f.Positions)
@@ -126,14 +163,39 @@ func (j Job) tryToFinish(ctx context.Context, def *catalog.Collection, p *Plan) 
 		return false, err
 	}
 	p.noteReplayed(finished.Positions)
+	p.Uncounted = j.holdLastDeletes(ctx, def, p, finished.Positions)
 	return true, nil
+}
+
+// holdLastDeletes counts and lists the rows that the gateway deleted as it opened the target, up to the positions that it reached.
+func (j Job) holdLastDeletes(ctx context.Context, def *catalog.Collection, p *Plan, reached map[catalog.GlobalID]hlc.Timestamp) error {
+	for _, s := range p.sources.all {
+		through := reached[s.GlobalID()]
+		if !s.local || s.abandoned || through <= s.position {
+			continue
+		}
+		add := p.adder(s, collectionOf(s.Relative))
+		reading, err := j.Gateway.Takedowns(ctx, s.ID, s.position, eachEntry(func(e takedown.Entry) error {
+			if e.Time > through {
+				return nil
+			}
+			return add(e)
+		}))
+		if err != nil {
+			return err
+		}
+		if len(reading.Gaps) > 0 && reading.Gaps[0].After < through {
+			return fmt.Errorf("the last deletes in %s cannot be read again", s.Name)
+		}
+	}
+	return j.storeSettled(ctx, def, p)
 }
 
 // noteReplayed sets ReplayedThrough from the positions up to which the target has had each source's deletes.
 func (p *Plan) noteReplayed(positions map[catalog.GlobalID]hlc.Timestamp) {
 	p.ReplayedThrough = map[string]hlc.Timestamp{}
-	for id, s := range p.sources {
-		if position := positions[id]; s.Cluster == p.cluster && !s.forgotten && position < p.Until {
+	for _, s := range p.sources.all {
+		if position := positions[s.GlobalID()]; s.local && position < p.Until {
 			p.ReplayedThrough[s.Name] = position
 		}
 	}

@@ -47,8 +47,6 @@ type collection struct {
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
 	catchUp      catchUp
-	// missedBarrier says that a change to a related collection has waited for these logs in vain, since they last answered.
-	missedBarrier atomic.Bool
 
 	changing  sync.Mutex
 	adopting  atomic.Bool           // a goroutine is opening a view

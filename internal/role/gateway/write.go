@@ -15,7 +15,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // Mutation is one call's write, which may span shards. Its rows must be valid.
@@ -31,8 +30,6 @@ type Mutation struct {
 	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
-	// Repeats has the position of the last delete that a restore's own deletes repeat, if that is known.
-	Repeats []takedown.Position
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -60,12 +57,6 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			}
 		}
 	}
-	var positions []*takedown.Positions
-	if !m.Restore && len(m.Deletes)+m.Rows.Len() > 0 {
-		positions = c.relativePositions(ctx, len(m.Deletes) > 0)
-	} else if len(m.Deletes) > 0 {
-		positions = slices.Repeat([]*takedown.Positions{takedown.Replay(m.Repeats...)}, len(c.def.Load().Shards))
-	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
 	bans, banMode := m.bans(parts)
@@ -85,7 +76,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		parts[i].Tags = newest.tag(&parts[i].Rows)
 	}
 	at, skipped, err := c.logs.Write(ctx, shardclient.Write{
-		Parts: parts, Positions: positions, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
+		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
 	})
 	return at, skipped, g.explain(id, err)
 }

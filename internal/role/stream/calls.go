@@ -105,7 +105,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 		add = takedown.Record.AddRemainder
 	}
 	def := s.State.Catalog().Get(r.id.Collection)
-	if def != nil && def.HasRelatives() {
+	if def != nil && def.Origin != nil {
 		writes.Go(func() error {
 			return add(takedown.NewWriteRecord(s.Store, uint64(def.ID)), ctx, r.id.Index, sealed, writtenKeys(changes))
 		})
@@ -136,7 +136,7 @@ func (r *runner) recordLastWrites(ctx context.Context, seal protocol.Seal, chang
 func writtenKeys(changes []*growing.Change) (entries []takedown.Entry) {
 	for _, c := range changes {
 		for _, key := range c.Rows.Keys {
-			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
 		}
 	}
 	return entries
@@ -151,7 +151,7 @@ func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
 	entries = slices.Grow(entries, deletes)
 	for _, c := range changes {
 		for _, key := range c.Deletes {
-			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Positions: c.Positions})
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
 		}
 	}
 	return entries

@@ -80,7 +80,7 @@ type Collection struct {
 	Notes map[string]string `json:"Notes,omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:"Origin,omitempty"`
-	// Copied says that some collection in this cluster has this one as its root.
+	// Copied is no longer used. Stored catalogs may have it.
 	Copied bool `json:"Copied,omitempty"`
 }
 
@@ -97,13 +97,17 @@ type Origin struct {
 	// Opened is the time in this collection's logs when the restore finished.
 	// Earlier deletes were replayed by the restore, and not sent by a client.
 	Opened hlc.Timestamp `json:"Opened,omitempty"`
-	// Replayed says, for each related collection, up to when its deletes are reflected here.
+	// Replayed says, for each related collection, up to when the restore read its deletes.
 	Replayed map[GlobalID]hlc.Timestamp `json:"Replayed,omitempty"`
 	// Drops has the DroppedAt of each collection for which Replayed has hlc.Max. That entry holds only while that drop does.
 	Drops map[GlobalID]hlc.Timestamp `json:"Drops,omitempty"`
-	// Follows says how far some related collections' logs had got before this one was created.
-	// It lists only those whose deletes until then are not all reflected here.
+	// Follows is no longer used. Stored catalogs may have it.
 	Follows map[ID]hlc.Timestamp `json:"Follows,omitempty"`
+	// Clusters lists the clusters of the collections that the rows have passed through. Older programs set none.
+	Clusters []string `json:"Clusters,omitempty"`
+	// HeldRows is how many rows the restore had held when it began to load. The list of them is
+	// in the collection's folder. It is nil if an older program made the restore, and left no list.
+	HeldRows *int64 `json:"HeldRows,omitempty"`
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
 	Namesakes *Namesakes `json:"Namesakes,omitempty"`
@@ -162,9 +166,6 @@ func (c *Collection) Root(cluster string) GlobalID {
 	}
 	return c.ID.In(cluster)
 }
-
-// HasRelatives reports whether a restore links c to another collection, in which case its writes are recorded.
-func (c *Collection) HasRelatives() bool { return c.Copied || c.Origin != nil }
 
 // RestoredFromElsewhere reports whether c may have been restored from a backup of a cluster other than the one that it is in.
 func (c *Collection) RestoredFromElsewhere(cluster string) bool {

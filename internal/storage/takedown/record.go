@@ -44,7 +44,7 @@ func NewRecord(store blob.Store, collection uint64) Record {
 }
 
 // NewWriteRecord returns the record of the keys that were written, and not deleted, in the collection with
-// that ID. It shows whether a row is newer than a takedown in a related collection.
+// that ID, if it was restored. It tells the restore's rows from those that clients have written since.
 func NewWriteRecord(store blob.Store, collection uint64) Record {
 	return Record{store, fmt.Sprintf("%s%d-writes/", root, collection)}
 }

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+// heldFlags are the flags of restore that list or release the rows that an earlier restore held.
+type heldFlags struct {
+	list      bool
+	keys      []string
+	deletedIn []string
+}
+
+func addHeldFlags(cmd *cobra.Command) *heldFlags {
+	f := &heldFlags{}
+	cmd.Flags().BoolVar(&f.list, "list-held", false, "list the rows that the collection's restore held or, with --dry-run, that a restore would hold")
+	cmd.Flags().StringArrayVar(&f.keys, "release", nil, "write the held row with this key to the restored collection (may be repeated)")
+	cmd.Flags().StringSliceVar(&f.deletedIn, "release-deleted-in", nil, "release the rows that are held only for deletes in the collections with these names")
+	for _, other := range []string{"list-held", "dry-run", "backup", "replay-until", "ignore-deletes-in"} {
+		cmd.MarkFlagsMutuallyExclusive("release", other)
+		cmd.MarkFlagsMutuallyExclusive("release-deleted-in", other)
+	}
+	return f
+}
+
+func (f *heldFlags) given() bool { return f.list || len(f.keys) > 0 || len(f.deletedIn) > 0 }
+
+func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, backups []*backup.Manifest) error {
+	list, err := job.OpenHeld(cmd.Context(), store, backups)
+	if err != nil {
+		return err
+	}
+	defer list.Close()
+	if f.list {
+		return list.Each(func(row backup.HeldRow) { printHeld(cmd, row) })
+	}
+	choice := backup.Choice{DeletedIn: f.deletedIn}
+	for _, text := range f.keys {
+		key := schema.Key{Str: text}
+		if list.Target.Schema.Key.Type == schema.Int64 {
+			key = schema.Key{}
+			key.Int, err = strconv.ParseInt(text, 10, 64)
+			if err != nil {
+				return fmt.Errorf("the keys of %s are integers, and %q is not one", job.Collection, text)
+			}
+		}
+		choice.Keys = append(choice.Keys, key)
+	}
+	released, err := list.Release(cmd.Context(), choice)
+	if err == nil || released.Written > 0 {
+		say(cmd, "Released %d rows to %s.", released.Written, job.Collection)
+	}
+	if released.Changed > 0 {
+		say(cmd, "%d rows were not released, because their keys have been written or deleted since the restore.", released.Changed)
+	}
+	return err
+}
+
+func printHeld(cmd *cobra.Command, row backup.HeldRow) {
+	var reasons []string
+	for _, d := range row.Deletes {
+		reasons = append(reasons, fmt.Sprintf("deleted in %s of cluster %s at %s", d.Collection, d.Cluster, when(d.Time)))
+	}
+	say(cmd, "%v\t%s", row.Key, strings.Join(reasons, "; "))
+}

@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// settledFolder has the files in which a collection's restore lists the deletes that it settled, and so the rows that it held.
+// Each is named after its checksum. They hold digests and no keys, and are deleted with the collection.
+func settledFolder(id catalog.ID) string { return id.Folder() + "restore/" }
+
+func settledName(id catalog.ID, file []byte) string {
+	return fmt.Sprintf("%s%x", settledFolder(id), sha256.Sum256(file))
+}
+
+type settledFile struct {
+	Collection catalog.ID
+	File       []byte
+}
+
+// StoreSettled adds a file to a restored collection's list of settled deletes.
+func (c Client) StoreSettled(ctx context.Context, id catalog.ID, file []byte) error {
+	return persist(ctx, func(ctx context.Context) error { return c.call(ctx, "store-settled", settledFile{id, file}, nil, nil) })
+}
+
+func (s *Server) storeSettled(ctx context.Context, r settledFile, _ reply) error {
+	err := s.Store.Put(ctx, settledName(r.Collection, r.File), r.File)
+	if err != nil && !errors.Is(err, blob.ErrExists) {
+		return failure.Unavailable.Errorf("cannot store the list of held rows: %v", err)
+	}
+	return nil
+}
+
+// Settled passes to visit the intact files of StoreSettled, and returns how many others there are.
+func (c Client) Settled(ctx context.Context, id catalog.ID, visit func(file []byte) error) (damaged int, err error) {
+	err = c.call(ctx, "settled", id, &damaged, func(next chunk) error { return visit(next.Data) })
+	return damaged, err
+}
+
+func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
+	objects, err := s.Store.List(ctx, settledFolder(id))
+	if err != nil {
+		return err
+	}
+	damaged := 0
+	for _, object := range objects {
+		file, err := s.Store.Get(ctx, object.Name)
+		if err != nil || settledName(id, file) != object.Name {
+			damaged++
+		} else if err := out.data(file, 0); err != nil {
+			return err
+		}
+	}
+	return out.answer(damaged)
+}
+
+// Changes passes to visit every key that was written or deleted in a restored collection after some time.
+// It returns a later time, up to which that is all of them.
+func (c Client) Changes(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (through hlc.Timestamp, err error) {
+	err = c.call(ctx, "changes", takedownsRequest{id, after}, &through, decodeEntries(visit))
+	return through, err
+}
+
+func (s *Server) changes(ctx context.Context, r takedownsRequest, out reply) error {
+	def, err := s.openRestored(r.ID)
+	if err != nil {
+		return err
+	}
+	recent, err := s.Gateway.ChangesAfter(ctx, def.ID, r.After)
+	if err != nil {
+		return err
+	}
+	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
+	for _, change := range recent.Changes {
+		var entries []takedown.Entry
+		for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time})
+		}
+		if err := send(entries); err != nil {
+			return err
+		}
+	}
+	if sealed := (takedown.Interval{After: r.After, Through: recent.After}); sealed.After < sealed.Through {
+		for _, record := range []takedown.Record{takedown.NewRecord(s.Store, uint64(def.ID)), takedown.NewWriteRecord(s.Store, uint64(def.ID))} {
+			gaps, err := record.Scan(ctx, sealed, len(def.Shards), send)
+			if err != nil {
+				return err
+			}
+			if len(gaps) > 0 {
+				return failure.Invalid.Errorf("the record of the changes to %q since its restore has expired or is damaged, so a release could "+
+					"undo one of them; restore the backup under another name, release the rows there, and copy those that you want", def.Name)
+			}
+		}
+	}
+	return out.answer(recent.Through)
+}
+
+type releaseRequest struct {
+	Collection     catalog.ID
+	Rows           []byte
+	UnchangedSince hlc.Timestamp
+}
+
+// Release writes held rows to a restored collection, unless their keys have changed after a time that Changes returned.
+// It returns the keys that have, or may have.
+func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp) (skipped []schema.Key, err error) {
+	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince}, &skipped, nil)
+	return skipped, err
+}
+
+func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error {
+	def, err := s.openRestored(r.Collection)
+	if err != nil {
+		return err
+	}
+	m := gateway.Mutation{Restore: true}
+	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim || r.UnchangedSince == 0 {
+		return failure.Invalid.Errorf("this is not a release of rows of collection %q", def.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	_, skipped, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{UnchangedSince: r.UnchangedSince})
+	if err != nil {
+		return err
+	}
+	return out.answer(skipped)
+}
+
+// openRestored returns the definition of a collection whose restore has finished.
+func (s *Server) openRestored(id catalog.ID) (*catalog.Collection, error) {
+	def := s.State.Catalog().Get(id)
+	if def == nil {
+		return nil, failure.NotFound.Errorf("the collection has been dropped")
+	}
+	if def.Origin == nil || def.Restoring() || def.CatchingUp() {
+		return nil, failure.Invalid.Errorf("collection %q has no finished restore", def.Name)
+	}
+	return def, nil
+}
