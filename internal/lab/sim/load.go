@@ -87,7 +87,7 @@ func (l *load) write(kind string, g *gatewayNode, x *write, token *hlc.Timestamp
 		if err == nil {
 			*token = max(*token, slices.Max(x.applied))
 		}
-		if x.Retry.Sent != 0 && kind == "insert" && err != nil && l.superseded(x) {
+		if x.Retry.Sent != 0 && kind == "insert" && err != nil && l.superseded(x) || errors.Is(err, shardclient.ErrBanned) {
 			err = nil
 		}
 		timed(err)

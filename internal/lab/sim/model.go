@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -26,6 +27,7 @@ type model struct {
 	keys     []schema.Key      // of versions, in the order first written
 	acks     []acknowledgement // in order
 	sealed   map[view.Number]rows
+	bans     map[ban.Digest][]keyBan
 }
 
 // history is one shard's writes.
@@ -66,7 +68,7 @@ type acknowledgement struct {
 func newModel(w *world) *model {
 	return &model{
 		w: w, logs: make([]history, w.shape.shards), versions: map[schema.Key][]version{},
-		sealed: map[view.Number]rows{0: {}},
+		sealed: map[view.Number]rows{0: {}}, bans: map[ban.Digest][]keyBan{},
 	}
 }
 
@@ -160,6 +162,7 @@ func (m *model) extend(shard int, c *growing.Change) {
 		m.w.fail("write %d was applied to shard %d at %v and again at %v", x.number, shard, x.applied[shard], c.Time)
 	}
 	x.applied[shard] = c.Time
+	m.checkBans(x, shard, c)
 	if x.Condition.Set() {
 		m.checkCondition(x, shard, c)
 	}
@@ -185,6 +188,7 @@ func (m *model) lastWrite() (t hlc.Timestamp) {
 // checkWrite checks what a client is told of one attempt at x.
 func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 	if err != nil {
+		m.checkBanned(x, err)
 		code := failure.CodeOf(err)
 		if m.w.counts["writes failed: "+code.Error()]++; code != failure.Unknown {
 			x.open--

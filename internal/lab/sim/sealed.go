@@ -81,6 +81,9 @@ func (n *streamNode) seal(seal protocol.Seal) error {
 	if err != nil {
 		return err
 	}
+	if err := n.sealBans(seal.Shard.Index, changes); err != nil {
+		return err
+	}
 	return segment.WriteSeal(context.Background(), n.store, seal.File, changes)
 }
 

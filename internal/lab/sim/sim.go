@@ -9,10 +9,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 )
 
 const (
@@ -48,6 +51,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace,
 // variant is what a run adds to the usual one.
 type variant struct {
 	conditional bool // a client makes conditional writes
+	bans        bool // a client bans keys, and lifts the bans
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
 	suspends    bool // the only faults are suspended machines, and the stutters that they meet
@@ -66,6 +70,9 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	load := w.startLoad()
 	if v.conditional {
 		load.callConditionally()
+	}
+	if v.bans {
+		load.callBans()
 	}
 	switch {
 	case v.suspends:
@@ -110,7 +117,8 @@ func (w *world) checkProgress() {
 	for _, g := range w.gateways {
 		ended := 0
 		succeed := func(err error) {
-			if ended++; err != nil {
+			ended++
+			if err != nil && !errors.Is(err, shardclient.ErrBanned) {
 				w.fail("after healing, %s failed: %v", g.addr, err)
 			}
 		}

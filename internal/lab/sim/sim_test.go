@@ -72,6 +72,11 @@ func TestStagedInserts(t *testing.T) {
 	testVariant(t, variant{conditional: true, chunkBytes: 18}, electionsWhileStaging, trimsWhileStaging)
 }
 
+// TestBans has a client ban keys while the others write them, with most inserts staged.
+func TestBans(t *testing.T) {
+	testVariant(t, variant{bans: true, chunkBytes: 18}, bannedWritesRefused, writesAfterALift, bansLoaded, ledWhileLoading)
+}
+
 // TestZones loses whole zones in half of its runs, within promise 9's limits. The rest have the
 // usual storms, after which the replicas and regions must spread over the zones again.
 func TestZones(t *testing.T) {

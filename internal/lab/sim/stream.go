@@ -111,7 +111,7 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
 		ID: id, Self: n.addr, Log: log, Send: n.send,
-		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n,
+		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n, LoadBans: n.banLoader(i),
 	}, n.clocks())}
 	n.wakeSoon()
 }
