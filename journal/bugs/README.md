@@ -317,3 +317,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [279](bug-279-column-in-other-capitals.md) | A column `Price` left the field `price` null | fixed |
 | [280](bug-280-pages-of-equal-scores.md) | Pages of a search repeated and skipped sealed rows with equal scores | fixed |
 | [281](bug-281-catalog-never-pruned.md) | Every version of the catalog was kept twice, for ever | fixed |
+| [282](bug-282-retry-in-the-same-entry.md) | A retry that shared a log entry with its first attempt was applied too | fixed |

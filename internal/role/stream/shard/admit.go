@@ -55,7 +55,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			if outcome.Verdict == protocol.Applied && s.Guard.DryRun {
 				outcome.Skipped = covered
 			} else if outcome.Verdict == protocol.Applied {
-				outcome.Time, e.time, l.proposedIDs[s.ID] = t, t, t
+				outcome.Time, l.proposedIDs[s.ID] = t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				w.Positions = s.Positions
 				condition := s.Condition
@@ -75,7 +75,8 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				l.proposedDeletes += deletes
 				l.upserts.note(&w.Change, s.Condition.AutoIDs)
 				w.staged = s.staged && (len(w.skipped) == 0 || w.Rows.Len() > 0) // If every row is skipped, the chunks are not needed.
-				e.writes, outcome.Skipped = append(e.writes, w), w.skipped
+				// The entry reaches t only with the write in it, since indexPending takes all that it has up to its time as read.
+				e.time, e.writes, outcome.Skipped = t, append(e.writes, w), w.skipped
 			}
 		} else if s.Condition.Set() || s.BanMode != protocol.RefuseBanned {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
