@@ -59,7 +59,7 @@ func chooseInputs(files []file) (inputs []file) {
 func (l Ledger) merge(ctx context.Context, inputs []file) error {
 	var records []Record
 	for _, f := range inputs {
-		some, err := l.read(ctx, f)
+		some, err := l.read(ctx, f, withNotes)
 		if err != nil {
 			return err
 		}

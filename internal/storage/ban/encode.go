@@ -56,7 +56,22 @@ func Encode(w *codec.Writer, records []Record) {
 }
 
 // Decode reads what Encode wrote. It returns nil for an empty list.
-func Decode(r *codec.Reader) []Record {
+func Decode(r *codec.Reader) []Record { return decode(r, withNotes) }
+
+// detail says whether decoded records have their notes. Making those is most of the cost of decoding.
+type detail bool
+
+const withNotes, withoutNotes detail = true, false
+
+func decodeNote(r *codec.Reader, wanted detail) *Note {
+	at, caller, reason := hlc.Timestamp(r.Uint64()), r.Take(r.Count(1)), r.Take(r.Count(1))
+	if wanted == withoutNotes {
+		return nil
+	}
+	return &Note{at, string(caller), string(reason)}
+}
+
+func decode(r *codec.Reader, wanted detail) []Record {
 	count := r.Count(minRecordBytes)
 	if count == 0 {
 		return nil
@@ -71,7 +86,7 @@ func Decode(r *codec.Reader) []Record {
 			return nil
 		}
 		if number == uint64(len(notes)) {
-			notes = append(notes, &Note{hlc.Timestamp(r.Uint64()), r.Text(), r.Text()})
+			notes = append(notes, decodeNote(r, wanted))
 		}
 		records[i] = Record{Key: key, ID: id, Lifted: tag&1 != 0, Note: notes[number]}
 	}

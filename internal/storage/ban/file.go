@@ -90,23 +90,23 @@ func decodeHead(data []byte, size int64) ([]block, error) {
 	return blocks, nil
 }
 
-func (b block) decode(data []byte) ([]Record, error) {
+func (b block) decode(data []byte, wanted detail) ([]Record, error) {
 	if codec.Checksum(data) != b.checksum {
 		return nil, fmt.Errorf("%w: the block at byte %d fails its checksum", blob.ErrDamaged, b.offset)
 	}
 	r := codec.NewReader(data)
-	records := Decode(r)
+	records := decode(r, wanted)
 	return records, r.Finish()
 }
 
-func decodeFile(data []byte) ([]Record, error) {
+func decodeFile(data []byte, wanted detail) ([]Record, error) {
 	blocks, err := decodeHead(data, int64(len(data)))
 	if err != nil {
 		return nil, err
 	}
 	parts := make([][]Record, len(blocks))
 	for i, b := range blocks {
-		parts[i], err = b.decode(data[b.offset : b.offset+b.length])
+		parts[i], err = b.decode(data[b.offset:b.offset+b.length], wanted)
 		if err != nil {
 			return nil, err
 		}

@@ -1,15 +1,16 @@
 package ban
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
@@ -21,6 +22,9 @@ var copySuffixes = [...]string{".a", ".b"}
 
 // maxListings bounds the times that one operation starts again because files were merged under it.
 const maxListings = 20
+
+// A look-up reads a little of many files, and so waits mostly for round trips. A load is bounded by memory.
+const partsAtOnce, wholeFilesAtOnce = 32, 4
 
 // Ledger is the sealed records of every collection that has had one name. It does not depend on a collection's
 // ID or shard count, so it outlives a drop. It may be in a cluster's store or in a place for backups.
@@ -63,7 +67,7 @@ func (l Ledger) add(ctx context.Context, records []Record) (string, error) {
 		return "", nil
 	}
 	name, data := encodeFile(normalize(records))
-	var puts errgroup.Group
+	var puts panics.Group
 	for _, suffix := range copySuffixes {
 		puts.Go(func() error {
 			err := l.store.Put(ctx, l.folder+name+suffix, data)
@@ -123,9 +127,9 @@ func (l Ledger) Empty(ctx context.Context, within Range) (bool, error) {
 	return err == nil && len(files) == 0, err
 }
 
-// eachFile visits files that between them hold every record in a range that was stored before the call.
+// eachFile visits, so many at once, files that between them hold every record in a range that was stored before the call.
 // If visit finds that a file has gone, the file that it was merged into is visited.
-func (l Ledger) eachFile(ctx context.Context, within Range, visit func(file) error) error {
+func (l Ledger) eachFile(ctx context.Context, within Range, atOnce int, visit func(file) error) error {
 	visited := map[string]bool{}
 	var missing error
 	for range maxListings {
@@ -133,17 +137,26 @@ func (l Ledger) eachFile(ctx context.Context, within Range, visit func(file) err
 		if err != nil {
 			return err
 		}
+		files = slices.DeleteFunc(files, func(f file) bool { return visited[f.name] })
+		errs, slots := make([]error, len(files)), make(chan struct{}, atOnce)
+		var visits panics.Group
+		for i, f := range files { // Small files come first, and they are the ones that are soon merged.
+			slots <- struct{}{}
+			visits.Go(func() error {
+				defer func() { <-slots }()
+				errs[i] = visit(f)
+				return nil
+			})
+		}
+		if err := visits.Wait(); err != nil {
+			return err
+		}
 		missing = nil
-		for _, f := range files { // Small files come first, and they are the ones that are soon merged.
-			if visited[f.name] {
-				continue
-			}
-			switch err := visit(f); {
-			case err == nil:
-				visited[f.name] = true
-			case errors.Is(err, errGone):
+		for i, err := range errs {
+			visited[files[i].name] = err == nil
+			if errors.Is(err, errGone) {
 				missing = err
-			default:
+			} else if err != nil {
 				return err
 			}
 		}
@@ -176,14 +189,14 @@ func (l Ledger) fromEitherCopy(f file, read func(object string) error) error {
 }
 
 // read returns all of a file's records. If it meets a damaged copy and then a good one, it tries to replace the first.
-func (l Ledger) read(ctx context.Context, f file) (records []Record, err error) {
+func (l Ledger) read(ctx context.Context, f file, wanted detail) (records []Record, err error) {
 	var damaged string
 	err = l.fromEitherCopy(f, func(object string) error {
 		data, err := l.store.Get(ctx, object)
 		if err != nil {
 			return err
 		}
-		records, err = decodeFile(data)
+		records, err = decodeFile(data, wanted)
 		if err != nil {
 			damaged = object
 		} else if damaged != "" && l.store.Delete(ctx, damaged) == nil {
@@ -194,21 +207,34 @@ func (l Ledger) read(ctx context.Context, f file) (records []Record, err error) 
 	return records, err
 }
 
-// Each visits every record in a range, a file at a time and in no order. Some may be visited twice.
-func (l Ledger) Each(ctx context.Context, within Range, visit func([]Record) error) error {
-	return l.eachFile(ctx, within, func(f file) error {
-		records, err := l.read(ctx, f)
+// each visits every record in a range, a file at a time and in no order. Some may be visited twice.
+func (l Ledger) each(ctx context.Context, within Range, wanted detail, visit func([]Record) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var visiting sync.Mutex
+	err := l.eachFile(ctx, within, wholeFilesAtOnce, func(f file) error {
+		records, err := l.read(ctx, f, wanted)
 		if err != nil {
 			return err
 		}
-		return visit(slices.DeleteFunc(records, func(r Record) bool { return !within.contains(r.Key.Hash) }))
+		records = slices.DeleteFunc(records, func(r Record) bool { return !within.contains(r.Key.Hash) })
+		visiting.Lock()
+		defer visiting.Unlock()
+		if ctx.Err() == nil {
+			err = visit(records)
+		}
+		if err != nil {
+			stop(err)
+		}
+		return err
 	})
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // Load returns the set of the records in a range.
 func (l Ledger) Load(ctx context.Context, within Range) (*Set, error) {
 	set := new(Set)
-	err := l.Each(ctx, within, func(records []Record) error {
+	err := l.each(ctx, within, withoutNotes, func(records []Record) error {
 		set.Add(records...)
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -42,7 +43,7 @@ func (s Snapshot) Each(ctx context.Context, visit func([]Record) error) error {
 	if err := visit(slices.Clone(s.Unsealed)); err != nil {
 		return err
 	}
-	return s.Ledger.Each(ctx, All, visit)
+	return s.Ledger.each(ctx, All, withNotes, visit)
 }
 
 // Find returns the bans of each key, lifted ones too, oldest first.
@@ -67,9 +68,7 @@ func (s Snapshot) Find(ctx context.Context, keys []schema.Key) ([][]Ban, error) 
 		}
 	}
 	collect(s.Unsealed)
-	err := s.Ledger.eachFile(ctx, Range{hashes[0], hashes[len(hashes)-1]}, func(f file) error {
-		return s.Ledger.readBlocks(ctx, f, wanted, collect)
-	})
+	err := s.Ledger.eachBlock(ctx, Range{hashes[0], hashes[len(hashes)-1]}, wanted, collect)
 	bans := make([][]Ban, len(keys))
 	for i, key := range keys {
 		bans[i] = bansOf(normalize(slices.Clone(found[DigestOf(key)])))
@@ -103,13 +102,26 @@ func (s Snapshot) Page(ctx context.Context, after Digest, limit int) (bans []Ban
 		}
 	}
 	collect(s.Unsealed)
-	err = s.Ledger.eachFile(ctx, within, func(f file) error {
-		return s.Ledger.readBlocks(ctx, f, func(r Range) bool { return r.overlaps(within) }, collect)
-	})
+	err = s.Ledger.eachBlock(ctx, within, func(r Range) bool { return r.overlaps(within) }, collect)
 	return bansOf(page), next, err
 }
 
-// readBlocks visits the records in those of a file's blocks whose ranges are wanted. It may visit some twice.
+// eachBlock visits the records in the blocks whose ranges are wanted, perhaps twice. No calls of wanted or visit overlap.
+func (l Ledger) eachBlock(ctx context.Context, within Range, wanted func(Range) bool, visit func([]Record)) error {
+	var mu sync.Mutex
+	wantedInTurn := func(r Range) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return wanted(r)
+	}
+	visitInTurn := func(records []Record) {
+		mu.Lock()
+		defer mu.Unlock()
+		visit(records)
+	}
+	return l.eachFile(ctx, within, partsAtOnce, func(f file) error { return l.readBlocks(ctx, f, wantedInTurn, visitInTurn) })
+}
+
 func (l Ledger) readBlocks(ctx context.Context, f file, wanted func(Range) bool, visit func([]Record)) error {
 	if !wanted(f.Range) {
 		return nil
@@ -131,7 +143,7 @@ func (l Ledger) readBlocks(ctx context.Context, f file, wanted func(Range) bool,
 			if err := l.store.ReadAt(ctx, object, data, int64(b.offset)); err != nil {
 				return err
 			}
-			records, err := b.decode(data)
+			records, err := b.decode(data, withNotes)
 			if err != nil {
 				return err
 			}
