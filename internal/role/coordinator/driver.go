@@ -118,8 +118,7 @@ func (d *driver) drive(p *planner.Planner) {
 	defer calls.close()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	misplaced := d.metrics.misplaced.WithLabelValues(d.collection.Name)
-	defer d.metrics.misplaced.DeleteLabelValues(d.collection.Name)
+	defer d.metrics.forget(d.collection.Name)
 	for members := d.inform(p); !p.Deposed(); {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
 		p.SetStoreSpace(d.node.StoreDisk.Space())
@@ -131,7 +130,7 @@ func (d *driver) drive(p *planner.Planner) {
 		}
 		d.health.Store(new(p.Health()))
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
-		misplaced.Set(float64(p.Misplaced()))
+		d.metrics.observe(d.collection.Name, p)
 		for _, call := range actions.Start {
 			if call.Kind == protocol.KindPrepare {
 				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To)}

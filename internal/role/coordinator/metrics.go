@@ -19,7 +19,36 @@ type metrics struct {
 	replaced    prometheus.Counter
 	miscounts   prometheus.Counter
 	eraseWithin prometheus.Gauge
-	misplaced   *prometheus.GaugeVec
+	planned     []plannerGauge
+}
+
+// plannerGauge is a figure that each collection's planner reports.
+type plannerGauge struct {
+	*prometheus.GaugeVec
+	read func(*planner.Planner) int
+}
+
+func newPlannerGauges(registry prometheus.Registerer) []plannerGauge {
+	gauge := func(name, help string, read func(*planner.Planner) int) plannerGauge {
+		return plannerGauge{promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, []string{"collection"}), read}
+	}
+	return []plannerGauge{
+		gauge("tidewater_coordinator_misplaced_regions", "Regions that have yet to move to the owners wanted for them.", (*planner.Planner).Misplaced),
+		gauge("tidewater_coordinator_unsealed_changes", "Rows written and keys deleted above the frontier, roughly.", (*planner.Planner).UnsealedChanges),
+		gauge("tidewater_compaction_debt_rows", "Live rows in the regions that writes have made due for compaction.", (*planner.Planner).DebtRows),
+	}
+}
+
+func (m *metrics) observe(collection string, p *planner.Planner) {
+	for _, g := range m.planned {
+		g.WithLabelValues(collection).Set(float64(g.read(p)))
+	}
+}
+
+func (m *metrics) forget(collection string) {
+	for _, g := range m.planned {
+		g.DeleteLabelValues(collection)
+	}
 }
 
 func newMetrics(registry prometheus.Registerer, published func() map[string]*view.View) *metrics {
@@ -34,9 +63,7 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 		miscounts: promauto.With(registry).NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_coordinator_miscounts_total", Help: "Compactions whose rows did not add up, and regions whose owners differed. Anything but zero is a bug.",
 		}),
-		misplaced: promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
-			Name: "tidewater_coordinator_misplaced_regions", Help: "Regions that have yet to move to the owners wanted for them.",
-		}, []string{"collection"}),
+		planned: newPlannerGauges(registry),
 		eraseWithin: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "tidewater_coordinator_erase_within_seconds", Help: "How long a deleted row may stay in any file.",
 		}),

@@ -56,6 +56,7 @@ type compactor struct {
 	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore time.Time
 	backoff   backoff
+	debt      debt                   // see currentDebt
 	credit    float64                // bytes that may be rewritten early; see earnCredit
 	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 	// frontiersAhead is oldest first. See oldFrontier.

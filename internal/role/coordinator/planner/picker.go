@@ -87,17 +87,28 @@ func (in *pickerInput) score(r *view.Region, stats *region) float64 {
 	if stats.disputed {
 		return disputedScore
 	}
-	jitter := float64(xxhash.Sum64String(r.File)) / math.MaxUint64
-	added := in.addedThreshold(r, stats, addedLow+jitter*(addedHigh-addedLow))
-	score := max(
-		stats.deadShare()/(deadLow+jitter*(deadHigh-deadLow)),
-		float64(r.Added)/max(added*float64(r.Rows), float64(in.cellRows)),
-		float64(r.AddedBytes)/max(added*float64(r.Bytes), minAddedShare*float64(in.regionBytes)),
-	)
+	limits := usualThresholds(r)
+	score := max(stats.deadShare()/limits.dead, in.addedScore(r, in.addedThreshold(r, stats, limits.added)))
 	if r.Base < in.oldestBase || stats.damaged || r.PredatesLineage() {
 		return max(score, 1)
 	}
 	return score
+}
+
+// thresholds are the shares of dead and of added rows at which a region is due.
+type thresholds struct{ dead, added float64 }
+
+func usualThresholds(r *view.Region) thresholds {
+	jitter := float64(xxhash.Sum64String(r.File)) / math.MaxUint64
+	return thresholds{dead: deadLow + jitter*(deadHigh-deadLow), added: addedLow + jitter*(addedHigh-addedLow)}
+}
+
+// addedScore returns what a region has gained, as a multiple of the share at which it is due.
+func (in *pickerInput) addedScore(r *view.Region, share float64) float64 {
+	return max(
+		float64(r.Added)/max(share*float64(r.Rows), float64(in.cellRows)),
+		float64(r.AddedBytes)/max(share*float64(r.Bytes), minAddedShare*float64(in.regionBytes)),
+	)
 }
 
 // addedThreshold adjusts the usual share of added rows at which a region is due.

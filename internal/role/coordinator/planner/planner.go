@@ -199,3 +199,9 @@ func (p *Planner) CutOff() bool { return p.nodes.cutOff }
 
 // Misplaced returns how many regions have yet to reach the owners that are wanted for them.
 func (p *Planner) Misplaced() int { return len(p.placer.wanted) }
+
+// DebtRows returns how many rows are in the regions that writes have made due for compaction.
+func (p *Planner) DebtRows() int { return p.compactor.currentDebt().rows }
+
+// UnsealedChanges returns about how many writes and deletes lie above the frontier.
+func (p *Planner) UnsealedChanges() int { return p.sealer.unsealedChanges() }

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type sealer struct {
 
 	intervals    []*interval      // consecutive, from the view's frontier
 	planned      []hlc.Timestamp  // the ends of further intervals of full size, which wait for room
+	unplanned    int              // changes beyond the last interval, as of the last poll
+	changeBytes  float64          // their mean size
 	leaders      []transport.Addr // of each shard, as last heard
 	polling      bool
 	nextPoll     time.Time
@@ -55,7 +58,7 @@ type interval struct {
 	after, through hlc.Timestamp
 	createdIn      view.Number
 	began          time.Time
-	bytes          int
+	bytes, changes int
 	full           bool          // it was made for its size
 	seals          []string      // each shard's file, once it is written
 	attempted      []string      // the seal files of every attempt, until they are deleted
@@ -86,6 +89,14 @@ func (s *sealer) setIntervals(intervals []*interval) {
 	for _, c := range intervals {
 		s.ingest.sealingBytes += c.bytes
 	}
+}
+
+func (s *sealer) unsealedChanges() int {
+	changes := s.unplanned
+	for _, c := range s.intervals {
+		changes += c.changes
+	}
+	return changes
 }
 
 // lastEnd returns where the next interval begins.
@@ -172,6 +183,7 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		s.ingest.crowded = s.ingest.crowded || b.Crowded
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
 	}
+	s.unplanned, s.changeBytes = changes, max(1, float64(bytes)/float64(max(changes, 1)))
 	ends, limit := fullIntervals(backlogs), hlc.Max
 	if len(ends) > 0 {
 		limit = ends[0]
@@ -251,7 +263,8 @@ func (s *sealer) beginPlanned() {
 // beginInterval has a replica of each shard write its seal file.
 func (s *sealer) beginInterval(c *interval) {
 	c.createdIn, c.seals = s.currentNumber(), make([]string, len(s.collection.Shards))
-	c.began = s.now
+	c.began, c.changes = s.now, min(s.unplanned, int(math.Ceil(float64(c.bytes)/s.changeBytes)))
+	s.unplanned -= c.changes
 	s.ingest.noteInterval(c)
 	s.setIntervals(append(s.intervals, c))
 	s.noteDue(nil)

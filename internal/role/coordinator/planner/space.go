@@ -54,8 +54,7 @@ func (c *compactor) freesRoom(r view.Region) bool {
 // compactionBytes estimates the space that rewriting r takes until its old files go. It counts
 // the query nodes' copies too, because a store that can be measured often shares their disk.
 func (c *compactor) compactionBytes(r view.Region) int {
-	rowBytes := r.Size() / max(r.Rows+r.Added, 1)
-	return (1 + copies) * c.stats.of(r).live * rowBytes
+	return (1 + copies) * liveBytes(&r, c.stats.of(r))
 }
 
 // makeRoom gives up the finished compactions while nothing can be written. Only a seal can commit
