@@ -140,6 +140,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	// off because it replaces the catalogue three times, which took 375 s for just 600,000 rows at 2,000 queries/s
 	// (journal/handoff/cheaper-compaction.md). Turn it on after a change to memory use or compaction. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
+	// --rewrite-rate keeps a young collection, which compacts too little, from passing for a steady state. It is off because the
+	// figure must first be measured by a long run. Give it for any result that is quoted. See journal/performance/benchmark.md.
+	flags.Float64Var(&o.load.RewriteRate, "rewrite-rate", 0, "require each third of the window to rewrite this many `rows` for each inserted, within a fifth")
 	// --filter shows the rate and recall of filtered searches; no gain was measured. It is off because the standard
 	// workload has no attributes or filters. Give it after a change to filters or scalar indexes. See
 	// journal/search/filter-layout.md for that work, and docs/performance.md for the commands.

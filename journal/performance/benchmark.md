@@ -138,3 +138,11 @@ profile, and 2 s in the one filer and master.
 - Memory is resident size. Files read through the page cache without being mapped are not counted.
 - A search reuses one collection, which grows with each step, and inherits any backlog that the step before left
   after the server went quiet. Confirm its result with a fresh run at that rate.
+
+## Requiring compaction's long-run rate
+
+One replaced segment used to satisfy the condition on compaction, so the only run that passed at the full load had almost none. The window must now rewrite one row for each inserted, which is under what growth alone costs (1.5).
+That is only a floor, because the true rate depends on the workload and has to be measured by a long run. `--rewrite-rate` takes that figure, and holds each third to within a fifth of it. A mean would not do: one run averaged 2.3 with thirds of 4.7, 0.8 and 1.4.
+Debt must be flat too, or a server could keep the rate down by falling behind.
+
+While testing this, a third in which the index nodes were paused showed 37.8 rows rewritten for each inserted. The system still reported the paused processes, so their counters were read as zero, and then as having done all their work again. They now keep their last value.

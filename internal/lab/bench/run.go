@@ -47,6 +47,9 @@ type Load struct {
 	// Soak deletes as many listings as it adds, and requires the last third of
 	// the window to look like the first.
 	Soak bool
+	// RewriteRate, unless zero, is how many rows compaction rewrites for each inserted in the long run.
+	// Every third of the window must then be within a fifth of it.
+	RewriteRate float64
 	// Waive names conditions that are reported but not required.
 	Waive []string
 }

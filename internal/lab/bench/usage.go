@@ -21,9 +21,11 @@ const (
 	visitsMetric    = "tidewater_read_calls_total"
 	writtenMetric   = "tidewater_blob_written_bytes_total"
 	rewrittenMetric = "tidewater_index_rewritten_rows_total"
+	debtMetric      = "tidewater_compaction_debt_rows"
+	unsealedMetric  = "tidewater_coordinator_unsealed_changes"
 )
 
-var metricsRead = []string{cpuMetric, memoryMetric, visitsMetric, writtenMetric, rewrittenMetric}
+var metricsRead = []string{cpuMetric, memoryMetric, visitsMetric, writtenMetric, rewrittenMetric, debtMetric, unsealedMetric}
 
 // Usage is what some processes used over some time.
 type Usage struct {
@@ -39,6 +41,9 @@ type Usage struct {
 	Written float64 `json:"written_bytes_per_second,omitempty"`
 	// Rewritten is how many rows a second their compactions rewrote.
 	Rewritten float64 `json:"rewritten_rows_per_second,omitempty"`
+	// Debt is how many rows await compaction, and Unsealed how many changes await a seal. Only a coordinator tells them.
+	Debt     float64 `json:"compaction_debt_rows,omitempty"`
+	Unsealed float64 `json:"unsealed_changes,omitempty"`
 	// Processes is how many of them could be read.
 	Processes float64 `json:"processes"`
 }
@@ -46,12 +51,12 @@ type Usage struct {
 func (u Usage) plus(v Usage) Usage {
 	return Usage{
 		u.Cores + v.Cores, u.Memory + v.Memory, max(u.Busiest, v.Busiest),
-		u.Visits + v.Visits, u.Written + v.Written, u.Rewritten + v.Rewritten, u.Processes + v.Processes,
+		u.Visits + v.Visits, u.Written + v.Written, u.Rewritten + v.Rewritten, u.Debt + v.Debt, u.Unsealed + v.Unsealed, u.Processes + v.Processes,
 	}
 }
 
 func (u Usage) times(x float64) Usage {
-	return Usage{x * u.Cores, x * u.Memory, x * u.Busiest, x * u.Visits, x * u.Written, x * u.Rewritten, x * u.Processes}
+	return Usage{x * u.Cores, x * u.Memory, x * u.Busiest, x * u.Visits, x * u.Written, x * u.Rewritten, x * u.Debt, x * u.Unsealed, x * u.Processes}
 }
 
 func total(byRole map[string]Usage) (sum Usage) {
@@ -64,10 +69,16 @@ func total(byRole map[string]Usage) (sum Usage) {
 // A reading is a process's counters at one moment. It is zero if the process
 // could not be read.
 type reading struct {
-	at              time.Time
-	cpu, memory     float64 // seconds and bytes
-	visits, written float64
-	rewritten       float64
+	at          time.Time
+	cpu, memory float64 // seconds and bytes
+	work
+}
+
+// work is what only a process's own metrics can tell. It is zero if it did not answer.
+type work struct {
+	told                       bool
+	visits, written, rewritten float64
+	debt, unsealed             float64
 }
 
 // since returns what a process used between two readings.
@@ -80,7 +91,10 @@ func (r reading) since(before reading) Usage {
 	}
 	rate := func(now, then float64) float64 { return max(0, now-then) / r.at.Sub(before.at).Seconds() }
 	cores := rate(r.cpu, before.cpu)
-	return Usage{cores, r.memory, cores, rate(r.visits, before.visits), rate(r.written, before.written), rate(r.rewritten, before.rewritten), 1}
+	return Usage{
+		Cores: cores, Memory: r.memory, Busiest: cores, Debt: r.debt, Unsealed: r.unsealed, Processes: 1,
+		Visits: rate(r.visits, before.visits), Written: rate(r.written, before.written), Rewritten: rate(r.rewritten, before.rewritten),
+	}
 }
 
 // read prefers the system's word for a process on this machine to its own.
@@ -90,7 +104,7 @@ func (t Target) read(ctx context.Context, p Process) reading {
 	if err != nil {
 		return told
 	}
-	seen.visits, seen.written, seen.rewritten = told.visits, told.written, told.rewritten
+	seen.work = told.work
 	return seen
 }
 
@@ -121,15 +135,23 @@ func allowedCores(pid int) (cores []int) {
 
 // scrape reads the standard process metrics from a Prometheus endpoint.
 func (t Target) scrape(ctx context.Context, url string) (reading, error) {
-	metrics, err := t.readMetrics(ctx, url)
+	series, err := t.readMetrics(ctx, url)
 	if err != nil {
 		return reading{}, err
+	}
+	metrics := map[string]float64{} // summed over their labels
+	for labelled, value := range series {
+		name, _, _ := strings.Cut(labelled, "{")
+		metrics[name] += value
 	}
 	cpu, ok := metrics[cpuMetric]
 	if !ok {
 		return reading{}, fmt.Errorf("%s has no process metrics", url)
 	}
-	return reading{time.Now(), cpu, metrics[memoryMetric], metrics[visitsMetric], metrics[writtenMetric], metrics[rewrittenMetric]}, nil
+	return reading{time.Now(), cpu, metrics[memoryMetric], work{
+		told: true, visits: metrics[visitsMetric], written: metrics[writtenMetric], rewritten: metrics[rewrittenMetric],
+		debt: metrics[debtMetric], unsealed: metrics[unsealedMetric],
+	}}, nil
 }
 
 func (t Target) readMetrics(ctx context.Context, url string) (map[string]float64, error) {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -30,6 +31,13 @@ const (
 	// Segments and backlog rise and fall with each seal, so flat also allows a
 	// few segments, and a few seconds of inserts.
 	segmentSlack, backlogSlackSeconds = 4, 10
+	// Debt comes a region at a time, so flat allows as many rows as debtSlackSegments hold.
+	debtSlackSegments = 2
+	// minRewriteRate is under the rows rewritten for each inserted by any workload in the long run.
+	// Growth alone takes 1.5, and a soak about 3.
+	minRewriteRate = 1.0
+	// rewriteRateTolerance is how far a third of the window may be from Load.RewriteRate.
+	rewriteRateTolerance = 0.2
 )
 
 // A trial is a report and what it is judged against.
@@ -158,7 +166,11 @@ func (t trial) steady() (Verdict, string) {
 	if first.HasUpkeep && last.HasUpkeep {
 		// A larger catalogue may have more segments in proportion.
 		flat.add("segments", first.Segments, last.Segments, segmentSlack+first.Segments*max(0, ratio(last.LiveRows, first.LiveRows)-1))
-		flat.add("backlog", first.Backlog, last.Backlog, backlogSlackSeconds*t.load.Rate*insertsPerQuery)
+		before, after := total(first.Roles), total(last.Roles)
+		flat.add("backlog", max(first.Backlog, before.Unsealed), max(last.Backlog, after.Unsealed), backlogSlackSeconds*t.load.Rate*insertsPerQuery)
+		if t.tellsRewrites() {
+			flat.add("compaction debt", before.Debt, after.Debt, debtSlackSegments*ratio(last.LiveRows, last.Segments))
+		}
 	}
 	verdict, detail := flat.verdict()
 	if verdict == Met && (first.MemoryPerRow == 0 || !first.HasUpkeep || !last.HasUpkeep) {
@@ -167,11 +179,24 @@ func (t trial) steady() (Verdict, string) {
 	return verdict, detail
 }
 
+// tellsRewrites reports whether the server has Tidewater's metrics of sealing and compaction.
+func (t trial) tellsRewrites() bool { return total(t.Window.Roles).Written > 0 }
+
+// compaction requires that the window bears its share of the rewriting, which a young collection does not.
 func (t trial) compaction() (Verdict, string) {
-	if !t.Window.HasUpkeep {
-		return Unknown, "the server does not list its segments"
+	switch wanted := t.load.RewriteRate; {
+	case wanted > 0:
+		near := func(p Period) bool { return math.Abs(p.RewrittenPerInsert-wanted) <= rewriteRateTolerance*wanted }
+		return metIf(near(t.Thirds[0]) && near(t.Thirds[1]) && near(t.Thirds[2])), fmt.Sprintf(
+			"%.2f, %.2f and %.2f rows rewritten for each inserted, by thirds; each must be within a fifth of %.2f",
+			t.Thirds[0].RewrittenPerInsert, t.Thirds[1].RewrittenPerInsert, t.Thirds[2].RewrittenPerInsert, wanted)
+	case t.tellsRewrites():
+		rate := t.Window.RewrittenPerInsert
+		return metIf(rate >= minRewriteRate), fmt.Sprintf("%.2f rows rewritten for each inserted, least %.2f", rate, minRewriteRate)
+	case t.Window.HasUpkeep:
+		return metIf(t.Window.Retired > 0), fmt.Sprintf("%d segments replaced inside the window", t.Window.Retired)
 	}
-	return metIf(t.Window.Retired > 0), fmt.Sprintf("%d segments replaced inside the window", t.Window.Retired)
+	return Unknown, "the server does not list its segments"
 }
 
 func (t trial) replicas() (Verdict, string) {

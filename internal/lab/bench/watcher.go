@@ -84,7 +84,13 @@ func (w *watcher) due(now time.Time) (due []int) {
 }
 
 func (k *watched) take(now reading) {
-	if k.silent = now.at.IsZero(); !k.silent {
-		k.last, k.usage, k.rated = now, now.since(k.last), !k.last.at.IsZero()
+	k.silent = now.at.IsZero()
+	if k.silent {
+		return
 	}
+	// The system can tell of a paused process, whose counters must not then seem to begin again from zero.
+	if !now.told && now.cpu >= k.last.cpu {
+		now.work = k.last.work
+	}
+	k.last, k.usage, k.rated = now, now.since(k.last), !k.last.at.IsZero()
 }

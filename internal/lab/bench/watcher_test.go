@@ -70,3 +70,13 @@ func TestAWatcherReadsACrowdInTurns(t *testing.T) {
 		t.Errorf("%d were read: the gateway %d times, a new node %d and another %d", len(reads), reads[0], reads[1], reads[2])
 	}
 }
+
+func TestAPausedProcessDoesNotSeemToRepeatAllItsWork(t *testing.T) {
+	var k watched
+	for second, w := range []work{{told: true, rewritten: 1000}, {}, {told: true, rewritten: 1010}} {
+		k.take(reading{at: time.Unix(int64(1+second), 0), cpu: 5, work: w})
+	}
+	if k.usage.Rewritten != 10 {
+		t.Errorf("it rewrote %v rows in the last second, want 10", k.usage.Rewritten)
+	}
+}
