@@ -28,7 +28,7 @@ func (prunedError) Error() string        { return "record was pruned" }
 func (prunedError) Is(target error) bool { return target == ErrNotFound || target == ErrExists }
 
 // pruneBlock is how many numbers one tombstone stands for. It trades old
-// records kept, 63 at most, against tombstones, which are kept for ever.
+// records kept, 63 at most, against the number of tombstones.
 const pruneBlock = 64
 
 // Ledger is a chain of immutable records, numbered from 1 with no gaps. To
@@ -55,6 +55,8 @@ type Ledger struct {
 	listed     bool   // the folder has been listed, which the first search for the end does
 	end        uint64 // the highest number known to be taken, whether or not it has been read
 	unverified int    // searches for the end since the last that was verified
+
+	floor, settled sighting // see tombstones.go
 }
 
 // NewLedger returns the ledger under folder, such as "views/".
@@ -63,10 +65,6 @@ func NewLedger(store Store, folder string) *Ledger {
 }
 
 func (l *Ledger) record(n uint64) string { return fmt.Sprintf("%s/records/%020d", l.folder, n) }
-
-func (l *Ledger) tombstone(n uint64) string {
-	return fmt.Sprintf("%s/pruned/%020d", l.folder, n-n%pruneBlock)
-}
 
 // Latest returns a record that was the newest at some moment during the call,
 // or 0 and nil if there is none. It costs two small reads if nothing has
@@ -160,18 +158,6 @@ func (l *Ledger) taken(ctx context.Context, n uint64) (bool, error) {
 	return false, err
 }
 
-// checkUnpruned is the last request of every operation. Since it finds nothing as a rule,
-// it is also where a Bound store checks that all the answers came from the right store.
-func (l *Ledger) checkUnpruned(ctx context.Context, n uint64) error {
-	_, err := l.store.Get(ctx, l.tombstone(n))
-	if err == nil {
-		return fmt.Errorf("%w: %s", ErrPruned, l.record(n))
-	} else if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	return err
-}
-
 // Get returns record n, or ErrNotFound. The caller must not modify it.
 func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
 	framed, err := l.store.Get(checkedLater(ctx), l.record(n))
@@ -226,7 +212,7 @@ func (l *Ledger) Publish(ctx context.Context, n uint64, data []byte) error {
 		return l.compareWithWinner(ctx, n, data)
 	}
 	if err == nil {
-		err = l.checkUnpruned(ctx, n) // the next Prune removes what we left
+		err = l.checkUnprunedWithin(ctx, n, 0) // the next Prune removes what we left
 	}
 	if err == nil {
 		l.learn(n, bytes.Clone(data))
@@ -282,7 +268,10 @@ func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 			return err
 		}
 	}
-	return l.keepOneSpare(ctx, newest)
+	if err := l.keepOneSpare(ctx, newest); err != nil || buried == "" {
+		return err
+	}
+	return l.pruneTombstones(ctx)
 }
 
 func (l *Ledger) known() (uint64, []byte) {

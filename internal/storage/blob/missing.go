@@ -67,7 +67,7 @@ func (l *Ledger) verifyEnd(ctx context.Context, last uint64) (uint64, error) {
 	if spared, err := l.exists(ctx, l.spare(last)); err != nil || spared {
 		return last, err
 	}
-	if err := l.checkUnpruned(ctx, last); errors.Is(err, ErrPruned) {
+	if err := l.checkUnprunedWithin(ctx, last, 0); errors.Is(err, ErrPruned) {
 		return last, nil
 	} else if err != nil {
 		return 0, err
