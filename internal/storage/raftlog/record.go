@@ -29,6 +29,8 @@ const (
 	recordVersion = 1
 	// spareSuffix names a second copy of each record. No replica starts without the latest, so one damaged object must not lose it.
 	spareSuffix = ".spare"
+	// keptRecords counts spares too. Only the latest is read, and the others let a slow reader find the one that it listed.
+	keptRecords = 32
 	// PauseCheckTimeout is how long a replica that has been paused waits for the record, or for word from a later epoch,
 	// before it may lead again. It cannot wait for ever, because writes must go on without the object store.
 	PauseCheckTimeout = 5 * time.Second
@@ -116,8 +118,20 @@ func SyncRecord(ctx context.Context, store blob.Store, shard string, unrecorded 
 		if err := writeRecord(ctx, store, shard, unrecorded); err != nil && !errors.Is(err, blob.ErrExists) {
 			return Record{}, err
 		}
+		_ = pruneRecords(ctx, store, shard) // The next change of members tries again.
 	}
 	return ReadRecord(ctx, store, shard)
+}
+
+// pruneRecords deletes all but the last keptRecords objects. A decision to force an epoch stays, so that no other can take its name.
+func pruneRecords(ctx context.Context, store blob.Store, shard string) error {
+	objects, err := store.List(ctx, recordFolder(shard))
+	if err != nil || len(objects) <= keptRecords {
+		return err
+	}
+	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects[:len(objects)-keptRecords], func(object blob.Object) bool {
+		return strings.HasSuffix(object.Name, fmt.Sprintf("-%020d", 0))
+	}))
 }
 
 // Unrecorded returns the members if this replica leads and they have yet to be recorded, or else the zero value.

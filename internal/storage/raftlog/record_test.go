@@ -361,3 +361,22 @@ func TestPausedReplicasLeadAgain(t *testing.T) {
 	c.run(PauseCheckTimeout / 2)
 	c.commit(1) // The store never answered.
 }
+
+func TestOldRecordsOfMembersArePruned(t *testing.T) {
+	store, members := blob.NewMemory(), []Member{{ID: 1, Addr: "a:1", Voter: true}}
+	if err := RecordForce(t.Context(), store, "1/0", 1, members[0]); err != nil {
+		t.Fatal(err)
+	}
+	for index := uint64(1); index <= 100; index++ {
+		latest, err := SyncRecord(t.Context(), store, "1/0", Record{Epoch: 1, Term: 1, Index: index, Members: members})
+		if err != nil || latest.Index != index {
+			t.Fatalf("after record %d, the latest is %v, %v", index, latest, err)
+		}
+	}
+	if objects, _ := store.List(t.Context(), recordFolder("1/0")); len(objects) != keptRecords+1 {
+		t.Errorf("%d objects are left", len(objects))
+	}
+	if err := RecordForce(t.Context(), store, "1/0", 1, Member{ID: 2, Addr: "b:1"}); !errors.Is(err, blob.ErrExists) {
+		t.Errorf("forcing the same epoch again gave %v", err)
+	}
+}
