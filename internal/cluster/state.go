@@ -29,11 +29,19 @@ const (
 	// what is new.
 	staleAfter = 2 * pollEvery
 	// storePatience is the deadline of one request to the store.
-	storePatience = 10 * time.Second
-	catalogTopic  = "catalog"
+	storePatience   = 10 * time.Second
+	catalogTopic    = "catalog"
+	viewTopicFormat = "view/%d"
 )
 
-func viewTopic(id catalog.ID) string { return fmt.Sprintf("view/%d", id) }
+func viewTopic(id catalog.ID) string { return fmt.Sprintf(viewTopicFormat, id) }
+
+// IsDroppedTopic reports whether a topic of Notices belongs to a collection that c has dropped.
+func IsDroppedTopic(topic string, c *catalog.Catalog) bool {
+	var id catalog.ID
+	_, err := fmt.Sscanf(topic, viewTopicFormat, &id)
+	return err == nil && c.Dropped(id)
+}
 
 // State follows the catalog and the views. Its getters never block.
 type State struct {

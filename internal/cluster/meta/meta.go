@@ -97,6 +97,7 @@ type Client struct {
 	changed     broadcast // of the four fields above
 	notices     map[string]uint64
 	announced   map[string]uint64 // the notices that this node gave
+	retiring    []string          // topics to delete from etcd
 	noticed     broadcast
 	campaigning bool
 	leaseEnd    time.Time // the earliest that etcd could expire this node
@@ -196,6 +197,15 @@ func (c *Client) Announce(topic string, number uint64) {
 	defer c.mu.Unlock()
 	c.announced[topic] = max(c.announced[topic], number)
 	c.notice(topic, number)
+	c.wake.Raise()
+}
+
+// Retire deletes the notices of the topics that are over, from etcd and from every node's copy. One can
+// come back, if the node that announced it was away, so the caller should repeat the call now and then.
+func (c *Client) Retire(isOver func(topic string) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.retiring = slices.DeleteFunc(slices.Collect(maps.Keys(c.notices)), func(topic string) bool { return !isOver(topic) })
 	c.wake.Raise()
 }
 

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -44,8 +45,8 @@ func (m Member) formerKey(among string) string {
 // plainKey undoes what being InCrowd does to a key.
 func plainKey(key []byte) string { return strings.Replace(string(key), crowdKeys, allKeys, 1) }
 
-// horizon returns the end of the keys that the member follows.
-func (m Member) horizon() string {
+// keysEnd returns the end of the keys that the member follows.
+func (m Member) keysEnd() string {
 	if m.InCrowd() {
 		return crowdKeys
 	}
@@ -62,17 +63,42 @@ type mirror struct {
 	missing map[string]time.Time
 }
 
+// keysPerPage keeps a reply far below gRPC's limit of 4 MiB.
+const keysPerPage = 2000
+
+// readAll returns the keys that this node follows, as they were at one revision.
+func (s *session) readAll(ctx context.Context) (all []*mvccpb.KeyValue, revision int64, err error) {
+	for from := allKeys; ; {
+		var page *clientv3.GetResponse
+		err := s.step(ctx, func(ctx context.Context) (err error) {
+			page, err = s.kv.Get(ctx, from, clientv3.WithRange(s.self.keysEnd()), clientv3.WithLimit(keysPerPage), clientv3.WithRev(revision))
+			return err
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		all, revision = append(all, page.Kvs...), cmp.Or(revision, page.Header.Revision)
+		if !page.More {
+			return all, revision, nil
+		}
+		from = string(all[len(all)-1].Key) + "\x00"
+		if err := s.step(ctx, s.renew); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
 // load reads everything. A node that etcd has never heard of stays as it was,
 // for etcd may have just been rebuilt.
 func (s *session) load(ctx context.Context) error {
-	all, err := s.kv.Get(ctx, allKeys, clientv3.WithRange(s.self.horizon()))
+	all, revision, err := s.readAll(ctx)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mirror = mirror{
-		revision: all.Header.Revision, notices: map[string]uint64{}, missing: map[string]time.Time{},
+		revision: revision, notices: map[string]uint64{}, missing: map[string]time.Time{},
 	}
 	for name, member := range s.members {
 		if member.Alive {
@@ -80,7 +106,7 @@ func (s *session) load(ctx context.Context) error {
 		}
 	}
 	s.ready, s.coordinator = true, Member{}
-	for _, kv := range all.Kvs {
+	for _, kv := range all {
 		s.put(kv)
 	}
 	if s.self.InCrowd() {
@@ -110,6 +136,7 @@ func (s *session) apply(change *pb.WatchResponse) {
 	for _, event := range change.Events {
 		key := plainKey(event.Kv.Key)
 		name, live := strings.CutPrefix(key, liveKeys)
+		topic, isNotice := strings.CutPrefix(key, noticeKeys)
 		switch {
 		case event.Type == mvccpb.Event_PUT:
 			s.put(event.Kv)
@@ -118,8 +145,17 @@ func (s *session) apply(change *pb.WatchResponse) {
 			s.changed.raise()
 		case live && s.members[name].Alive:
 			s.doubt(name)
+		case isNotice:
+			s.forget(topic)
 		}
 	}
+}
+
+// forget drops a retired topic. The caller holds mu.
+func (s *session) forget(topic string) {
+	delete(s.mirror.notices, topic)
+	delete(s.notices, topic)
+	delete(s.announced, topic)
 }
 
 // put takes in one key. The caller holds mu.
@@ -165,7 +201,7 @@ func watch(ctx context.Context, conn *grpc.ClientConn, self Member, from int64, 
 			Key: []byte(key), RangeEnd: []byte(end), StartRevision: from,
 		}}}) // Recv reports any failure
 	}
-	if follow(allKeys, self.horizon()); self.InCrowd() {
+	if follow(allKeys, self.keysEnd()); self.InCrowd() {
 		follow(self.key(liveKeys), "") // to hear if its lease is revoked
 	}
 	for {

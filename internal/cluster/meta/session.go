@@ -79,7 +79,7 @@ func (s *session) attend(ctx context.Context) (err error) {
 	if err := s.step(ctx, s.register); err != nil {
 		return err
 	}
-	if err := s.step(ctx, s.load); err != nil {
+	if err := s.load(ctx); err != nil {
 		return err
 	}
 	return s.follow(ctx)
@@ -94,6 +94,9 @@ func (s *session) follow(ctx context.Context) error {
 	defer beats.Stop()
 	for {
 		if err := s.step(ctx, s.write); err != nil {
+			return err
+		}
+		if err := s.step(ctx, s.retire); err != nil {
 			return err
 		}
 		if err := s.step(ctx, s.showQuorum); err != nil {
@@ -221,6 +224,34 @@ func (s *session) write(ctx context.Context) error {
 	}
 	_, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(coordinatorKey), "=", s.mirror.election)).Then(op).Commit()
 	return err
+}
+
+// maxTxnOps is etcd's default limit on the operations in a transaction.
+const maxTxnOps = 128
+
+// retire deletes some of the notices that Retire has chosen. It leaves the rest for later turns, so that the lease is still renewed.
+func (s *session) retire(ctx context.Context) error {
+	s.mu.Lock()
+	topics := s.retiring[:min(len(s.retiring), maxTxnOps)]
+	s.retiring = s.retiring[len(topics):]
+	s.mu.Unlock()
+	if len(topics) == 0 {
+		return nil
+	}
+	s.wake.Raise()
+	var deletes []clientv3.Op
+	for _, topic := range topics {
+		deletes = append(deletes, clientv3.OpDelete(noticeKeys+topic))
+	}
+	if _, err := s.kv.Txn(ctx).Then(deletes...).Commit(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, topic := range topics { // No event comes for one that a rebuilt etcd never had.
+		s.forget(topic)
+	}
+	return nil
 }
 
 // showQuorum answers the calls of HasQuorum that have begun, with a linearizable read.
