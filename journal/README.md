@@ -141,6 +141,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of the fixes of bugs 185 to 189](reviews/review-of-bugs-185-to-189.md)
 - [What clients send, and the guard that is built on it](api/what-clients-send.md)
 - [The record of last writes](log/record-of-last-writes.md)
+- [A horizon for deletes and calls](log/horizon.md)
 - [Review of the challenge and of gaps in that record](reviews/review-of-the-challenge.md)
 - [Review of the fixes of bugs 32, 127, 128, 130, 131 and 148](reviews/review-of-identical-calls.md)
 - [Review of the fixes for outages](reviews/review-of-outages.md)

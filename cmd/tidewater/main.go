@@ -20,7 +20,7 @@ func main() {
 	}
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
-	root.AddCommand(statusCommand(), drainCommand(), forceCommand(), clusterVersionCommand())
+	root.AddCommand(statusCommand(), drainCommand(), horizonCommand(), forceCommand(), clusterVersionCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), retireCommand())
 	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

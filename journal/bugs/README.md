@@ -313,6 +313,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [267](bug-267-go-client-with-auto-ids.md) | The Go client stored every new row of a collection with auto IDs under the key 0 | fixed |
 | [268](bug-268-go-client-nested-bytes.md) | The Go client stored a dynamic field's bytes in base64 | fixed |
 | [269](bug-269-skip-on-a-changed-file.md) | An import that was resumed on an edited file skipped rows | fixed |
+| [277](bug-277-notices-of-dropped-collections.md) | etcd kept a key for every dropped collection, until no node could start | fixed |
 | [278](bug-278-damaged-parquet.md) | A damaged Parquet file stored wrong values, lost rows or exhausted memory | fixed |
 | [279](bug-279-column-in-other-capitals.md) | A column `Price` left the field `price` null | fixed |
 | [280](bug-280-pages-of-equal-scores.md) | Pages of a search repeated and skipped sealed rows with equal scores | fixed |

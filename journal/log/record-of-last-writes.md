@@ -1,4 +1,4 @@
-# The record of last writes
+# The record of last writes (partly superseded: it now has [a horizon](horizon.md))
 
 A shard's tables of recent writes are bounded, and what they forgot used to leave one low-water mark for the whole shard. Every key then looked as if it
 might have been taken down, so honest writes were challenged ([bug 137](../bugs/bug-137-honest-calls-fail-the-challenge.md)). To limit that, a mark counted for only an hour, so an

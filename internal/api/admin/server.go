@@ -78,6 +78,7 @@ func (s *Server) Handler() http.Handler {
 		})
 	}
 	route("cluster-version", true, decoded(s.clusterVersion))
+	route("horizon", true, decoded(s.horizon))
 	route("drain", true, decoded(s.drain))
 	route("recover", true, decoded(s.recoverShards))
 	route("recover-etcd", true, decoded(s.recoverEtcd))

@@ -23,6 +23,7 @@ func TestARetryBearsTheIDsOfEarlierBuilds(t *testing.T) {
 		"a delete with an ID":  {own, true, "ff000000000000000000000000000001", "ff00000000000000a340478e210f1e97"},
 	} {
 		g, s := newStub(t)
+		g.catalog.HorizonSetting = 200 * 365 * day // Node's IDs are of a call sent in 1970.
 		ctx := metadata.NewIncomingContext(t.Context(), c.metadata)
 		var err error
 		if c.remove {

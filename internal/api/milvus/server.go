@@ -37,6 +37,7 @@ type Gateway interface {
 	Describe(ctx context.Context, name string) (*catalog.Collection, error)
 	List(ctx context.Context) ([]*catalog.Collection, error)
 	Catalog(ctx context.Context) *catalog.Catalog
+	Horizon() time.Duration
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error

@@ -67,6 +67,7 @@ func TestConsistency(t *testing.T) {
 
 func TestRetryMetadata(t *testing.T) {
 	g, s := newStub(t)
+	g.catalog.HorizonSetting = 200 * 365 * day // The times here are in 1970.
 	insert := func(pairs ...string) error {
 		_, err := s.insert(metadata.NewIncomingContext(t.Context(), metadata.Pairs(pairs...)), validInsert(nil))
 		return err

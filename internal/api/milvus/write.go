@@ -143,6 +143,9 @@ func itself(key schema.Key) schema.Key { return key }
 func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
 	call, err := s.beginWrite(ctx)
 	if err == nil {
+		err = call.applyHorizon(s.gateway.Horizon())
+	}
+	if err == nil {
 		err = checkScope(namespace, partition)
 	}
 	if err != nil {

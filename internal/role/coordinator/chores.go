@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // repairReplicas replaces the log replicas of stream nodes that cannot or should not keep them, and evens out the rest.
@@ -105,7 +105,7 @@ const (
 	sweepEvery = 10 * time.Minute
 )
 
-// sweepDropped deletes what dropped collections have left in the object store.
+// sweepDropped deletes what dropped collections have left in the object store and in etcd.
 func (s *Server) sweepDropped(ctx context.Context, catalogChanged wait.Signal) {
 	defer s.unswept.Store(nil) // The next coordinator finds out for itself.
 	for due := sweepEvery; ; {
@@ -119,6 +119,7 @@ func (s *Server) sweepDropped(ctx context.Context, catalogChanged wait.Signal) {
 		if wait.Sleep(ctx, sweepDelay) != nil {
 			return
 		}
+		s.node.Meta.Retire(func(topic string) bool { return cluster.IsDroppedTopic(topic, c) })
 		due = sweepEvery
 		if err := sweep(ctx, s.node.Store, c); err == nil {
 			s.unswept.Store(nil)
@@ -156,17 +157,4 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
 	return unlisted
-}
-
-// pruneEvery is long, because each round lists the whole record of takedowns.
-const pruneEvery = time.Hour
-
-func (s *Server) pruneTakedowns(ctx context.Context) {
-	for wait.Sleep(ctx, pruneEvery) == nil {
-		round, cancel := context.WithTimeout(ctx, pruneEvery)
-		if err := takedown.Prune(round, s.node.Store, time.Now()); err != nil && ctx.Err() == nil {
-			s.node.Log.Warn("cannot prune the record of takedowns", "error", err)
-		}
-		cancel()
-	}
 }

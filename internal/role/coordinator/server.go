@@ -114,7 +114,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 	running.Go(func() { s.spreadLeaders(ctx) })
 	running.Go(func() { s.watchFitness(ctx, resign) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
-	running.Go(func() { s.pruneTakedowns(ctx) })
+	running.Go(func() { s.expireRecords(ctx) })
 	for version := uint64(0); ; {
 		failpoint.Panic("meta/run", "")
 		c := s.node.State.Catalog()

@@ -48,6 +48,10 @@ func (s *Server) mendLastWrites(ctx context.Context) {
 	_ = s.Panics.Catch("", "the mending of last writes", mend) // Catch reports it.
 }
 
+func (s *Server) followHorizon(ctx context.Context) {
+	_ = s.Panics.Catch("", "the expiry of last writes", func() { s.expiry.Run(ctx, s.Log) }) // Catch reports it.
+}
+
 // keepLastWrites returns an error only if it panics.
 func (r *runner) keepLastWrites(ctx context.Context, record *lastwrite.Record) (err error) {
 	defer r.server.Panics.Recover(r.collection, "the record of last writes", &err)

@@ -46,6 +46,7 @@ type Server struct {
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
 	migration    lastwrite.Migration
+	expiry       lastwrite.Expiry
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -55,6 +56,7 @@ type Server struct {
 func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
+	s.expiry.Store, s.expiry.Horizon = node.Store, func() time.Duration { return node.State.Catalog().Horizon() }
 	s.gateways.Store(new([]transport.Addr))
 	s.backlogLimit.Store(firstBacklog)
 	s.room.Store(s.roomForInserts())
@@ -142,7 +144,8 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
-	go s.mendLastWrites(ctx)    // Nor for this.
+	go s.mendLastWrites(ctx)    // Nor for these.
+	go s.followHorizon(ctx)
 	for followed := uint64(0); ; {
 		failpoint.Panic("stream/run", "")
 		c := s.State.Catalog()

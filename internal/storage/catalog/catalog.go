@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -44,6 +45,8 @@ type Catalog struct {
 	ForgottenDrops uint64
 	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
 	NextAutoID int64
+	// HorizonSetting is the Horizon that an operator has set, or 0 for the default.
+	HorizonSetting time.Duration
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/compat"
@@ -33,6 +34,7 @@ type record struct {
 	FailedDisks []transport.Addr `json:"FailedDisks,omitempty"`
 	Drops       []Drop           `json:"Drops,omitempty"`
 	NextAutoID  int64            `json:"NextAutoID,omitempty"`
+	Horizon     time.Duration    `json:"Horizon,omitempty"`
 
 	ForgottenDrops uint64 `json:"ForgottenDrops,omitempty"`
 }
@@ -99,7 +101,7 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	}
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
-		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID,
+		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon,
 		ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
@@ -108,7 +110,7 @@ func (c *Catalog) encode() ([]byte, error) {
 	return json.Marshal(record{
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks,
-		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID,
+		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting,
 	})
 }
 

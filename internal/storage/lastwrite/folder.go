@@ -148,7 +148,7 @@ func (f *folder) get(ctx context.Context, h header) (*run, error) {
 
 // coverage is a set of runs, and what they are known to hold.
 type coverage struct {
-	runs []*run // the inherited ones, the recovered ones, and then the others by rising time
+	runs []*run // the expired one or the inherited ones, the recovered ones, and then the others by rising time
 	// The runs have every write in (lost, through].
 	lost, through hlc.Timestamp
 	// inheritedLost is the time up to which the record of the earlier collections may lack something.
@@ -181,9 +181,14 @@ func (c coverage) deletesLost() hlc.Timestamp {
 // choose returns the runs that are worth reading, and the interval that they cover without a gap. Every write up to
 // sealed has been stored, so a gap before that time is a loss. A later one is a seal that is still running.
 func choose(all []header, sealed hlc.Timestamp) (chosen []header, lost, through hlc.Timestamp) {
+	for _, by := range slices.Clone(all) {
+		if by.expired() || by.thinned() {
+			all = slices.DeleteFunc(all, by.replaces)
+		}
+	}
 	rank := func(h header) int {
 		switch {
-		case h.inherited():
+		case h.inherited(), h.expired():
 			return 0
 		case h.recovered():
 			return 1
@@ -295,15 +300,12 @@ func (f *folder) keepOnly(runs []*run) {
 	f.held, f.spoiled = kept, nil
 }
 
-// removeReplaced deletes the objects of runs whose intervals lie within that of one of some runs which are whole in the store.
+// removeReplaced deletes the objects of the runs that some others replace, which must be whole in the store.
 func (f *folder) removeReplaced(ctx context.Context, objects []blob.Object, by ...header) error {
 	var replaced []blob.Object
 	for _, object := range objects {
 		h, ok := parseName(object.Name)
-		replaces := func(other header) bool {
-			return !other.recovered() && h.after >= other.after && h.through <= other.through && (h.after != other.after || h.through != other.through)
-		}
-		if ok && !h.inherited() && !h.recovered() && slices.ContainsFunc(by, replaces) {
+		if ok && slices.ContainsFunc(by, func(other header) bool { return other.replaces(h) }) {
 			replaced = append(replaced, object)
 		}
 	}

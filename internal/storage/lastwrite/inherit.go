@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -57,7 +58,7 @@ func (n namesake) allInherited() bool {
 }
 
 func hasInherited(objects []blob.Object) bool {
-	return slices.ContainsFunc(wholeRuns(objects), header.inherited)
+	return slices.ContainsFunc(wholeRuns(objects), func(h header) bool { return h.inherited() || h.expired() })
 }
 
 // source is the record of one shard of an earlier collection.
@@ -110,6 +111,18 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 		}
 		sources = again
 	}
+	// This follows the listing, so it covers any record that was being pruned meanwhile.
+	expired, err := s.Expiry.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sources = slices.DeleteFunc(sources, func(x source) bool { return expired.Through(x.id.Collection) == hlc.Max })
+	if len(sources) == 0 {
+		return nil, nil
+	}
+	// What a source has itself inherited is from logs that the mark cannot name. So it goes by wall clocks, and two
+	// must agree: the coordinator's of a horizon ago, and this node's now. A name that is reused daily would otherwise keep everything.
+	expiredBefore := min(expired.Wall, hlc.At(failpoint.Wall().Add(-s.Expiry.horizon())))
 	var h header
 	var cursors []cursor
 	var size int64
@@ -146,7 +159,11 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 			return nil, err
 		}
 		for _, r := range c.runs {
-			cursors, size = append(cursors, s.markHarmlessCalls(r.cursor(), lastDelete)), size+r.size()
+			through := expired.Through(source.id.Collection)
+			if r.inherited() {
+				through = expiredBefore
+			}
+			cursors, size = append(cursors, s.markHarmlessCalls(r.cursor().after(through), lastDelete)), size+r.size()
 		}
 		// Each source may have inherited the same record, so to hold them all would take the disk many times over.
 		if size < inherited.size() && i+1 < len(sources) {

@@ -1,6 +1,6 @@
 // Package lastwrite is the durable record of when each of a shard's keys was last deleted and last written, and when
 // each call last applied. A leader consults it about what its bounded tables have forgotten, so that a retry
-// of any age is recognised and a write that undoes nothing is not suspected.
+// of any age up to the cluster's horizon is recognised and a write that undoes nothing is not suspected.
 //
 // It holds 64-bit digests of keys, never the keys. Each seal adds a sorted run to the object store, and the
 // leader merges those. Replicas keep copies on their disks, and a sparse index of them in memory.
@@ -94,6 +94,7 @@ type Shard struct {
 	Restored bool
 	// Migration is optional. Without it, nothing is inherited from a collection that has no record.
 	Migration *Migration
+	Expiry    *Expiry
 }
 
 func (s Shard) nameFolder() string {
@@ -207,7 +208,8 @@ func (r *Record) Run(ctx context.Context, progress Progress, log *slog.Logger) e
 
 func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *slog.Logger) error {
 	defer t.close()
-	ticker := time.NewTicker(refreshEvery)
+	period := refreshEvery
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	failing, uncompacted := false, false
 	for demanded := t == r.lasting; ctx.Err() == nil; {
@@ -221,7 +223,15 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 		stored, _ := t.storedSoFar()
 		// Few lookups need the written keys, so a follower does not read them before it leads.
 		due := sealed > stored.through && (leading || t == r.lasting) || leading && uncompacted
-		if demanded || due {
+		keep := r.retentionOf(t)
+		due = due || stored.hasExpired(keep.expired) || leading && len(stored.dueForThinning(keep)) > 0
+		if wanted := min(refreshEvery, keep.span); wanted != period { // Only a horizon of about a minute is so short.
+			period = wanted
+			ticker.Reset(period)
+		}
+		if due && !demanded && !leading && t == r.written {
+			t.close() // A former leader's copy has begun to expire.
+		} else if demanded || due {
 			err := r.update(ctx, t, sealed, leading && !demanded)
 			if err != nil && !failing && ctx.Err() == nil {
 				log.Warn("cannot read or merge the record of last writes; more writes may be challenged until that works", "error", err)
@@ -271,7 +281,15 @@ func (r *Record) update(ctx context.Context, t *tree, sealed hlc.Timestamp, comp
 		t.folder.keepOnly([]*run{inherited})
 	}
 	objects, err := t.refresh(ctx, sealed)
-	var unstored error // It must not stop a merge, which may make room.
+	keep := r.retentionOf(t)
+	var unshrunk, unstored error // They must not stop a merge, which may make room.
+	if err == nil {
+		var shrunk bool
+		shrunk, unshrunk = r.shrink(ctx, t, keep, compact)
+		if shrunk {
+			objects, err = t.refresh(ctx, sealed)
+		}
+	}
 	if err == nil && t == r.lasting {
 		c, _ := t.storedSoFar()
 		unstored = t.folder.putMissing(ctx, c.runs, objects)
@@ -280,9 +298,23 @@ func (r *Record) update(ctx context.Context, t *tree, sealed hlc.Timestamp, comp
 		err = r.shard.removeInherited(ctx) // If this fails, the name's next collection removes them.
 	}
 	if err == nil && compact {
-		err = cpu.Run(cpu.Compaction, func() error { return t.compact(ctx, objects) })
+		err = cpu.Run(cpu.Compaction, func() error { return t.compact(ctx, objects, keep.span) })
 	}
-	return errors.Join(err, unstored)
+	return errors.Join(err, unshrunk, unstored)
+}
+
+// shrink stores runs that replace those which a tree need not keep, and reports whether there were any. Only a leader thins.
+func (r *Record) shrink(ctx context.Context, t *tree, keep retention, leading bool) (bool, error) {
+	expired, err := t.expire(ctx, keep.expired)
+	if expired || err != nil || !leading || keep.thinned == 0 {
+		return expired, err
+	}
+	var thinned bool
+	err = cpu.Run(cpu.Compaction, func() (err error) {
+		thinned, err = r.thin(ctx, keep)
+		return err
+	})
+	return thinned, err
 }
 
 // Query asks about the keys and the call of one write.
@@ -356,6 +388,13 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	if !ok {
 		return Answer{Failed: true}
 	}
+	// The two trees' runs expire at different times, and a delete must not outlast the write that cancelled it.
+	expired := r.expiredThrough()
+	for i := range probes {
+		if probes[i].time <= expired {
+			probes[i].time = 0
+		}
+	}
 	a.OfDeletesAndCalls, a.InheritedLost, a.Failed = Coverage{true, c.lost, c.through}, c.inheritedLost, c.through < q.Need
 	a.Inherits = len(c.runs) > 0 && c.runs[0].inherited()
 	if q.Fingerprint != 0 {
@@ -378,7 +417,7 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 		c, ok = r.written.lookUp(ctx, &q, q.NeedWritten, probes)
 		a.Failed = a.Failed || !ok || c.through < q.NeedWritten
 		if ok {
-			a.OfWritten = Coverage{true, c.lost, c.through}
+			a.OfWritten = Coverage{true, c.writtenLost(&q, &a), c.through}
 		}
 		for _, p := range probes {
 			a.Written = max(a.Written, p.time)
@@ -414,11 +453,7 @@ func (t *tree) lookUp(ctx context.Context, q *Query, need hlc.Timestamp, probes 
 		c, ok := t.cover(ctx, q.Segment, need, q.Patience)
 		var err error
 		for i := 0; ok && err == nil && i < len(c.runs); i++ {
-			limit := hlc.Max
-			if c.runs[i].inherited() { // The earlier logs' clocks may have been ahead of this one's.
-				limit = max(q.Began, 2) - 1
-			}
-			err = c.runs[i].find(probes, limit)
+			err = c.runs[i].find(probes, c.runs[i].latestTime(q.Began))
 		}
 		if errors.Is(err, os.ErrClosed) {
 			continue // A refresh has just replaced that run.

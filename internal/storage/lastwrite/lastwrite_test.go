@@ -446,7 +446,7 @@ func TestACollectionThatWasDroppedBeforeTheUpgradePassesOnItsDeletes(t *testing.
 		"at once": func(*testing.T, *flakyStore) {},
 		"after they have expired": func(t *testing.T, store *flakyStore) {
 			migrate(t, store)
-			if err := takedown.Prune(t.Context(), store, time.Now().Add(2*takedown.Retention)); err != nil {
+			if err := takedown.Prune(t.Context(), store, everything); err != nil {
 				t.Fatal(err)
 			}
 		},
@@ -489,7 +489,7 @@ func TestACollectionThatWasDroppedBeforeItsDeletesWereRecovered(t *testing.T) {
 		r.segment.Trim(deleted)
 		r.drop()
 		new(Migration).Run(t.Context(), store, t.TempDir(), slog.New(slog.DiscardHandler))
-		if err := takedown.Prune(t.Context(), store, time.Now().Add(2*takedown.Retention)); err != nil {
+		if err := takedown.Prune(t.Context(), store, everything); err != nil {
 			t.Fatal(err)
 		}
 		if got := newReplica(t, shardOf(store, 4, 0, 1), 100).ask(keysOf(1, 3), 0); got.Failed || len(got.Down) != 2 {

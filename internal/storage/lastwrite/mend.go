@@ -18,7 +18,7 @@ import (
 
 // A gap in the deletes and calls is mended from two sources. A replica that still has a copy of a lost run stores
 // it again. Failing that, and for what was sealed before there was a record, the deletes are in package takedown's
-// record for a week. They are copied into a recovered run, which is kept for ever. No calls can be recovered so.
+// record too. They are copied into a recovered run, which expires like any other. No calls can be recovered so.
 
 // sortedAtOnce is how many recovered deletes are sorted in memory.
 const sortedAtOnce = 1 << 20

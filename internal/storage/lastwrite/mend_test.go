@@ -28,7 +28,7 @@ func publish(t *testing.T, store blob.Store, collections ...*catalog.Collection)
 }
 
 func expireTakedowns(t *testing.T, store blob.Store) {
-	if err := takedown.Prune(t.Context(), store, time.Now().Add(2*takedown.Retention)); err != nil {
+	if err := takedown.Prune(t.Context(), store, everything); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -50,13 +50,44 @@ type header struct {
 	lost     hlc.Timestamp
 	count    int64
 	checksum uint64
-	// nonce tells one attempt at a merge from another. It is zero in other runs.
+	// nonce tells one attempt at a merge from another. It is odd in those, and otherwise zero, expiredNonce or thinnedNonce.
 	nonce uint32
 	// completeFrom, unless zero, is the time from which a recovered run has every delete.
 	completeFrom hlc.Timestamp
 }
 
+const expiredNonce, thinnedNonce = 2, 4
+
 func (h header) inherited() bool { return h.through == 0 }
+
+// expired reports whether the run is the empty one that stands for the writes which are older than the horizon.
+func (h header) expired() bool { return h.nonce == expiredNonce }
+
+// thinned reports whether the run has only those written keys that follow a delete.
+func (h header) thinned() bool { return h.nonce == thinnedNonce }
+
+// replaces reports whether h makes another run needless.
+func (h header) replaces(other header) bool {
+	within := other.after >= h.after && other.through <= h.through
+	switch {
+	case !within || h == other || h.recovered():
+		return false
+	case h.expired():
+		return true
+	case other.inherited() || other.recovered() || other.expired():
+		return false
+	}
+	return other.after != h.after || other.through != h.through || h.thinned() && !other.thinned()
+}
+
+// latestTime returns the latest that the run's entries can be, in a log whose first entry was at began.
+// The logs from which a run was inherited may have had clocks ahead of this one's.
+func (h header) latestTime(began hlc.Timestamp) hlc.Timestamp {
+	if h.inherited() {
+		return max(began, 2) - 1
+	}
+	return hlc.Max
+}
 
 // recovered reports whether the run has only those deletes of a gap that could be found elsewhere. The gap remains.
 func (h header) recovered() bool { return h.through != 0 && h.lost == h.through }

@@ -159,15 +159,15 @@ func (t *tree) refresh(ctx context.Context, sealed hlc.Timestamp) ([]blob.Object
 	}
 }
 
-// compact merges the newest runs until each is larger than all the later ones together, so that their number is
+// compact merges the newest runs until each is larger than all the later ones together, or would cover more than span. So their number is
 // logarithmic in the entries. It then removes what has been replaced. If a merge fails, as when it does not fit in the
 // store or on the disk, a smaller one is tried. Otherwise the runs of all later seals would pile up.
-func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
+func (t *tree) compact(ctx context.Context, objects []blob.Object, span time.Duration) error {
 	c, _ := t.storedSoFar()
 	inUse := slices.DeleteFunc(wholeRuns(objects), func(h header) bool { return t.folder.held[h] == nil })
 	failure := t.folder.removeReplaced(ctx, objects, inUse...) // This comes first, since the merge may need the room.
 	for limit := int64(math.MaxInt64); ctx.Err() == nil; {
-		first, size := dueForMerging(c.runs, limit)
+		first, size := dueForMerging(c.runs, limit, span)
 		if len(c.runs)-first < 2 {
 			break
 		}
@@ -187,14 +187,14 @@ func (t *tree) compact(ctx context.Context, objects []blob.Object) error {
 }
 
 // dueForMerging returns the first of the runs that should be merged with all the later ones, and their size, which is at most limit.
-func dueForMerging(runs []*run, limit int64) (first int, size int64) {
+func dueForMerging(runs []*run, limit int64, span time.Duration) (first int, size int64) {
 	first = len(runs)
 	var later int64
 	for i, r := range slices.Backward(runs) {
-		if r.inherited() || r.lost != 0 || i+1 < len(runs) && r.through < runs[i+1].after {
+		if r.inherited() || r.expired() || r.thinned() || r.lost != 0 || i+1 < len(runs) && r.through < runs[i+1].after {
 			break // A merged run must not hide a gap.
 		}
-		if later+r.size() > limit {
+		if later+r.size() > limit || r.after.Add(span) < runs[len(runs)-1].through {
 			break
 		}
 		if r.size() <= max(later, smallRun*entryBytes) {

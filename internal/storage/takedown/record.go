@@ -277,15 +277,20 @@ func (r Record) read(ctx context.Context, f file) ([]Entry, bool, error) {
 	return entries, err == nil, nil
 }
 
-// Prune deletes the files of all collections that have outlived Retention by an hour,
-// which allows for clocks.
-func Prune(ctx context.Context, store blob.Store, now time.Time) error {
+// Prune deletes the files that hold nothing after the time which expired gives for their
+// collection. A tail has no known end, so it goes only when that time is hlc.Max.
+func Prune(ctx context.Context, store blob.Store, expired func(collection uint64) hlc.Timestamp) error {
 	objects, err := store.List(ctx, root)
 	if err != nil {
 		return err
 	}
 	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects, func(object blob.Object) bool {
+		var collection uint64
+		_, err := fmt.Sscanf(object.Name, root+"%d", &collection)
 		f, ok := parseFile(object.Name)
-		return !ok || f.Through >= hlc.At(now.Add(-Retention-time.Hour))
+		if f.tail {
+			f.Through = hlc.Max
+		}
+		return err != nil || !ok || f.Through > expired(collection)
 	}))
 }

@@ -36,7 +36,7 @@ func TestTheRecordIsExactAndExpiryLeavesAGap(t *testing.T) {
 		return Entry{Key: DigestOf(schema.Key{Int: key}), Time: hlc.At(now.Add(-d))}
 	}
 	record, end := NewRecord(store, 1), hlc.At(now)
-	old, recent := []Entry{ago(1, 2*Retention)}, []Entry{ago(2, Retention), ago(3, time.Minute)}
+	old, recent := []Entry{ago(1, 14*24*time.Hour)}, []Entry{ago(2, 7*24*time.Hour), ago(3, time.Minute)}
 	check(t, record.AddSealed(t.Context(), 0, Interval{0, old[0].Time}, old))
 	for range 2 {
 		check(t, record.AddSealed(t.Context(), 0, Interval{old[0].Time, end}, recent))
@@ -51,7 +51,7 @@ func TestTheRecordIsExactAndExpiryLeavesAGap(t *testing.T) {
 	expect(0, slices.Concat(old, recent))
 	expect(recent[0].Time, recent[1:])
 	expect(recent[1].Time-1, recent[1:])
-	check(t, Prune(t.Context(), store, now))
+	check(t, Prune(t.Context(), store, func(uint64) hlc.Timestamp { return recent[0].Time }))
 	expect(0, recent, Interval{0, old[0].Time})
 }
 
@@ -128,7 +128,7 @@ func TestLostIntervalsAreMergedAndNeverExpire(t *testing.T) {
 		check(t, record.AddLost(t.Context(), lost))
 	}
 	check(t, NewRecord(store, 11).AddLost(t.Context(), Interval{60, 70}))
-	check(t, Prune(t.Context(), store, time.Now()))
+	check(t, Prune(t.Context(), store, func(uint64) hlc.Timestamp { return hlc.Max }))
 	for after, want := range map[hlc.Timestamp][]Interval{0: {{10, 25}, {40, 50}}, 45: {{45, 50}}, 50: nil, hlc.Max: nil} {
 		if got, err := record.Lost(t.Context(), after); err != nil || !slices.Equal(got, want) {
 			t.Errorf("after %d: got %v and %v, want %v", after, got, err, want)

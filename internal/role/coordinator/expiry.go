@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/horizon"
+	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// expiryTimeout bounds one round, which lists both records.
+const expiryTimeout = time.Hour
+
+// expireRecords keeps the clock by which records age, and deletes those that are older
+// than the horizon. A live shard's record of last writes is left to its replicas.
+func (s *Server) expireRecords(ctx context.Context) {
+	clock := horizon.Clock{Store: s.node.Store}
+	current := func() time.Duration { return s.node.State.Catalog().Horizon() }
+	horizon.EveryStep(ctx, current, func(keep time.Duration) {
+		round, cancel := context.WithTimeout(ctx, expiryTimeout)
+		defer cancel()
+		if err := s.expireOnce(round, &clock); err != nil && ctx.Err() == nil {
+			s.node.Log.Warn("cannot expire the records that are older than the horizon", "horizon", keep, "error", err)
+		}
+	})
+}
+
+func (s *Server) expireOnce(ctx context.Context, clock *horizon.Clock) error {
+	if err := s.node.State.Refresh(ctx); err != nil { // The horizon may have been raised.
+		return err
+	}
+	c := s.node.State.Catalog()
+	mark := horizon.Mark{Wall: hlc.At(failpoint.Wall()), Catalog: c.Version, Frontiers: map[catalog.ID]hlc.Timestamp{}}
+	for _, def := range c.Collections {
+		mark.Frontiers[def.ID] = 0
+		if v := s.node.State.View(def.ID); v != nil {
+			mark.Frontiers[def.ID] = v.Frontier
+		}
+	}
+	unmarked := clock.Advance(ctx, mark, c.Horizon()) // What is already old can go without a new mark.
+	expired, err := horizon.OlderThan(ctx, s.node.Store, c.Horizon())
+	if err != nil || expired.Catalog == 0 {
+		return errors.Join(unmarked, err)
+	}
+	through := func(collection uint64) hlc.Timestamp { return expired.Through(catalog.ID(collection)) }
+	return errors.Join(unmarked, takedown.Prune(ctx, s.node.Store, through), lastwrite.PruneDropped(ctx, s.node.Store, expired))
+}

@@ -1,0 +1,73 @@
+# A horizon for deletes and calls
+
+## The problem
+
+An independent review measured the [record of last writes](record-of-last-writes.md) at 16 bytes for each written key, deleted key and call. At 60,000 inserts and 15,000 deletes a second
+that is 114 GB a day, for ever: 83 of written keys, 21 of deletes and 10 of calls. The contract now limits promise 11 to seven days, or what the operator sets, and promises that space levels off.
+
+## Telling how old a write is
+
+| Option | Verdict |
+|---|---|
+| Compare its timestamp with the wall clock, as the record of takedowns did | One coordinator whose clock jumps a month forward deletes the whole record. |
+| Compare it with the log's newest timestamp | A log follows its replicas' clocks forward and never comes back. |
+| Subtract the log's list of gaps | It holds 32 and joins the oldest, so a shard with many elections would stop ageing. Dropped collections have no log. |
+| Use the objects' modification times | That is one more wall clock, and copying a bucket resets it. |
+| **Count running time on the coordinator's monotonic clock** | Chosen. |
+
+Every ten minutes the coordinator stores a mark, with its count and each collection's sealed frontier. What a mark covers has expired once the newest mark's count is a horizon and a step greater.
+A new coordinator counts only from when it first saw the newest mark, so an outage or an election makes records last longer and never shorter. If no coordinator lasts for twenty minutes, nothing expires.
+
+The first sketch had one timestamp in each mark. That is wrong after a jump has been corrected: the old collections' logs stay a year ahead, while new ones begin at the true time.
+
+One case cannot use the frontiers. A name that is dropped and created every night passes its deletes from each collection to the next, and the entries do not say which log stamped them. At the second
+inheritance they are dropped by the earlier of two wall clocks: the coordinator's in the expired mark, and the stream node's less the horizon. One forward jump cannot fool both.
+It would take two jumps a horizon apart, or logs whose clocks ran behind both, and the entries then go early by that much.
+
+## Expiring runs
+
+| Option | Verdict |
+|---|---|
+| Drop old entries while merging | The oldest run is merged only when the rest have grown as large, so up to twice the horizon is kept, and an idle shard keeps everything. |
+| Rewrite the oldest run at each step | It writes 14 GB a shard every ten minutes. |
+| **Let no merge span over a quarter of the horizon, and delete runs whole** | Chosen. It keeps up to 25% more, writes nothing again, and leaves four to eight large runs. An eighth would halve the excess and double those. |
+
+Readers take a missing run for a lost one: they store it again, or suspect every key. So a replica first stores an empty run that covers the expired interval. It needs no new object format, and also
+stands for the inherited run, so that a shard does not inherit twice. Lookups ignore expired entries that are still in a run. Without that, a delete could outlive the write that relisted its key.
+
+## Written keys
+
+No takedown depends on them. They show that a deleted key was listed again, and that an upsert which is resent would overwrite a later one.
+
+| Keep | A week at the rates above | What is lost |
+|---|--:|---|
+| All | 800 to 1,000 GB | Nothing |
+| Only those that follow a delete | 218 to 272 GB | Every repeat of an identical upsert is suspected, as in a nightly job that sends unchanged rows |
+| Only those that follow any write of the key | | It cannot be built, since telling needs the first write's entry |
+| **All for 25 hours, then those that follow a delete** | 304 to 380 GB | A batch that is repeated to the byte after 25 hours to 7 days is suspected of being a retry |
+
+The dropped keys are reported as a gap, which the guard already treats as a conflict, so no retry gets through that did not before. A repeated delete is exempt, since any write that it could undo follows a delete.
+The first version computed that gap and never put it in the answer. `TestThinningHidesNoLaterWriteFromARetry` caught it.
+
+## Calls from beyond the horizon
+
+The gateway refuses a write whose send time or retry ID shows that it is older. A shard took any send time over a day old for a wrong clock and ignored it, so a REST upsert that was six days late undid a takedown.
+The gateway now dates such a call itself. The shard's rule stays, because it also covers a log whose own clock has jumped. The cost is that a client with no `Connect`, and a clock over a week slow, cannot write.
+
+The first version read the age from the gateway's table of clients, which passed its unit test. REST callers are not in that table, and both tests on real processes failed.
+
+## What else grew for ever
+
+| What | Rate | Now |
+|---|---|---|
+| A dropped collection's deletes and calls | Its whole record | The coordinator deletes them a horizon after the drop |
+| etcd's notices of views | One for each collection | Deleted after the drop ([bug 277](../bugs/bug-277-notices-of-dropped-collections.md)) |
+| A ledger's tombstones | One for 64 views, or 675 a day at a view every 2 s | The first four and the last few minutes' are kept |
+| A log's records of members | Two for each change | The last 16 changes are kept, and every forced recovery |
+
+Tombstones stop a coordinator that has slept from winning an old view's number. Larger blocks would only slow the growth, and reusing a ring of names needs an overwrite, which the store's interface lacks.
+Since blocks are pruned in order, a listing of the newest tombstone says as much as all of them. A publisher now lists where it used to read one, so its safety rests on no clock.
+Readers poll too often for that, at a dozen reads' price on S3, and list once a minute.
+
+Three things still grow, with operators' actions and not with rows: the catalog's short entry for each dropped collection, from which restores warn; an empty object for each forced recovery that lost writes;
+and etcd's entry for each node name, until etcd is next rebuilt.
