@@ -1,0 +1,180 @@
+// Package soak churns a cluster of real processes that has a short horizon, and checks that its use of space levels off.
+package soak
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+)
+
+var (
+	duration = flag.Duration("duration", 90*time.Second, "how long to churn")
+	horizon  = flag.Duration("horizon", 10*time.Second, "the cluster's horizon; with one longer than the run, the test must fail")
+)
+
+const (
+	// Every batchEvery, a batch of new rows replaces the oldest.
+	liveRows, batchRows, batchEvery = 20_000, 500, 100 * time.Millisecond
+	scratchEvery, sampleEvery       = 2 * time.Second, 2 * time.Second
+	// Whatever grows steadily from nothing is 1.67 times as large in the last third of a run as in the second.
+	maxGrowth = 1.3
+	// tablesFullAfter is when a replica's bounded table of recent deletes stops growing, at this rate.
+	tablesFullAfter = 150 * time.Second
+)
+
+func TestSpaceLevelsOffUnderChurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it churns for a minute and a half")
+	}
+	cluster := localtest.Start(t, local.Options{Meta: 1, Gateways: 1, Query: 2, Index: 1, Env: []string{"TIDEWATER_SEAL=5000,1s"}})
+	if out, err := exec.Command(cluster.Nodes[0].Argv[0], "horizon", horizon.String(), "--node", cluster.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	db, err := client.Dial(cluster.Gateways...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	listings, err := client.Create[int64](t.Context(), db, client.Spec{Name: "listings", Dim: 4, Shards: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	var samples []usage
+	group, ctx := errgroup.WithContext(t.Context())
+	repeat := func(every time.Duration, work func(round int) error) {
+		group.Go(func() error {
+			ticks := time.Tick(every)
+			for round, began := 0, time.Now(); time.Since(began) < *duration && ctx.Err() == nil; round++ {
+				if err := work(round); err != nil {
+					return err
+				}
+				<-ticks
+			}
+			return nil
+		})
+	}
+	batches := 0
+	repeat(batchEvery, func(round int) error {
+		batches++
+		return replaceOldest(ctx, listings, round)
+	})
+	repeat(scratchEvery, func(round int) error { return useAndDrop(ctx, db, round) })
+	repeat(sampleEvery, func(int) error {
+		sample, err := measure(ctx, cluster)
+		samples = append(samples, sample)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d rows were written", batches*batchRows)
+	if live, err := listings.Count(t.Context(), client.Options{Level: client.Strong}); err != nil || live.Count != liveRows {
+		t.Errorf("%d rows are live, want %d: %v", live.Count, liveRows, err)
+	}
+	checkLevel(t, samples)
+}
+
+func keysFrom(first, n int) (keys []int64) {
+	for i := range n {
+		keys = append(keys, int64(first+i))
+	}
+	return keys
+}
+
+func randomVector() []float32 {
+	return []float32{rand.Float32(), rand.Float32(), rand.Float32(), rand.Float32()}
+}
+
+func insert(ctx context.Context, c *client.Collection[int64], keys []int64) error {
+	rows := make([]client.Row[int64], len(keys))
+	for i, key := range keys {
+		rows[i] = client.Row[int64]{Key: key, Vector: randomVector()}
+	}
+	_, err := c.Insert(ctx, rows...)
+	return err
+}
+
+func replaceOldest(ctx context.Context, c *client.Collection[int64], round int) error {
+	first := round * batchRows
+	if err := insert(ctx, c, keysFrom(first, batchRows)); err != nil || first < liveRows {
+		return err
+	}
+	if _, err := c.Delete(ctx, keysFrom(first-liveRows, batchRows)...); err != nil {
+		return err
+	}
+	_, err := c.Search(ctx, randomVector(), 10, client.Options{Level: client.Strong})
+	return err
+}
+
+// useAndDrop makes a short-lived collection. Every other one has the same name, and so inherits the deletes of the last.
+func useAndDrop(ctx context.Context, db *client.Client, round int) error {
+	name := "reused"
+	if round%2 == 1 {
+		name = fmt.Sprint("scratch", round)
+	}
+	c, err := client.Create[int64](ctx, db, client.Spec{Name: name, Dim: 4, Shards: 1})
+	if err != nil {
+		return err
+	}
+	keys := keysFrom(round*batchRows, batchRows)
+	if err := insert(ctx, c, keys); err != nil {
+		return err
+	}
+	if _, err := c.Delete(ctx, keys[1:]...); err != nil {
+		return err
+	}
+	if err := c.Flush(ctx); err != nil {
+		return err
+	}
+	return db.Drop(ctx, name)
+}
+
+// checkLevel logs each measure's mean in every sixth of the run, and compares its last two thirds.
+func checkLevel(t *testing.T, samples []usage) {
+	mean := func(name string, part, parts int) (sum float64) {
+		some := samples[part*len(samples)/parts : (part+1)*len(samples)/parts]
+		for _, sample := range some {
+			sum += sample[name] / float64(len(some))
+		}
+		return sum
+	}
+	for _, name := range slices.Sorted(maps.Keys(samples[len(samples)-1])) {
+		line := fmt.Sprintf("%-28s", name)
+		for part := range 6 {
+			line += fmt.Sprintf(" %9.0f", mean(name, part, 6))
+		}
+		t.Log(line)
+		if before, after := mean(name, 1, 3), mean(name, 2, 3); after > maxGrowth*before+noise(name) {
+			t.Errorf("%s grew from %.0f to %.0f", name, before, after)
+		}
+	}
+}
+
+// noise returns how much a measure may rise for reasons that are bounded, such as a file that is only deleted whole.
+func noise(name string) float64 {
+	switch {
+	case name == "heap KB: stream" && *duration < 3*tablesFullAfter:
+		return 3 * 25_000
+	case strings.HasPrefix(name, "heap KB"), strings.HasPrefix(name, "disk KB"):
+		return 4000
+	case name == "store objects: catalog": // It is pruned in blocks of versions, about once in a short run.
+		return 256
+	case name == "store KB: catalog":
+		return 1000
+	}
+	return 8
+}

@@ -1,0 +1,84 @@
+package soak
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/lab/local"
+	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
+)
+
+// usage is what a cluster holds at one moment: heaps and disks by role, the store by folder, and etcd.
+type usage map[string]float64
+
+func measure(ctx context.Context, cluster *local.Cluster) (usage, error) {
+	u := usage{}
+	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
+		folder, _, _ := strings.Cut(path, "/")
+		u["store KB: "+folder] += kb
+		u["store objects: "+folder]++
+	})
+	for _, node := range cluster.Nodes {
+		role := node.Roles[0]
+		eachFile(node.Dir, func(_ string, kb float64) { u["disk KB: "+role] += kb })
+		u["disk KB: "+role] += unlinkedKB(node.PID)
+		if _, err := localtest.Get(node, "/debug/pprof/heap?gc=1"); err != nil {
+			return nil, err
+		}
+		metrics, err := localtest.Metrics(node)
+		if err != nil {
+			return nil, err
+		}
+		u["heap KB: "+role] += metrics["go_memstats_heap_alloc_bytes"] / 1000
+		u["goroutines: "+role] += metrics["go_goroutines"]
+		u["metric series: "+role] += float64(len(metrics))
+	}
+	keys, err := etcdKeys(ctx, cluster.WithRole(meta.MetaRole)[0])
+	u["etcd keys"] = float64(keys)
+	return u, err
+}
+
+func eachFile(dir string, visit func(path string, kb float64)) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error { // Files come and go.
+		if err != nil || entry.IsDir() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			visit(path, float64(info.Size())/1000)
+		}
+		return nil
+	})
+}
+
+// unlinkedKB returns the size of the files that a process holds open and that have no name, or zero if there is no /proc.
+func unlinkedKB(pid int) (kb float64) {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, descriptor := range descriptors {
+		target, _ := os.Readlink(descriptor)
+		if info, err := os.Stat(descriptor); err == nil && strings.HasSuffix(target, "(deleted)") {
+			kb += float64(info.Size()) / 1000
+		}
+	}
+	return kb
+}
+
+func etcdKeys(ctx context.Context, node *local.Node) (int64, error) {
+	addr := netip.MustParseAddrPort(node.Addr)
+	conn, err := grpc.NewClient(netip.AddrPortFrom(addr.Addr(), addr.Port()+2).String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	reply, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
+	return reply.GetCount(), err
+}
