@@ -24,6 +24,9 @@ type Condition struct {
 	// AutoIDs says that the write inserts rows whose keys no other such write has. The shard may then
 	// check it against only the rows that clients gave keys to, so that concurrent inserts do not crowd each other out.
 	AutoIDs bool
+	// FromClient says that a client chose UnchangedSince. It may then be much older, so the shard also consults its tables of
+	// recent writes. It may also be no snapshot of this log at all, and then no key meets the condition.
+	FromClient bool
 }
 
 // Set reports whether the write is conditional.
@@ -35,6 +38,7 @@ func (c *Condition) Encode(w *codec.Writer) {
 	if c.Set() {
 		c.OrMatches.Encode(w)
 		w.Bool(c.AutoIDs)
+		w.Bool(c.FromClient)
 	}
 }
 
@@ -43,6 +47,6 @@ func (c *Condition) Decode(r *codec.Reader) {
 	*c = Condition{UnchangedSince: hlc.Timestamp(r.Uint())}
 	if c.Set() {
 		c.OrMatches = filter.Decode(r)
-		c.AutoIDs = r.Bool()
+		c.AutoIDs, c.FromClient = r.Bool(), r.Bool()
 	}
 }

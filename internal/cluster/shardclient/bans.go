@@ -4,19 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 // ErrBanned is matched by the error of a write that some shard refused because it has a banned key.
 // If that is a failure.Unknown, other shards may have applied their parts.
 var ErrBanned = errors.New("a banned key cannot be written until its ban is lifted")
-
-// maxNamedBytes bounds the text of the keys that an error names.
-const maxNamedBytes = 4 << 10
 
 // BannedError is an ErrBanned with its keys.
 type BannedError struct {
@@ -25,19 +20,7 @@ type BannedError struct {
 }
 
 func (e *BannedError) Error() string {
-	var names []string
-	size := 0
-	for _, key := range e.Keys {
-		if len(names) == protocol.MaxNamedBans || size > maxNamedBytes {
-			break
-		}
-		name := fmt.Sprintf("%.*s", maxNamedBytes, key)
-		names, size = append(names, name), size+len(name)
-	}
-	if len(names) < len(e.Keys) || len(names) == protocol.MaxNamedBans {
-		names = append(names, "and perhaps more")
-	}
-	return fmt.Sprintf("%v: %s", ErrBanned, strings.Join(names, ", "))
+	return fmt.Sprintf("%v: %s", ErrBanned, schema.NameKeys(e.Keys))
 }
 
 func (e *BannedError) Unwrap() error { return ErrBanned }

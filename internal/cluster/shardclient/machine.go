@@ -127,6 +127,9 @@ func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.
 		m.enterLogEpoch(l, reply.LogEpoch)
 	}
 	l.hear(now, from, reply)
+	if reply.Epoch != catalog.DropEpoch {
+		m.learnEpoch(reply.Epoch) // A writer that has its outcome can then tell whether its definition was current.
+	}
 	for _, outcome := range reply.Outcomes {
 		if p := l.parts[outcome.Number]; p != nil {
 			p.settle(now, outcome)

@@ -335,6 +335,12 @@ func (c cause) Is(target error) bool {
 	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned) && errors.Is(c.error, target)
 }
 
+// As lets callers see a BannedError too.
+func (c cause) As(target any) bool {
+	_, wanted := target.(**BannedError)
+	return wanted && errors.As(c.error, target)
+}
+
 // resend queues the parts whose last attempts have gone unanswered, or were
 // refused for the moment. Any order will do, so long as it is always the same.
 func (m *Machine) resend(now time.Duration) {

@@ -2,9 +2,11 @@ package schema
 
 import (
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -52,6 +54,23 @@ func (k Key) String() string {
 		return strconv.Quote(k.Str)
 	}
 	return strconv.FormatInt(k.Int, 10)
+}
+
+// NameKeys lists keys for an error message, as many as fit in a few lines.
+func NameKeys(keys []Key) string {
+	const room = 1024
+	var text strings.Builder
+	for i, key := range keys {
+		if i > 0 {
+			text.WriteString(", ")
+		}
+		if text.Len() > room {
+			text.WriteString("and more")
+			break
+		}
+		fmt.Fprintf(&text, "%.*s", room, key)
+	}
+	return text.String()
 }
 
 // Encode implements codec.Encoder.

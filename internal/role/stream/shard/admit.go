@@ -65,7 +65,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					condition.OrMatches = nil
 				}
 				w.Deletes = owed
-				if condition.Set() {
+				if condition.FromClient {
+					checked += late.applyClientCondition(&w, &condition)
+				} else if condition.Set() {
 					checked += l.applyCondition(&w, &condition, e)
 				}
 				w.skipped = append(w.skipped, covered...)

@@ -77,6 +77,23 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 	return work + len(states) + filterWork/(maxFilterWork/maxCheckedKeys)
 }
 
+// applyClientCondition is applyCondition for a snapshot that a client chose. The tables of recent writes
+// reach further back than the log does, and a collision of their hashes only skips a key.
+func (c *lateCheck) applyClientCondition(w *write, condition *protocol.Condition) (work int) {
+	since := condition.UnchangedSince
+	ours := c.leader.firstEntry() <= since && since < w.Time
+	if ours && max(c.mark(insertedKeys), c.mark(deletedKeys)) > since {
+		return c.leader.applyCondition(w, condition, c.entry)
+	}
+	work = len(w.Deletes) + w.Rows.Len()
+	w.Write, w.skipped = partition(&w.Write, func(key schema.Key) bool {
+		_, written := c.find(insertedKeys, key.Hash(), since)
+		_, deleted := c.find(deletedKeys, key.Hash(), since)
+		return ours && !written && !deleted
+	})
+	return work
+}
+
 // upsertLog has the latest keys that a leader has stamped in rows without auto IDs. Unlike the segment, it is neither trimmed by
 // a seal nor filled by a bulk load with auto IDs. It is empty until the first insert with those, so other collections pay nothing.
 type upsertLog struct {
