@@ -185,8 +185,8 @@ func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Du
 		return nil
 	}
 	return &callError{
-		reason: status.Reason, code: status.Code, doubt: status.ExtraInfo["outcome"] != "refused",
-		passing: status.Code == codeUnavailable || status.Code == codeOverloaded || status.Code == codeInternal,
+		reason: status.Reason, code: status.Code, info: status.ExtraInfo, doubt: status.ExtraInfo["outcome"] != "refused",
+		passing: status.Code == codeUnavailable || status.Code == codeOverloaded || status.Code == codeInternal && status.ExtraInfo[infoBannedKeys] == "",
 	}
 }
 
@@ -212,6 +212,7 @@ type callError struct {
 	passing   bool  // another attempt could succeed
 	doubt     bool  // it may have been applied
 	cancelled error
+	info      map[string]string // the Status's extra_info
 }
 
 func (e *callError) outcome() error {
@@ -228,7 +229,8 @@ func (e *callError) Error() string {
 }
 
 func (e *callError) Is(target error) bool {
-	return target == e.outcome() || target == ErrNotFound && e.code == codeNotFound
+	return target == e.outcome() || target == ErrNotFound && e.code == codeNotFound ||
+		target == ErrBanned && e.info[infoBannedKeys] != "" || target == ErrChanged && e.info[infoChangedKeys] != ""
 }
 
 func (e *callError) Unwrap() error { return e.cancelled }

@@ -32,7 +32,7 @@ func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
 	case declared.EnableNamespace:
 		return s, unsupported("a namespace")
 	}
-	if err := checkOptions("collection property", declared.Properties); err != nil {
+	if err := checkProperties(declared.Properties); err != nil {
 		return s, err
 	}
 	// A schema that was read from Milvus may list the dynamic field itself.

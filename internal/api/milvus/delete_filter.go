@@ -38,7 +38,11 @@ type filterDelete struct {
 	which      *filter.Expr
 	retry      shardclient.Retry
 	deleted    int64
-	began      hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
+	options    deleteOptions
+	changed    []schema.Key // the matching keys that options.unchangedSince has spared
+	// startedBanning is server.startedBanning.
+	startedBanning func(context.Context, *collection) (bool, error)
+	began          hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others shardclient.Retry
 }
@@ -79,12 +83,13 @@ func (f *firstSnapshot) stop() {
 
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's SDK resends
 // deletes, another attempt at the same call may run beside this one. Otherwise start is nil.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, retry shardclient.Retry, start *firstSnapshot) (*milvuspb.MutationResult, error) {
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, options deleteOptions, retry shardclient.Retry, start *firstSnapshot) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
+	d.options, d.startedBanning = options, s.startedBanning
 	if start != nil {
 		d.others = shardclient.Retry{
 			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
@@ -115,6 +120,9 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		ended := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Began: d.began}}
 		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ended})
 		result.Timestamp = uint64(t)
+	}
+	if err == nil && len(d.changed) > 0 {
+		return nil, &changedError{keys: d.changed, applied: int(d.deleted), at: hlc.Timestamp(result.Timestamp), resent: usesSDK(ctx)}
 	}
 	if err != nil && result.DeleteCnt > 0 {
 		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
@@ -186,6 +194,9 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 	if err == nil && d.began == 0 {
 		d.began = answer.Snapshot
 	}
+	if err == nil && answer.Epoch > d.collection.Epoch && d.options.ban == nil {
+		err = d.checkProperty(ctx)
+	}
 	if err == nil && len(answer.Results[0].Hits) > 0 {
 		err = d.checkOthers(ctx)
 	}
@@ -195,8 +206,39 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 	return convert(answer.Results[0].Hits, keyOf), answer.Snapshot, nil
 }
 
+// checkProperty stops a plain delete in a collection whose deletes have become bans. Once a row is gone, no filter can ban its key.
+func (d *filterDelete) checkProperty(ctx context.Context) error {
+	banning, err := d.startedBanning(ctx, d.collection)
+	if banning {
+		return errRedefined
+	}
+	return err
+}
+
+// deleteUnchanged is deleteKeys for a call with a condition of its own, which spares the keys that have changed.
+func (d *filterDelete) deleteUnchanged(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	if d.options.unchangedSince > at {
+		return invalid("%s is later than the collection's newest snapshot", conditionKey)
+	}
+	for len(keys) > 0 {
+		n := gateway.ConditionalBatch(keys)
+		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: d.options.unchangedSince, FromClient: true})
+		if err != nil {
+			return err
+		}
+		d.changed, keys = append(d.changed, skipped...), keys[n:]
+		if len(d.changed) > read.MaxLimit || gateway.ConditionalBatch(d.changed) < len(d.changed) {
+			return invalid("too many matching rows have changed since %s, or that snapshot is too old to tell", conditionKey)
+		}
+	}
+	return nil
+}
+
 // deleteKeys deletes rows that matched at a snapshot, and rechecks those that may have changed since.
 func (d *filterDelete) deleteKeys(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	if d.options.unchangedSince != 0 {
+		return d.deleteUnchanged(ctx, keys, at)
+	}
 	for len(keys) > 0 {
 		n := gateway.ConditionalBatch(keys)
 		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: at})
@@ -269,7 +311,7 @@ func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, conditio
 			retry.Earliest = d.others.Earliest
 		}
 	}
-	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: retry}, condition)
+	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: retry, Ban: d.options.ban}, condition)
 	if err != nil {
 		return nil, err
 	}

@@ -23,9 +23,9 @@ func TestEveryMethodHasItsLevel(t *testing.T) {
 		auth.Read: "AllocTimestamp CheckHealth Connect DescribeCollection DescribeIndex GetCollectionStatistics GetIndexBuildProgress " +
 			"GetIndexState GetLoadState GetLoadingProgress GetPersistentSegmentInfo GetQuerySegmentInfo GetVersion HasCollection " +
 			"HasPartition ListAliases ListDatabases Query Search ShowCollections ShowPartitions",
-		auth.Write: "Delete Flush GetFlushState Insert LoadCollection Upsert",
-		auth.Admin: "CreateCollection CreateIndex DropCollection DropIndex GetCompactionState GetCompactionStateWithPlans " +
-			"ManualCompaction ReleaseCollection",
+		auth.Write: "Ban Delete Flush GetBans GetFlushState Insert ListBans LoadCollection Upsert",
+		auth.Admin: "AlterCollection CreateCollection CreateIndex DropCollection DropIndex GetCompactionState GetCompactionStateWithPlans " +
+			"ManualCompaction ReleaseCollection Unban",
 	} {
 		if names := strings.Join(got[level], " "); names != want || len(got[level]) != len(levels[level]) {
 			t.Errorf("level %d is for %s, and the table lists %v", level, names, levels[level])

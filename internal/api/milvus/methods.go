@@ -38,6 +38,12 @@ func (s *server) handlers() map[string]handler {
 		"Upsert": changes(&s.budgets.Inserts, s.upsert).bulk(admission.Insert),
 		"Delete": changes(&s.budgets.Deletes, s.delete).bulk(admission.Unlimited),
 
+		"Ban":      changes(&s.budgets.Deletes, overGRPC(s.restBan)).bulk(admission.Unlimited),
+		"Unban":    changes(&s.budgets.Reads, overGRPC(s.restUnban)).bulk(admission.Unlimited),
+		"GetBans":  asks(&s.budgets.Reads, overGRPC(s.restGetBans)).bulk(admission.Unlimited),
+		"ListBans": asks(&s.budgets.Reads, overGRPC(s.restListBans)),
+
+		"AlterCollection":         changes(&s.budgets.Others, s.alterCollection),
 		"CreateCollection":        changes(&s.budgets.Others, s.createCollection),
 		"DropCollection":          changes(&s.budgets.Others, s.dropCollection),
 		"LoadCollection":          changes(&s.budgets.Others, s.loadCollection),
@@ -83,10 +89,10 @@ var levels = map[auth.Level][]string{
 		"GetQuerySegmentInfo", "Connect", "GetVersion", "AllocTimestamp", "ListDatabases", "CheckHealth", "ListAliases",
 		"ShowPartitions", "HasPartition",
 	},
-	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "Flush", "GetFlushState"},
+	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "Flush", "GetFlushState", "Ban", "GetBans", "ListBans"},
 	auth.Admin: {
 		"CreateCollection", "DropCollection", "ReleaseCollection", "CreateIndex", "DropIndex",
-		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans",
+		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans", "AlterCollection", "Unban",
 	},
 }
 
@@ -149,14 +155,7 @@ func (h handler) maxBody() int {
 func (s *server) service() *grpc.ServiceDesc {
 	service := &grpc.ServiceDesc{ServiceName: serviceName}
 	handlers := s.handlers()
-	methods := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods()
-	for i := range methods.Len() {
-		method := methods.Get(i)
-		name := string(method.Name())
-		reply, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
-		if err != nil || method.IsStreamingServer() || !carriesStatus(reply) {
-			continue
-		}
+	add := func(name string, reply protoreflect.MessageType) {
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
 		e.saturated = encoded(e.replyOf(admission.ErrSaturated))
 		if e.run == nil {
@@ -165,6 +164,17 @@ func (s *server) service() *grpc.ServiceDesc {
 			}}
 		}
 		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: name, ClientStreams: true, Handler: e.serve})
+	}
+	for _, name := range ownMethods {
+		add(name, new(milvuspb.StringResponse).ProtoReflect().Type())
+	}
+	methods := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods()
+	for i := range methods.Len() {
+		method := methods.Get(i)
+		reply, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
+		if err == nil && !method.IsStreamingServer() && carriesStatus(reply) {
+			add(string(method.Name()), reply)
+		}
 	}
 	return service
 }

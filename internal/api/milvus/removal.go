@@ -146,7 +146,7 @@ func (a addition) checkNote(c *collection, note string) error {
 // alteration of any kind fills that in. Calls that are sent together then do not stop each other.
 func (c *collection) dateRemovals() error {
 	changed := max(uint64(c.ID), c.ChangedIn)
-	for _, note := range []string{noteLastRelease, noteLastIndexDrop} {
+	for _, note := range []string{noteLastRelease, noteLastIndexDrop, noteLastBanPropertyDrop} {
 		var last catalog.Drop
 		if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
 			continue

@@ -50,6 +50,14 @@ func (s *server) routes() map[string]route {
 		"entities/upsert": takes("Upsert", s.restUpsert),
 		"entities/delete": takes("Delete", s.restDelete),
 
+		"bans/create": takes("Ban", s.restBan),
+		"bans/lift":   takes("Unban", s.restUnban),
+		"bans/get":    takes("GetBans", s.restGetBans),
+		"bans/list":   takes("ListBans", s.restListBans),
+
+		"collections/alter_properties": takes("AlterCollection", s.restAlterProperties),
+		"collections/drop_properties":  takes("AlterCollection", s.restDropProperties),
+
 		"collections/create":         takes("CreateCollection", s.restCreate),
 		"collections/drop":           takes("DropCollection", s.restDrop),
 		"collections/load":           takes("LoadCollection", s.restLoad),
@@ -127,6 +135,9 @@ type restReply struct {
 	Outcome string  `json:"outcome,omitempty"`
 	Data    any     `json:"data,omitempty"`
 	Topks   []int64 `json:"topks,omitempty"`
+
+	BannedIDs  []any `json:"bannedIds,omitempty"`
+	ChangedIDs []any `json:"changedIds,omitempty"`
 }
 
 // record is a JSON object in a reply.
@@ -160,7 +171,7 @@ func (s *server) restHandler() http.Handler {
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false)
+		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false, speller{})
 		send(w, http.StatusNotFound, text, func() {})
 	})
 	// Without this, any web page could drop the collections of a cluster on loopback.
@@ -205,7 +216,7 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	text, err := e.answer(w, r)
 	if err != nil {
 		e.server.countFailure(e.rpc, err)
-		status, text = refusal(err, e.changes)
+		status, text = refusal(err, e.changes, spellerFor(r.Header.Get(int64Header)))
 	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
 	held := admission.Hold{Caller: connlimit.FromRequest(r).Caller()}
@@ -247,7 +258,8 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	for name, values := range r.Header {
 		headers.Append(name, values...)
 	}
-	c.init(metadata.NewIncomingContext(r.Context(), headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
+	ctx := auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))
+	c.init(metadata.NewIncomingContext(ctx, headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
 	defer c.cancel()
 	reply, err := e.run(c, body)
 	if err != nil {
@@ -277,7 +289,7 @@ func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) 
 }
 
 // refusal reports err. As in Milvus, the status is 200 unless the token is at fault.
-func refusal(err error, changes bool) (status int, text []byte) {
+func refusal(err error, changes bool, speller speller) (status int, text []byte) {
 	told := statusOf(err, changes)
 	switch status = http.StatusOK; {
 	case errors.Is(err, auth.ErrStranger):
@@ -285,7 +297,10 @@ func refusal(err error, changes bool) (status int, text []byte) {
 	case errors.Is(err, failure.Denied):
 		status = http.StatusForbidden
 	}
-	text, _ = json.Marshal(restReply{Code: told.Code, Message: told.Reason, Outcome: told.ExtraInfo["outcome"]}) // it cannot fail
+	text, _ = json.Marshal(restReply{ // it cannot fail
+		Code: told.Code, Message: told.Reason, Outcome: told.ExtraInfo["outcome"],
+		BannedIDs: speller.keyList(bannedKeys(err)), ChangedIDs: speller.keyList(changedKeys(err)),
+	})
 	return status, text
 }
 

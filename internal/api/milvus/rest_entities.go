@@ -20,6 +20,7 @@ const restLimit = 100
 
 type restPut struct {
 	inCollection
+	restCondition
 	PartitionName string
 	Data          oneOrMany
 }
@@ -41,7 +42,7 @@ func (s *server) restWrite(ctx context.Context, r restPut, verb string) (restRep
 	if err != nil {
 		return restReply{}, err
 	}
-	result, err := s.put(ctx, &milvuspb.InsertRequest{
+	result, err := s.put(r.addTo(ctx), &milvuspb.InsertRequest{
 		CollectionName: c.Name, SchemaTimestamp: uint64(c.created), FieldsData: columns, NumRows: uint32(len(r.Data.list)),
 	}, verb == "upsert")
 	return restReply{Data: record{verb + "Count": result.GetInsertCnt(), verb + "Ids": spellerOf(ctx).keys(result.GetIDs())}}, err
@@ -65,13 +66,14 @@ func (r restFilter) templates() (values map[string]*schemapb.TemplateValue, err 
 func (s *server) restDelete(ctx context.Context, r struct {
 	inCollection
 	restFilter
+	restCondition
 	PartitionName string
 }) (restReply, error) {
 	templates, err := r.templates()
 	if err != nil {
 		return restReply{}, err
 	}
-	result, err := s.delete(ctx, &milvuspb.DeleteRequest{
+	result, err := s.delete(r.addTo(ctx), &milvuspb.DeleteRequest{
 		CollectionName: r.CollectionName, PartitionName: r.PartitionName, Expr: r.Filter, ExprTemplateValues: templates,
 	})
 	return restReply{Data: record{"deleteCount": result.GetDeleteCnt()}}, err
@@ -82,6 +84,15 @@ type restRead struct {
 	inCollection
 	PartitionNames, OutputFields list[string]
 	ConsistencyLevel             string
+	ReturnSessionTs              bool `json:"return_session_ts"`
+}
+
+// shown returns the snapshot to put in the reply, or zero.
+func (r restRead) shown(snapshot uint64) uint64 {
+	if !r.ReturnSessionTs {
+		return 0
+	}
+	return snapshot
 }
 
 // parseLevel takes "" for Bounded, which is the default of a new collection.
@@ -155,7 +166,7 @@ func (s *server) restRows(ctx context.Context, r restRead, q *milvuspb.QueryRequ
 	if err != nil {
 		return restReply{}, err
 	}
-	rows := table{speller: spellerOf(ctx), columns: result.FieldsData}
+	rows := table{speller: spellerOf(ctx), columns: result.FieldsData, snapshot: r.shown(result.SessionTs)}
 	for _, column := range rows.columns { // there is always a key or a count
 		n, _ := valuesOf(column.GetScalars(), fieldTypes[column.Type])
 		rows.rows = max(rows.rows, n)
@@ -184,7 +195,7 @@ func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply
 	hits, speller := reply.Results, spellerOf(ctx)
 	return restReply{Topks: hits.Topks, Data: table{
 		speller: speller, rows: len(hits.Scores), columns: hits.FieldsData,
-		keyName: hits.PrimaryFieldName, keys: speller.keys(hits.Ids), scores: hits.Scores,
+		keyName: hits.PrimaryFieldName, keys: speller.keys(hits.Ids), scores: hits.Scores, snapshot: r.shown(reply.SessionTs),
 	}}, nil
 }
 

@@ -228,11 +228,15 @@ func templateList(items []json.RawMessage, f schema.Field) (*schemapb.TemplateVa
 // speller says how a reply spells its values.
 type speller struct{ quoteInt64 bool }
 
-func spellerOf(ctx context.Context) speller {
+const int64Header = "accept-type-allow-int64"
+
+func spellerOf(ctx context.Context) speller { return spellerFor(header(ctx, int64Header)) }
+
+func spellerFor(allowInt64 string) speller {
 	// "Accept-Type-Allow-Int64: false" puts Int64 values in quotes, so that a client does not round them; no gain was
 	// measured. It is off because JSON numbers suit clients that have 64-bit integers. Send it from JavaScript. No
 	// journal entry discusses the header; see docs/compatibility.md.
-	return speller{strings.EqualFold(header(ctx, "accept-type-allow-int64"), "false")}
+	return speller{strings.EqualFold(allowInt64, "false")}
 }
 
 func (s speller) spell(v schema.Value, t schema.Type) any {

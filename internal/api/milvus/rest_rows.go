@@ -75,6 +75,7 @@ const maxTable = read.MaxBytes / 4
 
 // table is the rows of a reply, still in their columns.
 type table struct {
+	snapshot uint64 // the session_ts to show, or zero
 	speller
 	rows    int
 	columns []*schemapb.FieldData
@@ -130,6 +131,9 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 	if len(topks) > 0 {
 		text.WriteString(`,"topks":`)
 		encode(topks) // It cannot fail.
+	}
+	if t.snapshot != 0 {
+		text.WriteString(`,"session_ts":"` + spellTimestamp(t.snapshot) + `"`)
 	}
 	text.WriteByte('}')
 	return text.Bytes(), nil

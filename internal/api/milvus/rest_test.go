@@ -164,8 +164,11 @@ func TestRESTGoesByTheToken(t *testing.T) {
 		switch _, verb, _ := strings.Cut(route, "/"); verb {
 		case "insert", "upsert", "delete", "load", "flush":
 			need = auth.Write
-		case "create", "drop", "release":
+		case "create", "drop", "release", "lift", "alter_properties", "drop_properties":
 			need = auth.Admin
+		}
+		if strings.HasPrefix(route, "bans/") && route != "bans/lift" {
+			need = auth.Write
 		}
 		for level := range auth.Admin + 1 {
 			caller, _ := auth.CallerIn(dir, level) // at 0 it has no token

@@ -57,6 +57,12 @@ type coded struct {
 
 func (e coded) Unwrap() error { return e.error }
 
+// These entries of a failure's extra_info are JSON arrays of keys.
+const (
+	infoBannedKeys  = "banned_keys"
+	infoChangedKeys = "changed_keys"
+)
+
 // statusOf reports err. If the call changes anything, the text begins with
 // "refused" or "outcome unknown", and extra_info["outcome"] says which.
 func statusOf(err error, changes bool) *commonpb.Status {
@@ -71,7 +77,11 @@ func statusOf(err error, changes bool) *commonpb.Status {
 		Code: code.code, ErrorCode: code.legacy, Reason: strings.ToValidUTF8(err.Error(), "?"),
 		Retriable: kind == failure.Overloaded || kind == failure.Unavailable || kind == failure.NotServed,
 	}
-	switch {
+	switch changed, conditional := errors.AsType[*changedError](err); {
+	case conditional:
+		outcome, words := changed.outcome()
+		status.Reason = words + ": " + status.Reason
+		status.ExtraInfo = map[string]string{"outcome": outcome, infoChangedKeys: keysJSON(changed.keys), "timestamp": spellTimestamp(uint64(changed.at))}
 	case kind != failure.Internal && kind != failure.Unknown:
 		status.Reason = "refused: " + status.Reason
 		status.ExtraInfo = map[string]string{"outcome": "refused"}
@@ -80,6 +90,9 @@ func statusOf(err error, changes bool) *commonpb.Status {
 		cause := strings.ReplaceAll(strings.TrimPrefix(status.Reason, "outcome unknown: "), "refused", "declined")
 		status.Reason = "outcome unknown: " + cause
 		status.ExtraInfo = map[string]string{"outcome": "unknown"}
+	}
+	if banned := bannedKeys(err); banned != nil && changes {
+		status.ExtraInfo[infoBannedKeys] = keysJSON(banned)
 	}
 	status.Detail = status.Reason
 	return status

@@ -66,6 +66,13 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		return nil, err
 	}
 	keyed := upsert || !c.Schema.AutoID
+	since, err := conditionOf(ctx)
+	if err == nil && since != 0 && !keyed {
+		err = invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
+	}
+	if err != nil {
+		return nil, err
+	}
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
 	if err != nil && mismatch != nil {
 		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
@@ -117,13 +124,20 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	for i := range result.SuccIndex {
 		result.SuccIndex[i] = uint32(i)
 	}
+	if since != 0 {
+		if err := s.pace(ctx, &rows); err != nil {
+			return nil, err
+		}
+		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hashRows(c, &rows), since)
+		result.Timestamp = uint64(at)
+		return result, err
+	}
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := s.limiter.Pace(ctx, &rows); err != nil {
+			if err := s.pace(ctx, &rows); err != nil {
 				return err
 			}
-			s.limiter.Charge(rows.Len(), time.Now())
 			paced = true
 		}
 		if !keyed {
@@ -133,9 +147,18 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		}
 		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
 		result.Timestamp = uint64(t)
-		return s.explainDrop(ctx, c, err)
+		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, rows.Len(), retry, err))
 	})
 	return result, err
+}
+
+// pace waits until the limiter lets some rows in.
+func (s *server) pace(ctx context.Context, rows *schema.Rows) error {
+	err := s.limiter.Pace(ctx, rows)
+	if err == nil {
+		s.limiter.Charge(rows.Len(), time.Now())
+	}
+	return err
 }
 
 func itself(key schema.Key) schema.Key { return key }
@@ -158,11 +181,7 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 	return c, call, err
 }
 
-func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
-	c, call, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
 	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil, err
@@ -175,6 +194,10 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 	}
 	call.takedown = true
 	keys, _, sufficient := which.Keys()
+	if sufficient && options != (deleteOptions{}) {
+		at, err := s.deleteUnguarded(ctx, c, &call, possibleKeys(keys), options)
+		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
+	}
 	pastedByJava := call.sdk == javaSDK && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
 	if pastedByJava {
 		// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
@@ -184,7 +207,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		call.setFormerID(c, keys, nil)
 		call.identify(keyedWrite, hashKeys(c, keys))
 	} else {
-		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which)))
+		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())
 	}
 	var start *firstSnapshot
 	if !sufficient && (call.sdk != otherSDK || !call.ResentSince.IsZero()) {
@@ -205,7 +228,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 		if sufficient {
 			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
-			result, err = s.deleteMatching(ctx, c, which, retry, start)
+			result, err = s.deleteMatching(ctx, c, which, options, retry, start)
 		}
 		return s.explainDrop(ctx, c, err)
 	})

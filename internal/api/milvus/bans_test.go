@@ -1,0 +1,26 @@
+package milvus
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The stub keeps no bans. They are tested on real clusters, in test/operations.
+
+func (s *stub) Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error) {
+	return s.Write(ctx, id, gateway.Mutation{Deletes: keys, Ban: order})
+}
+
+func (*stub) Lift(context.Context, *catalog.Collection, []schema.Key, []ban.ID, ban.Note) ([][]ban.Ban, error) {
+	return nil, nil
+}
+
+func (*stub) Bans(_ context.Context, name string) (ban.Snapshot, error) {
+	return ban.Snapshot{Ledger: ban.NewLedger(blob.NewMemory(), name)}, nil
+}

@@ -1,0 +1,129 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// A write with a condition applies, key by key, only if the key has been neither written nor deleted since a read's session_ts.
+// A late or resent attempt cannot meet that, so such a write needs no guard and is never challenged.
+
+// conditionKey names the metadata, and the field of a REST request, that holds the session_ts.
+const conditionKey = "if_unchanged_since"
+
+// conditionOf returns the snapshot on which a call is conditional, or zero.
+func conditionOf(ctx context.Context) (hlc.Timestamp, error) {
+	values := metadata.ValueFromIncomingContext(ctx, conditionKey)
+	if text, ok := strings.CutPrefix(requestID(ctx), conditionKey+":"); ok {
+		values = append(values, text)
+	}
+	if len(values) == 0 {
+		return 0, nil
+	}
+	since, err := strconv.ParseUint(values[0], 10, 64)
+	if err != nil || since == 0 || len(values) > 1 {
+		return 0, invalid("%s must be given once, as the session_ts of a read, and not as %.40q", conditionKey, strings.Join(values, ","))
+	}
+	return hlc.Timestamp(since), nil
+}
+
+// restCondition is a part of the REST requests that write.
+type restCondition struct {
+	Since json.RawMessage `json:"if_unchanged_since"`
+}
+
+// addTo returns a context in which conditionOf finds the request's condition.
+func (r restCondition) addTo(ctx context.Context) context.Context {
+	if r.Since == nil {
+		return ctx
+	}
+	headers, _ := metadata.FromIncomingContext(ctx)
+	return metadata.NewIncomingContext(ctx, metadata.Join(headers, metadata.Pairs(conditionKey, textOf(r.Since))))
+}
+
+// spellTimestamp returns a timestamp for a REST reply. It is a string because JavaScript would round a number.
+func spellTimestamp(t uint64) string { return strconv.FormatUint(t, 10) }
+
+// changedError reports the keys that a conditional write left alone.
+type changedError struct {
+	keys    []schema.Key // in order
+	applied int          // how many others it wrote or deleted
+	at      hlc.Timestamp
+	// resent says that the call's own earlier attempt may be what changed the keys.
+	resent bool
+}
+
+func (e *changedError) Error() string {
+	text := fmt.Sprintf("%d keys have changed since %s, or that snapshot is too old to tell or is not this collection's; read them again: %s",
+		len(e.keys), conditionKey, schema.NameKeys(e.keys))
+	switch {
+	case e.resent:
+		return "an earlier attempt at this call may have been applied, and " + text
+	case e.applied > 0:
+		return fmt.Sprintf("%d keys met the condition, but %s", e.applied, text)
+	}
+	return text
+}
+
+func (e *changedError) Unwrap() error { return failure.Invalid }
+
+// outcome returns the value of extra_info["outcome"], and the words that begin the reason.
+func (e *changedError) outcome() (value, words string) {
+	switch {
+	case e.resent:
+		return "unknown", "outcome unknown"
+	case e.applied > 0:
+		return "partial", "partly applied"
+	}
+	return "refused", "refused"
+}
+
+// changedKeys returns the keys that a conditional write left alone, if that is why it failed.
+func changedKeys(err error) []schema.Key {
+	if changed, ok := errors.AsType[*changedError](err); ok {
+		return changed.keys
+	}
+	return nil
+}
+
+// reportChanged returns the error of a conditional call that skipped some keys, or nil if there are none.
+func (c *writeCall) reportChanged(ctx context.Context, skipped []schema.Key, applied int, at hlc.Timestamp) error {
+	if len(skipped) == 0 {
+		return nil
+	}
+	slices.SortFunc(skipped, schema.Key.Compare)
+	return &changedError{keys: slices.Compact(skipped), applied: applied, at: at, resent: c.ID == [16]byte{} && usesSDK(ctx)}
+}
+
+// unguarded returns the Retry of a write that is safe however late it is. The call must have been identified.
+func (c *writeCall) unguarded() shardclient.Retry {
+	retry := shardclient.Retry{ID: c.ID, Expiry: c.Expiry}
+	if c.takedown {
+		retry.Sent = c.Sent
+	}
+	return retry
+}
+
+// writeIfUnchanged applies the part of m whose keys are unchanged since a snapshot. Content is a hash of m.
+func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writeCall, m gateway.Mutation, content uint64, since hlc.Timestamp) (hlc.Timestamp, error) {
+	call.identify(keyedWrite, codec.Mix(content+uint64(since)))
+	m.Retry = call.unguarded()
+	at, skipped, err := s.gateway.WriteIf(ctx, c.ID, m, protocol.Condition{UnchangedSince: since, FromClient: true})
+	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))
+}

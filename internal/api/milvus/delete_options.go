@@ -1,0 +1,95 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+)
+
+// deleteOptions say what a delete does beyond deleting. The zero value is an ordinary delete.
+type deleteOptions struct {
+	ban            *ban.Order    // unless nil, the keys are also banned
+	unchangedSince hlc.Timestamp // unless zero, only the keys that are unchanged since then are deleted
+}
+
+// hash tells a call from one with the same filter and other options.
+func (o deleteOptions) hash() uint64 {
+	hash := codec.Mix(uint64(o.unchangedSince))
+	if o.ban != nil {
+		hash = ^hash
+	}
+	return hash
+}
+
+func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvuspb.MutationResult, error) {
+	return s.deleteWith(ctx, r, deleteOptions{})
+}
+
+// deleteWith completes the options from the call's metadata and the collection's properties, and deletes.
+func (s *server) deleteWith(ctx context.Context, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
+	c, call, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
+	if err == nil {
+		options.unchangedSince, err = conditionOf(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if options.ban == nil && c.deletesAreBans() {
+		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, "deleted while "+banProperty+" was set")}
+	}
+	result, err := s.deleteRows(ctx, c, call, r, options)
+	if err != nil || options.ban != nil {
+		return result, err
+	}
+	banning, err := s.startedBanning(ctx, c)
+	if banning {
+		_, err = s.deleteWith(ctx, r, options)
+	}
+	if err != nil {
+		return nil, failure.Unknown.Errorf("the rows were deleted, but may not have been banned as the collection now requires: %v", err)
+	}
+	return result, nil
+}
+
+// startedBanning reports whether c is an outdated definition, and deletes are bans under the current one. A gateway that
+// has lost its leases may not have heard of that change, but it has once a shard has answered one of its reads or writes.
+func (s *server) startedBanning(ctx context.Context, c *collection) (bool, error) {
+	current, err := s.collection(ctx, c.Name)
+	if errors.Is(err, failure.NotFound) {
+		return false, nil
+	}
+	return err == nil && current.ID == c.ID && current.deletesAreBans(), err
+}
+
+// banID returns the ID of the ban that a delete makes. Attempts that are known to be of one call share it.
+func (c *writeCall) banID() ban.ID {
+	switch {
+	case c.Expiry != 0:
+		return ban.ID(codec.Mix(xxhash.Sum64(c.ID[:]) + uint64(c.Expiry)))
+	case c.nodeCall != 0:
+		return ban.ID(c.nodeCall)
+	}
+	return ban.NewID()
+}
+
+// deleteUnguarded deletes keys with a ban or a condition. Neither can undo a later write, so the call is never challenged.
+func (s *server) deleteUnguarded(ctx context.Context, c *collection, call *writeCall, keys []schema.Key, options deleteOptions) (hlc.Timestamp, error) {
+	if options.unchangedSince == 0 {
+		at, err := s.gateway.Ban(ctx, c.ID, keys, options.ban)
+		return at, s.explainDrop(ctx, c, err)
+	}
+	if len(keys) > read.MaxLimit || gateway.ConditionalBatch(keys) < len(keys) {
+		return 0, invalid("a delete with %s may list up to %d keys, and 1 MiB of them", conditionKey, read.MaxLimit)
+	}
+	return s.writeIfUnchanged(ctx, c, call, gateway.Mutation{Deletes: keys, Ban: options.ban}, hashKeys(c, keys)^options.hash(), options.unchangedSince)
+}
