@@ -30,6 +30,10 @@ const (
 	SDKRetries Workload = "SDK retries"
 	// ProxiedRetries does so through an HTTP/2 proxy that loses replies and holds up requests.
 	ProxiedRetries Workload = "retries behind a proxy"
+	// Bans bans keys and lifts some of the bans, while every gateway keeps trying to write them.
+	Bans Workload = "bans"
+	// InheritedBans does so while the collection is dropped and created again, or replaced by a restored copy.
+	InheritedBans Workload = "inherited bans"
 )
 
 // workloads holds each workload's loop, which runs until its context ends.
@@ -40,6 +44,8 @@ var workloads = map[Workload]func(*Recorder, context.Context){
 	Backups:        (*Recorder).backUpAndRestore,
 	SDKRetries:     (*Recorder).retryAsSDKs,
 	ProxiedRetries: (*Recorder).retryBehindProxies,
+	Bans:           (*Recorder).banKeys,
+	InheritedBans:  (*Recorder).banAcrossCollections,
 }
 
 // Episode is the record of all the calls to one collection other than the main one, and to

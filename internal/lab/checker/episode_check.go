@@ -36,6 +36,10 @@ func (e *Episode) check() []Violation {
 	switch e.Workload {
 	case CatalogChanges:
 		return append(checkDefinitions(calls), checkReads(dropsAsDeletes(calls)).violations...)
+	case Bans:
+		return append(checkBans(calls), checkReads(bansAsDeletes(calls)).violations...)
+	case InheritedBans:
+		return checkBans(calls)
 	case Backups:
 		var violations []Violation
 		for _, c := range calls {

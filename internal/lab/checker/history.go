@@ -45,6 +45,8 @@ const (
 	Define  Kind = "change of definition"
 	Backup  Kind = "backup"
 	Restore Kind = "restore"
+	Ban     Kind = "ban"
+	Lift    Kind = "lift"
 )
 
 // Level is a read's consistency level.

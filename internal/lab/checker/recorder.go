@@ -31,7 +31,7 @@ type Config struct {
 	// keep their load, timing and seeds. Name those whose calls a scenario is about. See
 	// journal/testing/fault-suite-workloads.md.
 	Workloads []Workload
-	// Command runs the tidewater program against the cluster. Only Backups needs it.
+	// Command runs the tidewater program against the cluster. Only Backups and InheritedBans need it.
 	Command func(ctx context.Context, args ...string) error
 	// Scratch is a folder for the backups.
 	Scratch string

@@ -8,7 +8,7 @@ import (
 )
 
 // Promises is a set of promises.
-type Promises uint16
+type Promises uint32
 
 // The ten numbered promises, in order, and then the other rules of docs/guarantees.md.
 const (
@@ -28,6 +28,7 @@ const (
 	Retries
 	StaysDown
 	Definitions
+	FinalBans
 )
 
 var promiseNames = [...]string{
@@ -35,7 +36,7 @@ var promiseNames = [...]string{
 	"promise 5 (no majority, no writes)", "promise 6 (takedowns)", "promise 7 (snapshots)", "promise 8 (freshness)",
 	"promise 9 (recovery)", "promise 10 (old disks)",
 	"right rows and scores", "k rows", "a refused write never applies", "a retry applies once at most",
-	"promise 11 (a takedown stays down)", "the current definition",
+	"promise 11 (a takedown stays down)", "the current definition", "promise 15 (a ban is final)",
 }
 
 func (p Promises) String() string {

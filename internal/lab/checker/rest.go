@@ -23,7 +23,7 @@ func newREST(address, collection string, caller auth.Caller) rest {
 		scheme = "https://"
 	}
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: caller.TLS}}
-	return rest{web, scheme + address + "/v2/vectordb/entities/", caller.Token, collection}
+	return rest{web, scheme + address + "/v2/vectordb/", caller.Token, collection}
 }
 
 type object = map[string]any
@@ -39,9 +39,13 @@ func (c *Call) request() (route string, body object) {
 		for _, key := range c.Keys {
 			rows = append(rows, object{"id": key, "version": c.Version, "vector": vectorOf(key, c.Version)})
 		}
-		return []string{"upsert", "insert"}[c.Version%2], object{"data": rows}
+		return []string{"entities/upsert", "entities/insert"}[c.Version%2], object{"data": rows}
 	case Delete:
-		return "delete", object{"filter": c.filter()}
+		return "entities/delete", object{"filter": c.filter()}
+	case Ban:
+		return "bans/create", object{"id": c.Keys, "banId": fmt.Sprintf("%016x", c.Keys[0]), "reason": "a check"}
+	case Lift:
+		return "bans/lift", object{"id": c.Keys, "banIds": []string{fmt.Sprintf("%016x", c.Keys[0])}, "reason": "a check"}
 	}
 	body = object{"filter": c.filter(), "consistencyLevel": levels[c.Level].String(), "outputFields": []string{"id", "version"}}
 	switch c.Kind {
@@ -55,9 +59,9 @@ func (c *Call) request() (route string, body object) {
 			params["max_staleness_ms"] = c.Bound.Milliseconds()
 		}
 		body["data"], body["limit"], body["searchParams"] = []vector{vectorOf(c.Near.Key, c.Near.Version)}, c.K, params
-		return "search", body
+		return "entities/search", body
 	}
-	return "query", body
+	return "entities/query", body
 }
 
 type restReply struct {
