@@ -30,6 +30,8 @@ var allActions = []action{
 	{"bulk delete", 4, 0, (*caller).bulkDelete},
 	{"delete by filter", 8, 0, (*caller).deleteByFilter},
 	{"repeat writes", 4, 0, (*caller).repeatWrites},
+	{"ban", 6, 0, (*caller).banAndLift},
+	{"compare and set", 4, 0, (*caller).compareAndSet},
 	{"empty", 2, 0, (*caller).empty},
 	{"grow and shrink", 3, 0, (*caller).growAndShrink},
 

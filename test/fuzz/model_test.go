@@ -25,6 +25,7 @@ type model struct {
 	// Only the worker uses these.
 	rows    map[any][]*version // by key
 	changes []settingsChange
+	bans    []*keyBan
 	// doubtful is when the first insert was sent that has auto IDs and an unknown outcome.
 	// Its keys are not known, so later answers cannot be judged.
 	doubtful time.Duration
@@ -155,6 +156,7 @@ func (m *model) explain(o *outcome, needsLoad bool, check func(*outcome, setting
 			// A write that races a drop may have been applied on some shards.
 		case !s.dropped && !needsLoad && isDelayed(o.err):
 		case !s.dropped && !needsLoad && absentFields(o.err) != nil: // checkAbsent judges it.
+		case !s.dropped && !needsLoad && isBanned(o.err): // checkBans judges it.
 		case want != 0 && codeOf(o.err) != want:
 			err = fmt.Errorf("the call should have failed with code %d", want)
 		case want == 0 && o.err != nil:

@@ -93,7 +93,7 @@ func (c *caller) repeatWrites() error {
 	return nil
 }
 
-func (c *caller) putRows(verb string, rows []object) {
+func (c *caller) putRows(verb string, rows []object) *outcome {
 	m, s := c.model, c.model.spec
 	keys := convert(rows, func(row object) any { return row[keyField] })
 	chosenByServer := keys[0] == nil
@@ -103,7 +103,7 @@ func (c *caller) putRows(verb string, rows []object) {
 	}
 	var result *milvuspb.MutationResult
 	var reply data[map[string]json.RawMessage]
-	c.write(call{
+	o := c.write(call{
 		text: text, route: "entities/" + verb, body: object{"data": rows}, reply: &reply,
 		grpc: func(ctx context.Context, api stub) (_ any, err error) {
 			if verb == "upsert" {
@@ -141,6 +141,8 @@ func (c *caller) putRows(verb string, rows []object) {
 		m.put(o, stored)
 		return nil
 	})
+	m.expect(func() error { return m.checkBans(o, keys) })
+	return o
 }
 
 // addAutoIDs requires that no row has had any of the keys.
