@@ -3,6 +3,7 @@ package localtest
 
 import (
 	"context"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -11,9 +12,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
-// Build compiles the tidewater program, and returns its path.
+// Build compiles the tidewater program, and returns its path. Linking takes seconds,
+// so make test builds it once and names it in the variable TIDEWATER, which serves if there are no flags.
 func Build(t testing.TB, flags ...string) string {
 	t.Helper()
+	if built := os.Getenv("TIDEWATER"); built != "" && len(flags) == 0 {
+		return built
+	}
 	binary := filepath.Join(t.TempDir(), "tidewater")
 	args := append(append([]string{"build", "-o", binary}, flags...), "github.com/parcelbright/tidewater/cmd/tidewater")
 	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
