@@ -3,12 +3,13 @@
 # Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
-PACKAGES ?= ./...
+# The slowest packages come first, so that the others run beside them.
+PACKAGES ?= ./test/... ./internal/lab/... ./...
 
 # Many tests start a whole cluster, so small machines test one package at a time.
 PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-# The test cache cannot see the program that those build, so it is turned off.
-GO_TEST := go test -count 1 -p $(PARALLEL) -timeout 20m
+# The test cache cannot see the program that those run, so it is turned off.
+GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
 
 .PHONY: build check test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
@@ -20,11 +21,11 @@ check: ## the inner loop: static checks and the short tests, of which those that
 	go vet ./...
 	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
-test: tools ## every Go test, with real stock clients and a real S3 server
+test: build tools ## every Go test, with real stock clients and a real S3 server
 	$(GO_TEST) $(PACKAGES)
 	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
 
-race: tools ## the tests again under the race detector, less the long ones
+race: build tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
 
 ONLY ?=
@@ -50,11 +51,12 @@ mutants: ## plant bugs one at a time, and see the checks name the promise that e
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
 
-lint: $(TOOLS)/staticcheck ## formatting, static checks, and builds for other machines
+lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, and builds for other machines
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
 	$(TOOLS)/staticcheck $(PACKAGES)
+	tools/lint/scripts.sh $(TOOLS)/lint/bin
 	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
@@ -89,7 +91,8 @@ $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
-$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed:
+$(TOOLS)/lint/installed: tools/lint/requirements.txt
+$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@
