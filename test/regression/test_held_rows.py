@@ -1,5 +1,4 @@
 """The rows that a restore holds, and their release."""
-import pytest
 
 from conftest import bug, row
 from restores import counts, held, named, restore_holding

@@ -55,7 +55,7 @@ def python_with(version):
 def test_an_older_pymilvus_can_read(up, version):
     python = python_with(version)
     with_string_keys(k := up(), [r"shop\new", r"shop\toys"])
-    done = subprocess.run([python, "-c", READER, k.urls[0]], capture_output=True, text=True, timeout=120)
+    done = subprocess.run([python, "-c", READER, k.urls[0]], capture_output=True, text=True, timeout=120, check=False)
     assert done.returncode == 0, f"pymilvus {version} failed: {done.stderr[-1500:]}"
 
 
@@ -73,7 +73,7 @@ def test_takedown_of_a_key_with_a_backslash_by_the_earlier_go_sdk(up, tmp_path):
     (module := tmp_path / "module").mkdir()
     (module / "main.go").write_text(TAKEDOWN)
     (module / "go.mod").write_text("module takedown\n\ngo 1.22\n\nrequire github.com/milvus-io/milvus-sdk-go/v2 v2.4.2\n")
-    built = subprocess.run(["go", "build", "-mod=mod", "."], cwd=module, capture_output=True, text=True)
+    built = subprocess.run(["go", "build", "-mod=mod", "."], cwd=module, capture_output=True, text=True, check=False)
     assert built.returncode == 0, "set-up: " + built.stderr
     client = with_string_keys(k := up(), keys := [r"shop\1", r"shop\\1"])
     said = subprocess.run([module / "takedown", k.gateways[0], keys[1]], capture_output=True, text=True, check=True).stdout.strip()
