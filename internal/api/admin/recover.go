@@ -425,9 +425,6 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 	for _, w := range mirror.Writes {
 		if _, held := slices.BinarySearch(best.Unconfirmed, w.Time); !held {
 			loss.LostRows += w.Rows
-			if len(w.Deletes) > 0 && (w.Positions != nil || len(a.force.Runs) > 0) {
-				a.force.Runs = append(a.force.Runs, protocol.DeleteRun{First: len(a.force.Deletes), Positions: w.Positions})
-			}
 			a.force.Deletes = append(a.force.Deletes, w.Deletes...)
 			a.force.Bans = append(a.force.Bans, w.Bans...)
 		}

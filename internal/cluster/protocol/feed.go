@@ -9,7 +9,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // Feed is every committed write to a shard in (After, Through]. Within one log epoch it is true
@@ -42,7 +41,6 @@ func (m *Feed) Encode(w *codec.Writer) {
 	for _, c := range m.Changes {
 		c.Encode(w)
 		ban.Encode(w, c.Bans)
-		c.Positions.Encode(w)
 	}
 }
 
@@ -60,7 +58,6 @@ func (m *Feed) Decode(r *codec.Reader) {
 		c := &changes[i]
 		c.DecodeWith(r, &writes)
 		c.Bans = ban.Decode(r)
-		c.Positions = takedown.DecodePositions(r)
 		if c.Time <= last {
 			r.Fail("a feed's changes are out of order")
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // These are the messages of "tidewater force-recover". They travel as JSON.
@@ -49,14 +48,6 @@ type Force struct {
 	Deletes []schema.Key
 	// Bans are the bans and lifts of those writes. They too are applied again.
 	Bans []ban.Record
-	// Runs divide Deletes among the writes that first made them. It is empty if none of those had positions.
-	Runs []DeleteRun
-}
-
-// DeleteRun gives the positions of the deletes from one index of Force.Deletes up to the next run.
-type DeleteRun struct {
-	First     int
-	Positions *takedown.Positions
 }
 
 // AskMirror asks a gateway what it has seen of a shard's writes after some time.
@@ -76,9 +67,8 @@ type Mirror struct {
 
 // MirroredWrite is a committed write, without its rows.
 type MirroredWrite struct {
-	Time      hlc.Timestamp
-	Rows      int
-	Deletes   []schema.Key
-	Bans      []ban.Record
-	Positions *takedown.Positions
+	Time    hlc.Timestamp
+	Rows    int
+	Deletes []schema.Key
+	Bans    []ban.Record
 }

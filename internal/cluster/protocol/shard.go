@@ -9,7 +9,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // The messages between gateways and shards may be lost, delayed or reordered,
@@ -75,8 +74,6 @@ type Attempt struct {
 	// Bans become those of the growing.Change, less any whose keys the Condition skips.
 	Bans    []ban.Record
 	BanMode BanMode
-	// Positions become those of the growing.Change.
-	Positions *takedown.Positions
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
@@ -112,7 +109,6 @@ func (m *Request) Encode(w *codec.Writer) {
 		a.Condition.Encode(w)
 		ban.Encode(w, a.Bans)
 		w.Byte(byte(a.BanMode))
-		a.Positions.Encode(w)
 		a.Write.Encode(w)
 	}
 }
@@ -137,7 +133,6 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Guard.Decode(r)
 		a.Condition.Decode(r)
 		a.Bans, a.BanMode = ban.Decode(r), BanMode(r.Byte())
-		a.Positions = takedown.DecodePositions(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
 }

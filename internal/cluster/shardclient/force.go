@@ -27,7 +27,7 @@ func (m *Machine) Mirror(now time.Duration, ask protocol.AskMirror) (mirror prot
 	mirror.LogEpoch, mirror.HasLeader = l.logEpoch, l.grant.Probe != 0 && now < l.grant.Probe+protocol.Lease
 	mirror.Newest = l.have()
 	for _, c := range l.mirror.Since(ask.After) {
-		mirror.Writes = append(mirror.Writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Deletes: c.Deletes, Bans: c.Bans, Positions: c.Positions})
+		mirror.Writes = append(mirror.Writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Deletes: c.Deletes, Bans: c.Bans})
 	}
 	return mirror
 }

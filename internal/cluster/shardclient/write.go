@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 const (
@@ -34,8 +33,6 @@ const (
 type Write struct {
 	// Parts has an element for each shard. The caller must not change them again.
 	Parts []schema.Write
-	// Positions is nil, or also has an element for each shard.
-	Positions []*takedown.Positions
 	// Confirm makes every shard, even one whose part is empty, wait as for a
 	// delete. A delete by filter needs it: a row that did not match may have just
 	// been deleted by a call that is still waiting for some gateway.
@@ -144,9 +141,6 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 			})
 			p := &c.parts[len(c.parts)-1]
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
-			if w.Positions != nil {
-				c.parts[len(c.parts)-1].Positions = w.Positions[i]
-			}
 		}
 	}
 	switch c.open = len(c.parts); {

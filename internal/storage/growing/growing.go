@@ -16,7 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // Change is a write with the timestamp that the log gave it. It is immutable.
@@ -27,8 +26,6 @@ type Change struct {
 	Call uint64
 	// Bans are the bans and lifts that the change records. Log entries and feeds encode them apart from the rest.
 	Bans []ban.Record
-	// Positions order the change with those of related collections. Log entries and feeds encode them apart from the rest.
-	Positions *takedown.Positions
 }
 
 // Encode implements codec.Encoder.

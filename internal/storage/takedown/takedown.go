@@ -12,7 +12,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -21,7 +20,7 @@ import (
 
 const (
 	version = 1
-	// positionsVersion begins instead a file in which some entry has Positions.
+	// positionsVersion is no longer written. Its entries may have positions: see SkipPositions.
 	positionsVersion = 2
 )
 
@@ -39,30 +38,16 @@ func DigestOf(key schema.Key) Digest {
 type Entry struct {
 	Key  Digest
 	Time hlc.Timestamp
-	// Positions are those of the change. They are nil if it had none, or an older program made it.
-	Positions *Positions
 }
 
 // Marshal returns the entries as a file: a version, the entries, and a checksum.
 func Marshal(entries []Entry) []byte {
 	w, last := codec.Writer{Buf: append(make([]byte, 0, 16+18*len(entries)), version)}, hlc.Timestamp(0)
-	if slices.ContainsFunc(entries, func(e Entry) bool { return e.Positions != nil }) {
-		w.Buf[0] = positionsVersion
-	}
-	var positions *Positions // The entries of one change share theirs, so they are written once.
 	w.Count(len(entries))
 	for _, e := range entries {
 		w.Buf = append(w.Buf, e.Key[:]...)
 		w.Int(int64(e.Time - last))
 		last = e.Time
-		if w.Buf[0] != positionsVersion {
-			continue
-		}
-		w.Bool(e.Positions != positions)
-		if e.Positions != positions {
-			positions = e.Positions
-			positions.Encode(&w)
-		}
 	}
 	w.Uint32(crc32.ChecksumIEEE(w.Buf))
 	return w.Buf
@@ -75,18 +60,30 @@ func Unmarshal(data []byte) ([]Entry, error) {
 	if r.Err() == nil && v != version && v != positionsVersion {
 		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only up to %d", v, positionsVersion)
 	}
-	var positions *Positions
 	entries := make([]Entry, r.Count(len(Digest{})+1))
 	for i := range entries {
 		copy(entries[i].Key[:], r.Take(len(Digest{})))
 		last += hlc.Timestamp(r.Int())
 		if v == positionsVersion && r.Bool() {
-			positions = DecodePositions(r)
+			SkipPositions(r)
 		}
-		entries[i].Time, entries[i].Positions = last, positions
+		entries[i].Time = last
 	}
 	if sum := crc32.ChecksumIEEE(data[:len(data)-r.Len()]); r.Uint32() != sum {
 		r.Fail("the record of takedowns fails its checksum")
 	}
 	return entries, r.Finish()
+}
+
+// SkipPositions passes over the positions of related collections that ef1d3e8 stored with a change, in this record and in the logs.
+func SkipPositions(r *codec.Reader) {
+	if !r.Bool() {
+		return
+	}
+	r.Uint() // the catalog's version
+	for range r.Count(10) {
+		r.Uint()   // a collection
+		r.Uint64() // its position
+		r.Bool()   // whether that was current
+	}
 }

@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"encoding/hex"
 	"errors"
 	"slices"
 	"strings"
@@ -176,5 +177,14 @@ func TestDiscardAfterFindsTheSealsOfALogThatIsAheadOfTheClock(t *testing.T) {
 	check(t, record.DiscardAfter(t.Context(), 0, unpublished.After))
 	if got, _ := scan(t, record, Interval{0, hlc.Max}, 1); len(got) != 0 {
 		t.Fatalf("the record has %v", got)
+	}
+}
+
+// These bytes are in the format of ef1d3e8. The first two entries have positions.
+func TestAFileWithPositionsIsRead(t *testing.T) {
+	file, _ := hex.DecodeString("0203010000000000000000000000000000000a01010e010f100000000000000001020000000000000000000000000000000000030000000000000000000000000000000801007385aca5")
+	entries, err := Unmarshal(file)
+	if err != nil || !slices.Equal(entries, []Entry{{Digest{1}, 5}, {Digest{2}, 5}, {Digest{3}, 9}}) {
+		t.Fatalf("the entries are %v: %v", entries, err)
 	}
 }

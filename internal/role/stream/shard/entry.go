@@ -39,8 +39,7 @@ const (
 
 // The extensions of a write.
 const (
-	writePositions = codec.Tag(1)
-	writeBans      = codec.Tag(2) | codec.Required
+	writeBans = codec.Tag(2) | codec.Required
 )
 
 // The extensions of a snapshot.
@@ -159,7 +158,7 @@ func (e *entry) Decode(r *codec.Reader) {
 	e.epoch = catalog.Epoch(r.Uint())
 	if version < entryFormat {
 		for i := 0; version >= positionsFormat && i < len(e.writes); i++ {
-			e.writes[i].Positions = records.DecodePositions(r)
+			records.SkipPositions(r)
 		}
 		return
 	}
@@ -190,9 +189,6 @@ func (x *write) encode(w *codec.Writer) {
 	if len(x.Bans) > 0 {
 		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
 	}
-	if x.Positions != nil {
-		w.Extension(writePositions, func() { x.Positions.Encode(w) })
-	}
 	w.EndExtensions()
 }
 
@@ -213,8 +209,6 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		switch tag {
 		case writeBans:
 			x.Bans = ban.Decode(r)
-		case writePositions:
-			x.Positions = records.DecodePositions(r)
 		default:
 			return false
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	records "github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // sampleEntry returns an entry that uses all that a format could hold.
@@ -18,9 +17,6 @@ func sampleEntry(format byte) *entry {
 	e := &entry{time: 9, floor: 1, wall: 8, writes: []write{x}, joined: []protocol.Holder{3}, left: []protocol.Holder{12}, epoch: 4}
 	if format >= revokingFormat {
 		e.revoked = []protocol.Holder{13}
-	}
-	if format >= positionsFormat {
-		e.writes[0].Positions = &records.Positions{Catalog: 14, Live: []records.Position{{Collection: 15, Time: 16}}}
 	}
 	e.upgrades = format >= upgradeFormat
 	return e

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -40,15 +38,8 @@ func (r *Replica) Force(order *protocol.Force) error {
 		return failure.Unavailable.Errorf("the log on %s has changed since it was inspected", r.Self)
 	}
 	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
-	// Each delete keeps its positions, so that a restore still orders it before the later writes to related collections.
-	runs := slices.Concat([]protocol.DeleteRun{{}}, order.Runs, []protocol.DeleteRun{{First: len(order.Deletes)}})
-	for i, run := range runs[:len(runs)-1] {
-		if keys := order.Deletes[run.First:runs[i+1].First]; len(keys) > 0 {
-			if len(e.writes) > 0 {
-				e.time++
-			}
-			e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: keys}, Positions: run.Positions}})
-		}
+	if len(order.Deletes) > 0 {
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}})
 	}
 	if len(order.Bans) > 0 {
 		e.time++
