@@ -72,7 +72,8 @@ func redraw(job protocol.Job, region *segment.Region, neighbours *cellmap.Atlas)
 		return nil, region.Block
 	}
 	job.CellRows = drawCells(job, region)
-	if parts = split(job, region); alone {
+	parts = split(job, region)
+	if alone {
 		return parts, evicted
 	}
 	for _, part := range parts {

@@ -139,7 +139,8 @@ func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protoc
 			digest += xxhash.Sum64(encoded.Buf)
 		}
 		take(&page)
-		if ask.Cursor = page.Next; ask.Cursor == 0 {
+		ask.Cursor = page.Next
+		if ask.Cursor == 0 {
 			return digest, nil
 		}
 	}

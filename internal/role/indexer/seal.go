@@ -129,7 +129,8 @@ func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
 		routeShare := func() error {
 			for i := from; i < min(from+share, len(rows)); i++ {
 				var tagged bool
-				if cells[i], tagged = a.Find(rows[i].tag); !tagged {
+				cells[i], tagged = a.Find(rows[i].tag)
+				if !tagged {
 					cells[i] = a.Table.Assign(rows[i].Vector, rows[i].Key.Hash())
 				}
 			}
@@ -159,7 +160,8 @@ func describe(sections []segment.Section) (described []protocol.Section) {
 		}
 		d, counts := protocol.Section{Region: s.Region, Rows: s.Len(), Bytes: s.Size()}, make([]int, slices.Max(s.Cells)+1)
 		for _, cell := range s.Cells {
-			if counts[cell]++; counts[cell] > d.Crowd {
+			counts[cell]++
+			if counts[cell] > d.Crowd {
 				d.Busiest, d.Crowd = cell, counts[cell]
 			}
 		}

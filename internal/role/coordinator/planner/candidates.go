@@ -92,7 +92,8 @@ func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
 		if d.Earliest == 0 {
 			continue // Compaction made it. To count it could chase its rows round for ever.
 		}
-		if allowance -= d.Bytes; allowance < 0 {
+		allowance -= d.Bytes
+		if allowance < 0 {
 			return max(oldest, d.After+1)
 		}
 	}

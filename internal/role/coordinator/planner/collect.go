@@ -34,7 +34,7 @@ type collector struct {
 
 	seen     []sighting  // from the rounds of the last grace, oldest first
 	kept     view.Number // the oldest view in use at the round before those
-	orphaned view.Number // a view that left orphans, which its successor will condemn
+	orphaned view.Number // a view that left orphans, which its successor will mark obsolete
 	holds    view.Holds
 	last     time.Time
 	running  bool
@@ -51,7 +51,7 @@ type sighting struct {
 	at     time.Time
 }
 
-// hasEdit reports whether a view is needed just to condemn orphans, such as
+// hasEdit reports whether a view is needed just to mark orphans obsolete, such as
 // those of a coordinator that died, in a collection that has since been idle.
 func (gc *collector) hasEdit() bool {
 	return gc.view.Number > 0 && gc.orphaned == gc.view.Number
@@ -97,7 +97,7 @@ func (gc *collector) discardUnwanted() {
 // collect runs a round when one is due. No unfinished work began under a view before oldestWork.
 func (gc *collector) collect(oldestWork view.Number) {
 	oldest, wait := max(oldestWork, 1)-1, grace
-	// No work reads the view before a revert, and that view would condemn the files that were brought back.
+	// No work reads the view before a revert, and that view would mark the restored files obsolete.
 	oldest = max(oldest, gc.view.Reverted)
 	if gc.kept >= oldest {
 		wait = sweepEvery
@@ -135,6 +135,6 @@ func (gc *collector) collect(oldestWork view.Number) {
 	})
 }
 
-// noteOrphans asks for a view that condemns the files of work that has failed. Otherwise,
+// noteOrphans asks for a view that marks the files of failed work obsolete. Otherwise,
 // while nothing succeeds, each attempt would leave the store fuller than the last.
 func (gc *collector) noteOrphans() { gc.orphaned = gc.view.Number }

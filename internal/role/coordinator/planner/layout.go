@@ -49,7 +49,8 @@ func (p *placer) settle() {
 	p.settling, p.stale, p.notBefore = true, p.ingest.loading(), p.now.Add(reviewEvery)
 	p.hurry = p.nodes.large() && !p.nodes.searched()
 	p.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
-		if p.settling = false; err != nil {
+		p.settling = false
+		if err != nil {
 			p.review()
 			return
 		}
@@ -110,7 +111,8 @@ func (p *placer) findOwners(next *view.View) {
 	var homeless []*view.Region
 	for i := range next.Regions {
 		r := &next.Regions[i]
-		if r.Owners = p.nodes.survivors(r); len(r.Owners) == 0 {
+		r.Owners = p.nodes.survivors(r)
+		if len(r.Owners) == 0 {
 			homeless = append(homeless, r)
 			delete(p.wanted, r.ID)
 		} else if r.ID > p.view.LastRegion {

@@ -84,7 +84,8 @@ func (l *Leaders) survey(now time.Time, c *catalog.Catalog, said map[transport.A
 			if !ok {
 				continue
 			}
-			if r.since = now; l.reigns[id].term == r.term {
+			r.since = now
+			if l.reigns[id].term == r.term {
 				r.since = l.reigns[id].since
 			}
 			reigns[id] = r
@@ -100,7 +101,8 @@ func reignOf(id catalog.ShardID, members []transport.Addr, said map[transport.Ad
 		if i < 0 || r.term != 0 && said[m][i].Term != r.term {
 			return reign{}, false
 		}
-		if r.term = said[m][i].Term; said[m][i].Leading {
+		r.term = said[m][i].Term
+		if said[m][i].Leading {
 			r.leader = m
 		}
 	}

@@ -42,7 +42,8 @@ func (q *queryNodes) watchLosses() {
 		s.view, s.owners = q.view, q.view.Owners()
 	}
 	before := s.since
-	if s.since, s.mass = nil, false; !q.large() {
+	s.since, s.mass = nil, false
+	if !q.large() {
 		return
 	}
 	s.since = map[transport.Addr]time.Time{}

@@ -158,7 +158,8 @@ func (m *merger) mergeable() (run []view.Delta, bytes int) {
 			if bytes+d.Bytes > mergeBytes {
 				return deltas[first : first+n], bytes
 			}
-			if bytes += d.Bytes; n+1 == mergeFanIn {
+			bytes += d.Bytes
+			if n+1 == mergeFanIn {
 				return deltas[first : first+n+1], bytes
 			}
 		}

@@ -81,7 +81,8 @@ type traffic struct {
 }
 
 func (t *traffic) count(m move, loaded bool) {
-	switch t.regions[m.region] = true; {
+	t.regions[m.region] = true
+	switch {
 	case loaded:
 	case m.lender == "":
 		t.reading[m.to]++
@@ -182,7 +183,8 @@ func (p *placer) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 		if slices.Contains(r.Owners, m.to) {
 			continue
 		}
-		if arrived = false; borrowed && m.lender == "" {
+		arrived = false
+		if borrowed && m.lender == "" {
 			break
 		}
 		if h := p.nodes.byAddr[m.to]; h != nil && h.err == nil && !p.nodes.lacksRoom(m.to) && p.reachedOrWake(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
@@ -241,7 +243,8 @@ func (p *placer) lender(r *view.Region, wanted []transport.Addr, t *traffic) (be
 }
 
 func (p *placer) beginBatch(b *moveBatch) {
-	if p.batches = append(p.batches, b); b.to == "" {
+	p.batches = append(p.batches, b)
+	if b.to == "" {
 		b.to, b.loaded = b.moves[0].from, true // nothing is to be loaded
 		return
 	}

@@ -318,10 +318,12 @@ func (r *Replicas) survey(now time.Time, c *catalog.Catalog, live []transport.Ad
 	for _, collection := range c.Collections {
 		for _, shard := range collection.Shards {
 			for _, m := range shard.Members {
-				if load[m]++; slices.Contains(live, m) {
+				load[m]++
+				if slices.Contains(live, m) {
 					continue
 				}
-				if missing[m] = r.missing[m]; missing[m].IsZero() {
+				missing[m] = r.missing[m]
+				if missing[m].IsZero() {
 					missing[m] = now
 				}
 			}

@@ -91,7 +91,8 @@ func (s *sealer) indexBatch(intervals []*interval, next *view.View, carriers int
 	}
 	var earlier []string
 	for i, c := range intervals {
-		if jobs[i].Regions = next.Regions; len(jobs[i].Remnants) > 0 {
+		jobs[i].Regions = next.Regions
+		if len(jobs[i].Remnants) > 0 {
 			jobs[i].Earlier = earlier
 		}
 		c.first = intervals[0]

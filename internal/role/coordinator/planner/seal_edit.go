@@ -96,7 +96,7 @@ func (s *sealer) discardSeals(c *interval) {
 func (s *sealer) logBatch() {
 	if batch := s.batch(); len(batch) > 1 && batch[0].proposed {
 		indexed := slices.MaxFunc(batch, func(a, b *interval) int { return a.indexed.Compare(b.indexed) }).indexed
-		s.log.Info("published a wave", "cuts", len(batch), "waiting", len(s.waiting()),
+		s.log.Info("published a batch of seals", "intervals", len(batch), "waiting", len(s.waiting()),
 			"commits", len(batch[0].commits), "compacting", len(s.compactor.all), "regions", len(s.view.Regions),
 			"lag", s.view.Number-s.view.Oldest, "index_ms", indexed.Sub(batch[0].sent).Milliseconds(), "load_ms", s.now.Sub(indexed).Milliseconds())
 	}

@@ -14,9 +14,9 @@ import (
 const (
 	// creditPerRow is just under what growth costs in any case: 1/ln(1.9) rows rewritten for each added.
 	creditPerRow = 1.5
-	// earlyScore is the least urgency at which a region is worth rewriting early.
+	// earlyScore is the least score at which a region is worth rewriting early.
 	earlyScore = 0.1
-	// The credit is at most creditRegions full regions, so that it cannot be saved up for a wave. The debt
+	// The credit is at most creditRegions full regions, so that it cannot be saved up for a surge. The debt
 	// is at most debtShare of the collection, so that an ordinary lull does not lead to extra work.
 	creditRegions, debtShare = 4, 0.05
 )
@@ -41,8 +41,8 @@ func (c *compactor) spendCredit(r view.Region) {
 
 // affordsEarly reports whether r may be compacted before it is due. Outputs go only to healthy
 // nodes, so it waits while an owner is in doubt, or a short cut would move the region away.
-func (c *compactor) affordsEarly(r view.Region, urgency float64) bool {
-	if urgency < earlyScore || float64(r.Size()) > c.credit {
+func (c *compactor) affordsEarly(r view.Region, score float64) bool {
+	if score < earlyScore || float64(r.Size()) > c.credit {
 		return false
 	}
 	healthy := c.nodes.healthy()
