@@ -319,3 +319,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [280](bug-280-pages-of-equal-scores.md) | Pages of a search repeated and skipped sealed rows with equal scores | fixed |
 | [281](bug-281-catalog-never-pruned.md) | Every version of the catalog was kept twice, for ever | fixed |
 | [282](bug-282-retry-in-the-same-entry.md) | A retry that shared a log entry with its first attempt was applied too | fixed |
+| [284](bug-284-slow-node-clock-at-a-new-gateway.md) | A Node client with a slow clock had a new insert refused by a gateway that had not seen it | fixed |

@@ -67,13 +67,14 @@ type clientFacts struct {
 // A client repeats its identifier to every gateway, so the identifier carries the offset of its
 // clock, in milliseconds and modulo zoneUnit. From the top, its 53 bits (as many as a JavaScript
 // number holds) are a tag that says so and names the SDK, 24 random bits, and 20 for the offset.
+// Only its send time dates a Node call, so that SDK's offset takes 30 of those bits, and is modulo nodeOffsetCycle.
 // The Go SDK holds 63 bits, and never changes its identifier. The top ten give the day of its Connect, modulo dayCycle and plus one.
 const (
 	offsetTag, offsetTagShift = 0x1d5, 44 // the tag of otherSDK, which the others follow
-	offsetBits                = 20
+	nodeOffsetCycle           = 12 * day
 	dayShift, dayCycle        = 53, 1023
 	// maxClockLead is how far ahead of this gateway's clock a corrected send time may be.
-	// The rest of zoneUnit is left for delays.
+	// The rest of the cycle is left for delays.
 	maxClockLead = time.Minute
 )
 
@@ -93,7 +94,7 @@ func (a arrival) undelayed(sent time.Time) time.Time {
 	if a.pausedSince.IsZero() {
 		return a.at
 	}
-	late := time.Duration(withinZoneUnit(a.at.UnixMilli()-sent.UnixMilli())) * time.Millisecond
+	late := time.Duration(modulo(a.at.UnixMilli()-sent.UnixMilli(), zoneUnit)) * time.Millisecond
 	return later(a.at.Add(-late), a.pausedSince)
 }
 
@@ -107,8 +108,9 @@ func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp,
 		state.clock = clientClock{sent: local, arrived: a.undelayed(local)}
 	}
 	if kind != otherSDK || !state.clock.sent.IsZero() { // With no clock, the offset is zero.
-		offset := withinZoneUnit(state.clock.arrived.UnixMilli() - state.clock.sent.UnixMilli())
-		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier>>offsetBits<<offsetBits | offset
+		cycle, mask := offsetField(kind)
+		offset := modulo(state.clock.arrived.UnixMilli()-state.clock.sent.UnixMilli(), cycle)
+		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier&^mask | offset
 	}
 	if kind == goSDK {
 		identifier |= (dayOf(a.at)%dayCycle + 1) << dayShift
@@ -140,7 +142,7 @@ func (t *clientTable) measureConnection(ctx context.Context, a arrival) {
 // parseIdentifier returns an identifier's number, and its SDK if it has the tag.
 func parseIdentifier(identifier string) (n int64, kind sdk, tagged bool) {
 	n, _ = strconv.ParseInt(identifier, 10, 64)
-	if tag := n%(1<<dayShift)>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) {
+	if tag := n%(1<<dayShift)>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) && sdk(tag) != retiredSDK {
 		return n, sdk(tag), true
 	}
 	return n, otherSDK, false
@@ -163,17 +165,26 @@ func connectedSince(identifier string) hlc.Timestamp {
 
 // correctSendTime moves a send time onto the clock of the gateway that issued an identifier.
 func correctSendTime(identifier string, sent hlc.Timestamp, now time.Time) hlc.Timestamp {
-	n, _, tagged := parseIdentifier(identifier)
+	n, kind, tagged := parseIdentifier(identifier)
 	if sent == 0 || !tagged {
 		return sent
 	}
-	latest, offset := now.Add(maxClockLead).UnixMilli(), n&(1<<offsetBits-1)
-	return hlc.At(time.UnixMilli(latest - withinZoneUnit(latest-sent.Time().UnixMilli()-offset)))
+	cycle, mask := offsetField(kind)
+	latest, offset := now.Add(maxClockLead).UnixMilli(), n&mask
+	return hlc.At(time.UnixMilli(latest - modulo(latest-sent.Time().UnixMilli()-offset, cycle)))
 }
 
-// withinZoneUnit returns some milliseconds modulo zoneUnit. The result is not negative.
-func withinZoneUnit(ms int64) int64 {
-	unit := zoneUnit.Milliseconds()
+// offsetField returns the modulus of the offset in an SDK's identifiers, and the bits that hold it.
+func offsetField(kind sdk) (cycle time.Duration, mask int64) {
+	if kind == nodeSDK {
+		return nodeOffsetCycle, 1<<30 - 1
+	}
+	return zoneUnit, 1<<20 - 1
+}
+
+// modulo returns some milliseconds modulo a cycle. The result is not negative.
+func modulo(ms int64, cycle time.Duration) int64 {
+	unit := cycle.Milliseconds()
 	return (ms%unit + unit) % unit
 }
 

@@ -142,11 +142,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 		// A clock that has been slow all along does not count towards the attempts, or no such call could pass unchallenged.
 		call.waiting = !call.lateSince.IsZero() && call.arrived.Sub(call.lateSince) < deadline.Sub(call.arrived) &&
 			client.sentAgo+client.slack < nodePatience
-		age := client.sentAgo
-		if !client.clockMeasured { // The correction of a send time hides any multiple of zoneUnit.
-			age = max(age, behindWallClock(call.sendTime, call.arrived))
-		}
-		if age > protocol.SendTimeLife/2 { // The shards may forget its ID before it reaches them, but not its fingerprint.
+		if age := client.sentAgo; age > protocol.SendTimeLife/2 { // The shards may forget its ID before it reaches them, but not its fingerprint.
 			call.ResentSince, call.AnyAge = call.arrived.Add(-age), true
 		}
 	case pythonSDK:

@@ -472,3 +472,24 @@ func TestADeleteByFilterStopsOnceItsRetryHasEnded(t *testing.T) {
 		})
 	}
 }
+
+// Bug 284. The client connected through another gateway, so only its identifier says how wrong its clock is.
+func TestAGatewayThatHasNotSeenANodeClientKnowsTheAgeOfItsCall(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour, time.Hour, -400 * day} {
+		for _, age := range []time.Duration{50 * time.Millisecond, time.Hour, 6 * day} {
+			synctest.Test(t, func(t *testing.T) {
+				var elsewhere clientTable
+				ctx, sent := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now().Add(skew)
+				identifier := elsewhere.connect(ctx, nodeSDK, hlc.At(sent), "", arrival{at: time.Now()})
+				time.Sleep(age)
+				g, s := newStub(t)
+				_, err := s.insert(metadata.NewIncomingContext(ctx, metadata.Pairs(
+					"identifier", strconv.FormatInt(identifier, 10), "client-request-unixmsec", strconv.FormatInt(sent.UnixMilli(), 10),
+				)), validInsert(nil))
+				if since := g.mutation.Retry.ResentSince; err != nil || since.IsZero() != (age < time.Second) || !since.IsZero() && time.Since(since) != age {
+					t.Errorf("with a clock that is off by %v, a call that is %v old is guarded from %v: %v", skew, age, since, err)
+				}
+			})
+		}
+	}
+}

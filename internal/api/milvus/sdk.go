@@ -22,9 +22,10 @@ const (
 	pythonSDK
 	// asyncPythonSDK is AsyncMilvusClient, which is pythonSDK except that it never resends a delete.
 	asyncPythonSDK
-	nodeSDK
+	retiredSDK // was Node's, when its identifiers had another layout
 	goSDK
 	javaSDK
+	nodeSDK
 	// unknownSDK may resend any call, and has no known way to show that one is new.
 	unknownSDK
 	sdks // their number
