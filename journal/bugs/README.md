@@ -248,7 +248,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [219](bug-219-customized-read-had-no-bound.md) | A Customized read with no timestamp had no bound on its staleness | fixed |
 | [201](bug-201-takedown-after-an-undone-drop.md) | A restore undid a takedown made in a collection whose drop a rollback had undone | fixed |
 | [220](bug-220-send-time-after-clocks-are-set-back.md) | After the clocks were set back, a held REST insert with a right send time undid a takedown | fixed |
-| [221](bug-221-send-time-against-slow-clocks.md) | A REST insert's delay is underestimated while the gateway's and the log's clocks are both slow | partly fixed |
+| [221](bug-221-send-time-against-slow-clocks.md) | A REST insert's delay is underestimated while the gateway's and the log's clocks are both slow | fixed |
 | [209](bug-209-late-batch-of-an-import.md) | A late batch of an import undid a takedown | fixed |
 | [210](bug-210-retry-id-across-an-upgrade.md) | A write with a retry ID applied twice across the upgrade from 624ed7e | fixed |
 | [235](bug-235-retry-id-across-a-recovery.md) | A write with a retry ID applied twice across a restore, a new collection or a forced recovery | fixed |
@@ -287,7 +287,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [236](bug-236-former-key-that-is-now-a-field.md) | A takedown by a cached name of the key can act on a field of that name | tried and failed |
 | [249](bug-249-equally-late-node-retries.md) | The second of two Node retries that were equally late, by over 65 s, undid a takedown | fixed |
 | [250](bug-250-own-client-on-a-slow-link.md) | An insert by the Go client undid a takedown once its link had been slow for 2 s | fixed |
-| [251](bug-251-stuck-node-attempt-answers-a-challenge.md) | One stuck attempt of a failed Node call can pass for the answer to another's challenge | partly fixed |
+| [251](bug-251-stuck-node-attempt-answers-a-challenge.md) | One stuck attempt of a failed Node call can pass for the answer to another's challenge | fixed |
 | [252](bug-252-slow-clock-was-challenged.md) | A client with a slow clock had its new calls challenged, and some failed | fixed |
 | [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | partly fixed |
 | [260](bug-260-delete-by-filter-stopped-by-another.md) | A new delete by filter gives up half done when another caller's identical delete ends | open |
@@ -319,4 +319,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [280](bug-280-pages-of-equal-scores.md) | Pages of a search repeated and skipped sealed rows with equal scores | fixed |
 | [281](bug-281-catalog-never-pruned.md) | Every version of the catalog was kept twice, for ever | fixed |
 | [282](bug-282-retry-in-the-same-entry.md) | A retry that shared a log entry with its first attempt was applied too | fixed |
+| [283](bug-283-retries-of-unlisted-sdks.md) | A retry by any SDK but three undid takedowns and later writes | fixed |
 | [284](bug-284-slow-node-clock-at-a-new-gateway.md) | A Node client with a slow clock had a new insert refused by a gateway that had not seen it | fixed |

@@ -1,6 +1,6 @@
 # Bug 221: a REST insert's delay is underestimated while the gateway's and the log's clocks are both slow
 
-State: partly fixed
+State: fixed
 
 Found by: an independent tester's check of the promises.
 
@@ -15,20 +15,19 @@ No REST client's clock is measured, so its send time is compared with the cluste
 
 ## Fix
 
-Bug 220's fix covers a send time that is still over 250 ms in the future, if the gateway saw its clock step. For the rest, these two histories give a gateway the same request and the same readings.
+A tombstone now keeps the takedown's own send time if that is ahead of the log's clock, by up to 65 s. An insert whose client's clock is not measured is compared with that too, so the cluster's clocks drop out.
+
+We first thought that no fix was possible, because these two histories give a gateway the same insert and the same readings.
 
 1. The cluster's clocks were 2 s fast, and have been corrected. A row is taken down, and a second later its seller lists it again. That must apply.
 2. The cluster's clocks were right, and have been set back by 2 s. An insert is sent, its row is taken down a second later, and the insert arrives a second after that. That must not apply.
 
-The gateway could refuse both. But nothing would ever tell it when to stop, so one correction of the clocks would refuse prompt relistings until it restarted, and a restart would lose the protection. That was not built.
-
-An independent tester showed that this does not prove a fix impossible. It holds only if the takedown has no send time and every node's clock stepped alike. A stock SDK's takedown has one, which tells the two histories apart,
-but a tombstone keeps only the log's time. Keeping the takedown's own time too, and comparing the insert's with that, is a fix that has not been tried.
+An independent tester saw that the takedown's send time tells them apart. The argument still holds if the takedown has none, or if it is the inserting client's clock that is fast. Only a ban rests on no clock.
 
 ## Tests
 
-`test_dated_rest_insert_that_is_held_for_longer_than_the_clocks_are_slow` is expected to fail.
+`test_dated_rest_insert_that_is_held_for_longer_than_the_clocks_are_slow`, and `TestSendTimesAreComparedWhileTheLogsClockIsSlow`, which also relists the row and passes through a snapshot.
 
 ## Cost
 
-None.
+If a moderator's clock is fast, by up to 65 s, a REST insert with a send time cannot list the key again for that long. Each such insert makes one more lookup in memory for each key.

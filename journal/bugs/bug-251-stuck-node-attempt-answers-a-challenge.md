@@ -1,6 +1,6 @@
 # Bug 251: one stuck attempt of a failed Node call can pass for the answer to another's challenge
 
-State: partly fixed
+State: fixed
 
 Found by: an independent tester of the fixes of bugs 202 to 208.
 
@@ -15,20 +15,17 @@ All of a Node call's attempts are the same to the byte, so nothing shows whether
 
 ## Fix
 
-A late Node attempt is now held for 250 ms before it is challenged. Attempts that failed at once, and so followed at the SDK's own pace, all arrive in that time and find nothing to answer. That covers the case above.
+A Node attempt that conflicts, and is over 135 ms late by its client's measured clock, is now stopped with an unknown outcome. It is not challenged, since nothing could verify the answer.
 
-It does not cover a proxy that waits before it fails each attempt, and delivers them as far apart. A longer hold only moves that limit, since for any timing of an answer there is a proxy that delivers an old attempt just then.
-Stopping every late Node attempt that conflicts would close it, but would also fail the new takedowns and updates of any Node client on a slow link. That was not built.
+The first fix held such an attempt for 250 ms before the challenge, so that attempts which followed at the SDK's own pace found nothing to answer. That stopped helping once each attempt took about 45 ms to fail.
+A longer hold only moves that limit: for any timing of an answer there is a proxy that delivers an old attempt just then. The hold is gone.
+A schema mismatch would make Node send a verifiably new call, but only for inserts and upserts, and such calls are what caused [bug 259](bug-259-node-restart-at-another-gateway.md).
 
 ## Tests
 
-`test_stuck_attempts_of_a_node_call_that_failed_at_once` must pass, and `test_stuck_attempts_of_a_node_call_that_each_timed_out` is expected to fail.
+`test_stuck_attempts_of_a_node_call_that_each_timed_out`, `test_stuck_attempts_of_a_node_call_that_failed_at_once` and `TestALateNodeAttemptThatConflictsNeverApplies`.
 
 ## Cost
 
-A Node write that is over 135 ms late, and one of whose keys has changed meanwhile, takes 250 ms longer.
-
-## Review
-
-An independent tester found that the hold was skipped after one equally late request. It no longer is, and that case has no test of its own. The hold stops helping once each attempt takes about 45 ms to fail.
-The tester also noted that Node makes a new call after a schema mismatch, which might give upserts a challenge that can be verified. That was not tried.
+On a link that has become slower by 135 ms, or after the client's clock is set back by as much, a new Node call fails if one of its keys changed within that time, and every delete by filter that matches a row fails.
+Connecting again measures the clock anew. A link or a clock that was slow from the start costs nothing.

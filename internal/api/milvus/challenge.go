@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
@@ -29,9 +28,6 @@ import (
 
 // goBackoff is the Go SDK's shortest sleep.
 const goBackoff = 180 * time.Millisecond
-
-// nodeHold is longer than the Node SDK takes to make all its attempts, if each fails at once.
-const nodeHold = 250 * time.Millisecond
 
 // errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
@@ -131,12 +127,10 @@ func (c *writeCall) challengeAgain(ctx context.Context) error {
 	if ctx.Err() != nil || c.retries > 0 {
 		return c.stop()
 	}
-	if c.sdk == nodeSDK && c.client.sentAgo+c.client.slack >= nodePatience {
-		// Nothing tells an answer from an earlier attempt that was held up too. Those that followed
-		// this one at the SDK's own pace arrive during this wait, and find no challenge to answer.
-		if wait.Sleep(ctx, nodeHold) != nil {
-			return c.stop()
-		}
+	if c.sdk == nodeSDK && c.client.sentAgo+c.believedSlack() >= nodePatience {
+		// The call may have failed by now, and another of its attempts that was held up would pass for the answer.
+		c.challenge.Reason += fmt.Sprintf("; the request took over %v to arrive, or the client's clock was set back and it must connect again", nodePatience)
+		return c.stop()
 	}
 	ask := c.asking(protocol.PutChallenge)
 	ask.Challenge = c.nextRecord()

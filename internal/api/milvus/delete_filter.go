@@ -90,6 +90,7 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
 	d.options, d.startedBanning = options, s.startedBanning
+	d.retry.Stated = retry.Stated
 	if start != nil {
 		d.others = shardclient.Retry{
 			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,

@@ -108,7 +108,7 @@ func (s *server) beginWrite(ctx context.Context) (call writeCall, err error) {
 	client := s.clients.observe(ctx, identifier, call.sendTime, call.arrived)
 	call.client, call.Earliest = client, call.arrived.Add(-client.delay)
 	if !client.clockMeasured {
-		call.Sent = client.sent
+		call.Sent, call.Stated = client.sent, client.sent
 	}
 	if client.possibleDelay > 0 {
 		call.lateSince = call.arrived.Add(-client.possibleDelay)
@@ -372,7 +372,7 @@ func (c *writeCall) verified() shardclient.Retry {
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
 	if !c.sdk.backsOff() && c.sdk != goSDK {
-		if slack := c.client.slack; slack > transitJitter && slack <= c.maxSlack() {
+		if slack := c.believedSlack(); slack > transitJitter {
 			// These attempts measure no round trip, so requests that have become late may have been held
 			// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
 			retry.Earliest = retry.Earliest.Add(-slack)
@@ -397,12 +397,16 @@ func (c *writeCall) verified() shardclient.Retry {
 	return retry
 }
 
-// maxSlack returns the most that a client's requests are believed to have slowed down by. Any more is a clock that was set back.
-func (c *writeCall) maxSlack() time.Duration {
+// believedSlack returns how much a client's requests are believed to have slowed down by. Past a limit, its clock was set back instead.
+func (c *writeCall) believedSlack() time.Duration {
+	limit := protocol.MaxSendAge
 	if c.ofCatalog { // Only Node's inserts and upserts have the long timeout.
-		return protocol.SendTimeLife
+		limit = protocol.SendTimeLife
 	}
-	return protocol.MaxSendAge
+	if c.client.slack > limit {
+		return 0
+	}
+	return c.client.slack
 }
 
 // judged is an error that already allows for the other attempts that its call may have had.

@@ -221,27 +221,43 @@ func TestOnlyACallWithNoOtherAttemptIsRefused(t *testing.T) {
 
 // The link has been slow for so long that the client's clock seems slow instead.
 func TestALateAttemptAppliesOnlyIfItsSDKSendsItAgain(t *testing.T) {
-	for kind, next := range map[sdk][]string{goSDK: {"x-retry-attempty", "1"}, nodeSDK: nil} {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 1500 * time.Millisecond
+		g, s := newStub(t)
+		attempt := sdkCall(t, s, goSDK)
+		for range 3 {
+			s.insert(attempt(delay), validInsert(nil))
+			time.Sleep(stepAfter)
+		}
+		g.onWrite = conflicting
+		if _, err := s.insert(attempt(delay), validInsert(nil)); !errors.Is(err, errResend) {
+			t.Errorf("the late attempt ended with %v", err)
+		}
+		time.Sleep(goBackoff)
+		if _, err := s.insert(attempt(delay, "x-retry-attempty", "1"), validInsert(nil)); err != nil {
+			t.Errorf("the attempt that came back ended with %v", err)
+		}
+	})
+}
+
+// Bug 251. Its attempts are identical, so one that was held up longer would pass for the answer to a challenge.
+func TestALateNodeAttemptThatConflictsNeverApplies(t *testing.T) {
+	for _, lateBefore := range []int{0, 3} {
 		synctest.Test(t, func(t *testing.T) {
 			const delay = 1500 * time.Millisecond
 			g, s := newStub(t)
-			attempt := sdkCall(t, s, kind)
-			for range 3 {
+			attempt := sdkCall(t, s, nodeSDK)
+			for range lateBefore {
 				s.insert(attempt(delay), validInsert(nil))
 				time.Sleep(stepAfter)
 			}
 			g.onWrite = conflicting
-			first := attempt(delay)
-			if _, err := s.insert(first, validInsert(nil)); !errors.Is(err, errResend) {
-				t.Errorf("SDK %d: the late attempt ended with %v", kind, err)
-			}
-			time.Sleep(goBackoff)
-			again := attempt(delay, next...)
-			if kind == nodeSDK { // It keeps its send time.
-				again = first
-			}
-			if _, err := s.insert(again, validInsert(nil)); err != nil {
-				t.Errorf("SDK %d: the attempt that came back ended with %v", kind, err)
+			call := attempt(delay)
+			for i := range 4 {
+				if _, err := s.insert(call, validInsert(nil)); !errors.Is(err, failure.Unknown) {
+					t.Errorf("after %d late calls, attempt %d ended with %v", lateBefore, i, err)
+				}
+				time.Sleep(400 * time.Millisecond)
 			}
 		})
 	}

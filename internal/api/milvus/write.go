@@ -192,7 +192,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
 		return nil, s.explainDrop(ctx, c, err)
 	}
-	call.takedown = true
+	call.takedown, call.Stated = true, call.sendTime
 	keys, _, sufficient := which.Keys()
 	if sufficient && options != (deleteOptions{}) {
 		at, err := s.deleteUnguarded(ctx, c, &call, possibleKeys(keys), options)

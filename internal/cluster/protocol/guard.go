@@ -69,6 +69,9 @@ type GuardFlags struct {
 	// The write that ends the call records it. The call's conditional deletes skip any key for which an identical call has
 	// done the work since, and a dry run of one lists just those keys as skipped.
 	Began hlc.Timestamp
+	// Stated, unless zero, is the send time by the client's clock. A delete's is recorded if it is ahead of the log's time,
+	// by SendTimeLife at most. An insert's is compared with that, so neither depends on the cluster's clocks being right.
+	Stated hlc.Timestamp
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
@@ -103,6 +106,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(bits)
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
+	w.Uint(uint64(g.Stated))
 }
 
 // Decode implements codec.Decoder.
@@ -112,5 +116,5 @@ func (g *Guard) Decode(r *codec.Reader) {
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}
-	g.GapsSince, g.Began = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
+	g.GapsSince, g.Began, g.Stated = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
 }

@@ -64,6 +64,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					condition.OrMatches = nil
 				}
 				w.Deletes = owed
+				if len(owed) > 0 && isAhead(s.Guard.Stated, t) {
+					w.sent = s.Guard.Stated
+				}
 				if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {

@@ -79,6 +79,9 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 			}
 		}
 	}
+	if c.sentBeforeDelete(inserted, g.Stated) {
+		return true
+	}
 	sent := a.Sent.Add(lateMargin)
 	if sent >= t.Add(-protocol.SendTimeLife) {
 		sent = gaps.rewind(a.Sent, g.Watched).Add(lateMargin)
@@ -104,6 +107,19 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	}
 	c.need(deletedKeys, c.mark(deletedKeys))
 	return true
+}
+
+// isAhead reports whether a client's send time shows that the log's clock may be slow. A greater lead is taken for the client's error.
+func isAhead(sent, stamped hlc.Timestamp) bool {
+	return stamped < sent && sent <= stamped.Add(protocol.SendTimeLife)
+}
+
+// sentBeforeDelete compares an insert's protocol.GuardFlags.Stated with those of its keys' deletes.
+func (c *lateCheck) sentBeforeDelete(keys []schema.Key, stated hlc.Timestamp) bool {
+	return stated != 0 && slices.ContainsFunc(keys, func(key schema.Key) bool {
+		times, found := c.find(deletedKeys, key.Hash(), stated.Add(-protocol.SendTimeLife))
+		return found && times.sent > max(times.time, stated.Add(lateMargin))
+	})
 }
 
 // takenDown reports whether one of some keys may have been deleted after likely, or else after since and not written again.
@@ -249,7 +265,7 @@ func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp
 	}
 	elected := c.leader.elected
 	bothWaited := g.Since < elected && times.time >= elected
-	raced := bothWaited && times.sent <= g.Since.Add(raceWindow) && t <= times.time.Add(raceWindow)
+	raced := bothWaited && min(times.sent, times.time) <= g.Since.Add(raceWindow) && t <= times.time.Add(raceWindow)
 	return !raced
 }
 
@@ -257,7 +273,7 @@ func (c *lateCheck) overtaken(key schema.Key, g *protocol.Guard, t hlc.Timestamp
 func (c *lateCheck) anyDeleted(keys []schema.Key, since, sent hlc.Timestamp) bool {
 	return slices.ContainsFunc(keys, func(key schema.Key) bool {
 		times, ok := c.find(deletedKeys, key.Hash(), since)
-		return ok && times.sent > sent
+		return ok && min(times.sent, times.time) > sent
 	})
 }
 

@@ -184,3 +184,29 @@ func TestARecheckSparesNewRowsOnceItsCallHasEnded(t *testing.T) {
 		}
 	}
 }
+
+// Bug 221.
+func TestSendTimesAreComparedWhileTheLogsClockIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		deleteSent, insertSent time.Duration // ahead of the log
+		want                   protocol.Verdict
+	}{
+		"a held insert":             {2 * time.Second, time.Second, protocol.Superseded},
+		"a relisting":               {2 * time.Second, 2 * time.Second, protocol.Applied},
+		"a moderator's wrong clock": {time.Hour, 0, protocol.Applied},
+	} {
+		s := newRecordedShard(t, nil)
+		stated := func(ahead time.Duration) protocol.Guard {
+			return protocol.Guard{GuardFlags: protocol.GuardFlags{Stated: hlc.At(s.now.Wall.Add(ahead))}}
+		}
+		s.try(oneDelete(1), stated(c.deleteSent))
+		var restored memory
+		err := codec.Unmarshal(codec.Marshal(s.asOf(s.newest, s.newest)), &restored)
+		if err != nil || restored.tombstones.tail[0] != s.tombstones.tail[0] {
+			t.Errorf("%s: a snapshot has the tombstones %v in place of %v: %v", name, restored.tombstones.tail, s.tombstones.tail, err)
+		}
+		if got := s.try(wideRow(1, 1), stated(c.insertSent)); got != c.want {
+			t.Errorf("%s: the verdict is %v, want %v", name, got, c.want)
+		}
+	}
+}

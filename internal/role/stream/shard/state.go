@@ -89,7 +89,11 @@ type retry struct {
 // deleteSent returns a time at or before the sending of the write's deletes, by
 // the log's clock and by the client's too. A client whose clock is slow can thus
 // always put back what it has just deleted.
+// If the log's clock may be the slow one, it returns the client's time.
 func (x *write) deleteSent() hlc.Timestamp {
+	if isAhead(x.sent, x.Time) {
+		return x.sent
+	}
 	if x.sent == 0 {
 		return x.Time
 	}

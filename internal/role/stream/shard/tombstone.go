@@ -148,7 +148,7 @@ func (t *tombstones) Encode(w *codec.Writer) {
 	for _, x := range t.tail {
 		w.Uint64(x.hash)
 		w.Uint(uint64(x.time - last))
-		w.Uint(uint64(x.time - x.sent))
+		w.Uint(uint64(x.time - x.sent)) // If sent is later, this wraps round, and so does Decode.
 		last = x.time
 	}
 }
