@@ -140,6 +140,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the fixes for bugs 161, 162, 164, 169 and 177 to 181](reviews/review-of-the-last-fixes.md)
 - [A review of the fixes of bugs 185 to 189](reviews/review-of-bugs-185-to-189.md)
 - [What clients send, and the guard that is built on it](api/what-clients-send.md)
+- [Guarding callers that we do not know](api/unknown-callers.md)
 - [The record of last writes](log/record-of-last-writes.md)
 - [A horizon for deletes and calls](log/horizon.md)
 - [Review of the challenge and of gaps in that record](reviews/review-of-the-challenge.md)
