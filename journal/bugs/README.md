@@ -289,7 +289,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [250](bug-250-own-client-on-a-slow-link.md) | An insert by the Go client undid a takedown once its link had been slow for 2 s | fixed |
 | [251](bug-251-stuck-node-attempt-answers-a-challenge.md) | One stuck attempt of a failed Node call can pass for the answer to another's challenge | fixed |
 | [252](bug-252-slow-clock-was-challenged.md) | A client with a slow clock had its new calls challenged, and some failed | fixed |
-| [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | partly fixed |
+| [259](bug-259-node-restart-at-another-gateway.md) | A Node insert that restarts for a new schema, at another gateway, can undo a takedown | fixed |
 | [260](bug-260-delete-by-filter-stopped-by-another.md) | A new delete by filter gives up half done when another caller's identical delete ends | open |
 | [244](bug-244-older-foreign-backup-removed-live-rows.md) | An older backup from another cluster removed live rows from every later restore | fixed |
 | [246](bug-246-lost-write-overrules-a-takedown.md) | A write that a rollback lost overrules a takedown in a restore | fixed |

@@ -1,6 +1,6 @@
 # Bug 259: a Node insert that restarts for a new schema, at another gateway, can undo a takedown
 
-State: partly fixed
+State: fixed
 
 Found by: an independent tester of the fix of bug 203.
 
@@ -15,16 +15,17 @@ The new call has a new send time, and carries nothing of the first.
 
 ## Fix
 
-A gateway now [remembers](../../internal/api/milvus/restart.go) when each such call was sent, by its client and keys, and dates the next call with those keys from then. That covers the case above.
+A write whose rows fit the present schema is now applied, whichever schema its client had cached. So no SDK restarts it. Rows that would be stored differently do not fit:
+a value of another type, a missing field that has no default, or a dynamic field that has since been declared.
 
-It does not cover a new call that goes to another gateway. The record would have to be kept at the client's home gateway, as challenges are, and every Node write would have to ask for it. That was not tried.
-pymilvus and the Go SDK restart in the same way, and were not tested or changed.
+Only such rows still get a mismatch. The first fix stays for them: a gateway [remembers](../../internal/api/milvus/restart.go) when the Node call was sent, and dates its restart from then.
+If the schema really changed, and that one reply is held up, a restart by another SDK or at another gateway cannot be told from a new call. Never reporting a mismatch
+would close that, but would leave every client failing until it restarted. A ban covers it.
 
 ## Tests
 
-`test_node_upsert_that_restarts_after_a_held_reply` must pass, and `test_node_upsert_that_restarts_at_another_gateway` is expected to fail.
+`test_node_upsert_that_restarts_at_another_gateway` and `test_node_upsert_that_restarts_after_a_held_reply`.
 
 ## Cost
 
-If the new call went to another gateway, the record stays, and for 65 s it stops one relisting of the same keys after their takedown. A tester found that it had stayed for ever.
-Each Node insert hashes its keys once more. One with an old schema is always put to the shards as a dry run before it is told so.
+A client can keep its old copy of the schema for good. The allowance of [bug 203](bug-203-retry-restarted-by-a-new-schema.md) therefore now applies only to a call that may be older than the collection.

@@ -54,7 +54,7 @@ func badRequests() []badRequest {
 		insert("num_rows", func(r *milvuspb.InsertRequest) { r.NumRows = 3 }),
 		insert("batch", func(r *milvuspb.InsertRequest) { r.NumRows = math.MaxUint32 }),
 		insert("entries", func(r *milvuspb.InsertRequest) { r.FieldsData = slices.Repeat([]*schemapb.FieldData{{}}, maxFields) }),
-		insert("schema mismatch", func(r *milvuspb.InsertRequest) { r.SchemaTimestamp = 1 }),
+		insert("schema mismatch", func(r *milvuspb.InsertRequest) { r.SchemaTimestamp, r.FieldsData[1] = 1, vectors(1, 1, 2) }),
 		insert(`"id" is missing`, func(r *milvuspb.InsertRequest) { r.FieldsData = r.FieldsData[1:] }),
 		insert(`"vector" is missing`, func(r *milvuspb.InsertRequest) { r.FieldsData = r.FieldsData[:1] }),
 		insert("null", func(r *milvuspb.InsertRequest) { r.FieldsData[0].ValidData = []bool{true, false} }),

@@ -266,19 +266,23 @@ func (c *writeCall) sentAgo() time.Duration {
 	return max(c.client.sentAgo, c.client.possibleDelay)
 }
 
-// mayRestart reports whether this may be a late or resent attempt that its SDK would replace with a new call, if it were told that the
-// schema has changed. That call would show neither its age nor its earlier attempts. If so, it sets the guard to allow for them.
-func (c *writeCall) mayRestart() bool {
-	switch {
-	case c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff, c.idAge >= protocol.FirstBackoff:
-		if c.ResentSince.IsZero() {
-			c.ResentSince = c.arrived.Add(-max(c.client.sentAgo, 0) - max(c.idAge, 0) - inheritedError)
-		}
-		return true
-	case c.sdk == goSDK && c.retries > 0, c.undatedBy == goSDK:
-		return true
+// seemsResent reports whether a call that has an ID is old enough to have had an earlier attempt.
+func (c *writeCall) seemsResent() bool {
+	return c.sdk == nodeSDK && c.client.sentAgo >= nodeBackoff || c.idAge >= protocol.FirstBackoff
+}
+
+// allowForRecreation guards a call whose first attempt may have gone to an earlier collection of the same name. This one has none of its IDs.
+func (c *writeCall) allowForRecreation(in *collection) {
+	sent := c.arrived.Add(-max(c.client.sentAgo, 0) - max(c.idAge, 0) - inheritedError)
+	if c.seemsResent() && c.ResentSince.IsZero() && uint64(in.ID) >= c.server.gateway.FirstVersionAfter(sent) {
+		c.ResentSince = sent
 	}
-	return c.client.possibleDelay > protocol.RaceWindow
+}
+
+// mayRestart reports whether this may be a late or resent attempt that its SDK would replace with a new call, if it were told that the
+// schema has changed. That call would show neither its age nor its earlier attempts.
+func (c *writeCall) mayRestart() bool {
+	return c.seemsResent() || c.sdk == goSDK && c.retries > 0 || c.undatedBy == goSDK || c.client.possibleDelay > protocol.RaceWindow
 }
 
 // worstCase returns the guard of the first step.

@@ -58,9 +58,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	var mismatch error
 	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
 		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
-		if !call.mayRestart() && call.sdk != nodeSDK {
-			return nil, mismatch
-		}
+		call.allowForRecreation(c)
 	}
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
@@ -74,7 +72,14 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		return nil, err
 	}
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
-	if err != nil && mismatch != nil {
+	if err == nil {
+		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
+		mismatch = nil
+	}
+	if mismatch != nil {
+		if !call.mayRestart() && call.sdk != nodeSDK {
+			return nil, mismatch
+		}
 		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
 		i := slices.IndexFunc(r.GetFieldsData(), func(d *schemapb.FieldData) bool { return d.FieldName == c.key.Name })
 		if n := int(r.GetNumRows()); i >= 0 && keyed && n > 0 && n <= maxBatch {
