@@ -283,7 +283,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
 | [227](bug-227-async-delete-gave-no-outcome.md) | A failed delete of AsyncMilvusClient gave no outcome | fixed |
 | [228](bug-228-resent-create-or-load.md) | A resent create or load undid a later drop or release | fixed |
-| [229](bug-229-resent-create-index.md) | A create_index that pymilvus resends undoes a later drop_index | open |
+| [229](bug-229-resent-create-index.md) | A create_index that pymilvus resends undoes a later drop_index | fixed |
 | [236](bug-236-former-key-that-is-now-a-field.md) | A takedown by a cached name of the key can act on a field of that name | tried and failed |
 | [249](bug-249-equally-late-node-retries.md) | The second of two Node retries that were equally late, by over 65 s, undid a takedown | fixed |
 | [250](bug-250-own-client-on-a-slow-link.md) | An insert by the Go client undid a takedown once its link had been slow for 2 s | fixed |

@@ -1,6 +1,6 @@
 # Bug 229: a create_index that pymilvus resends undoes a later drop_index
 
-State: open
+State: fixed
 
 Found by: an independent tester of the clients.
 
@@ -14,19 +14,15 @@ A pymilvus retry has the same bytes as a new call. Only a challenge tells them a
 
 ## Fix
 
-None has been made. The guard of bug 228 can challenge the call, but `create_index` with `_async=True` is never resent, and so could not answer. It would fail for good in any collection that has had an index dropped.
-These two histories send the same requests: a create whose reply is lost, a drop, and the retry; and a create, a drop, and a new create with `_async=True`. The second is how an index is changed, so refusing it was judged worse than the bug.
+A collection keeps a digest of each index that was dropped, and a `create_index` is taken for a possible retry only if it equals one of those. A changed index is not challenged, whatever the SDK.
 
-A [retry ID](../../docs/compatibility.md#retry-ids) prevents it.
+This had been left open on the argument that a challenge would make `create_index` with `_async=True` fail for good once any index had been dropped.
+An independent tester pointed out that the usual reason to drop an index is to create a different one.
 
 ## Tests
 
-`test_resent_create_index_after_a_drop` with no retry ID, which is expected to fail.
+`test_resent_create_index_after_a_drop` and `test_a_changed_index_needs_no_challenge`.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent tester found the argument weak. A changed index has other bytes, so only a request that equals the dropped index's creation needs a challenge. That has not been tried.
+Creating the very same index again takes pymilvus about 120 ms longer, and needs a retry ID with `_async=True`. After 64 different indexes have been dropped, so does every index.

@@ -2,6 +2,7 @@
 import time
 
 import pytest
+from pymilvus import Collection, connections
 
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import bare_schema
@@ -65,3 +66,13 @@ def test_resent_create_index_after_a_drop(up, how):
     assert not operator.list_indexes("c"), "a resent create_index undid a later drop_index"
     make()
     assert operator.list_indexes("c")
+
+
+@bug(229)
+def test_a_changed_index_needs_no_challenge(up):
+    """`_async=True` sends a call once, and so cannot answer one."""
+    _, _, operator = clients(k := up())
+    operator.drop_index("c", "vector")
+    connections.connect(uri=k.urls[0])
+    Collection("c").create_index("vector", {"index_type": "FLAT", "metric_type": "IP"}, _async=True)
+    assert eventually(lambda: operator.list_indexes("c")), "the new index was not created"

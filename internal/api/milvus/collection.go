@@ -32,6 +32,8 @@ const (
 	// Each of these is a catalog.Drop. See guardRemoval.
 	noteLastRelease   = "last_release"
 	noteLastIndexDrop = "last_index_drop"
+
+	noteDroppedIndexes = "dropped_indexes" // their digests, with spaces between
 )
 
 // collection is a definition with its notes decoded. It is immutable.

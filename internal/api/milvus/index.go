@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
@@ -43,14 +46,18 @@ func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest
 	return success, s.createIndexes(ctx, r.CollectionName, r)
 }
 
-// createIndexes does not challenge a pymilvus call that may merely be a retry, because one with _async=True could not answer.
+// createIndexes suspects a call of being a retry only if it brings back an index that was dropped. So a caller
+// that cannot answer a challenge can still replace an index with a different one.
 func (s *server) createIndexes(ctx context.Context, name string, requests ...*milvuspb.CreateIndexRequest) error {
 	request := fmt.Sprintf("create index %q %q %q", name, requests[0].FieldName, requests[0].IndexName)
-	return s.guardAddition(ctx, request, false, func(attempt addition) error {
+	return s.guardAddition(ctx, request, func(attempt addition) error {
 		return s.alter(ctx, name, func(c *collection) error {
-			before := len(c.indexes)
-			if err := s.addIndexes(c, requests...); err != nil || len(c.indexes) == before {
+			before := maps.Clone(c.indexes)
+			if err := s.addIndexes(c, requests...); err != nil || len(c.indexes) == len(before) {
 				return err
+			}
+			if !c.restoresDroppedIndex(before) {
+				attempt.retry.ResentSince = time.Time{}
 			}
 			return attempt.checkNote(c, noteLastIndexDrop)
 		})
@@ -137,10 +144,40 @@ func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) er
 	if len(names) == 0 {
 		return nil
 	}
+	c.noteDropped(names[0])
 	delete(c.Notes, noteIndex+names[0])
 	delete(c.indexes, names[0])
 	c.declareIndexed()
 	return attempt.record(c, noteLastIndexDrop)
+}
+
+// maxDroppedIndexes bounds a collection's list of them. Once it is full, every index counts as listed.
+const maxDroppedIndexes = 64
+
+func (c *collection) indexDigest(name string) string {
+	x := c.indexes[name]
+	return strconv.FormatUint(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", name, x.Field, x.Params)), 36) // fmt sorts a map's keys.
+}
+
+func (c *collection) wasDropped(name string) bool {
+	dropped := strings.Fields(c.Notes[noteDroppedIndexes])
+	return len(dropped) >= maxDroppedIndexes || slices.Contains(dropped, c.indexDigest(name))
+}
+
+func (c *collection) noteDropped(name string) {
+	if !c.wasDropped(name) {
+		c.Notes[noteDroppedIndexes] += c.indexDigest(name) + " "
+	}
+}
+
+// restoresDroppedIndex reports whether an index that has just been added equals one that was dropped.
+func (c *collection) restoresDroppedIndex(before map[string]index) bool {
+	for name := range c.indexes {
+		if _, old := before[name]; !old && c.wasDropped(name) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeIndex reports every index as finished, because every row can be

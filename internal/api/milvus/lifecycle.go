@@ -54,7 +54,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if err != nil {
 		return nil, err
 	}
-	err = s.guardAddition(ctx, "create "+r.CollectionName, true, func(attempt addition) error {
+	err = s.guardAddition(ctx, "create "+r.CollectionName, func(attempt addition) error {
 		return s.gateway.CreateIf(ctx, def, int(r.ShardsNum), attempt.check)
 	})
 	if !errors.Is(err, failure.Exists) {
@@ -190,7 +190,7 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.released {
 		return success, err
 	}
-	return success, s.guardAddition(ctx, "load "+r.CollectionName, true, func(attempt addition) error {
+	return success, s.guardAddition(ctx, "load "+r.CollectionName, func(attempt addition) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
 			if !c.released {
 				return nil

@@ -82,7 +82,7 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		})
 	}
 	if on {
-		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, true, func(a addition) error { return change(a.checkNote) })
+		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkNote) })
 	}
 	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -109,14 +108,10 @@ func (r removal) record(c *collection, note string) error {
 type addition removal
 
 // guardAddition is guardRemoval for a call that would undo a drop or a release if it was resent or delayed.
-// Unless testPython is set, a pymilvus call with no retry ID is taken for its first attempt.
-func (s *server) guardAddition(ctx context.Context, request string, testPython bool, add func(addition) error) error {
+func (s *server) guardAddition(ctx context.Context, request string, add func(addition) error) error {
 	call, err := s.beginWrite(ctx)
 	if err != nil {
 		return err
-	}
-	if !testPython && call.sdk == pythonSDK && call.Expiry == 0 {
-		call.sdk, call.resentSince = otherSDK, time.Time{}
 	}
 	call.ofCatalog = true
 	call.identify(keyedWrite, xxhash.Sum64String(request))
