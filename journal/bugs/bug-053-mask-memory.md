@@ -18,7 +18,7 @@ None of it was charged to a budget.
 ## Fix
 
 A read no longer carries a large mask. Up to 64 KiB of keys still go with the request. Beyond that the
-[gateway](../../internal/role/gateway/exclude.go) names its mirror of each shard, with two timestamps. A query node that lacks those
+[gateway](../../internal/cluster/readreplica/exclude.go) names its mirror of each shard, with two timestamps. A query node that lacks those
 changes [fetches](../../internal/role/query/changes.go) them in pages of 1 MiB, holding no slot in its queues meanwhile. It
 [remembers](../../internal/role/query/sealed/masks.go) the rows that they hide, with their times, for as long as it serves the view. Later
 reads fetch only what is new, and reads at different snapshots share the one record.

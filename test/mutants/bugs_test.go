@@ -32,7 +32,7 @@ var (
 	noProof     = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
 	oneVoucher  = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
 	trustDisk   = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
-	overlap     = edit{"role/gateway/search.go", "results[i], err = shard.Read(s.mask.frontier,", "floor, _ := shard.Bounds(); results[i], err = shard.Read(floor,"}
+	overlap     = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
 )
 
 var bugs = []bug{
@@ -73,7 +73,7 @@ var bugs = []bug{
 	{6, "acknowledge a delete at once", "delete-lag", noLeaseWait},
 	{6, "answer after the lease has ended", "stranded-gateway",
 		in("cluster/shardclient/snapshot.go", "(leased || want.Bound > DefaultBound)", "true")},
-	{6, "show rows deleted after the snapshot", "delete-lag", in("role/gateway/merge.go", "return fate.Takedown != 0 ||", "return")},
+	{6, "show rows deleted after the snapshot", "delete-lag", in("cluster/readreplica/finish.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
@@ -107,12 +107,12 @@ var bugs = []bug{
 	{9, "revoke when no gateway is ahead", simulator, in("role/stream/shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
-		in("role/gateway/read.go", "Snapshot: shared.snapshot,", "Snapshot: hlc.At(time.Now()),")},
-	{7, "show a sealed row that was replaced", "handoff-races", in("role/gateway/merge.go", "|| sealed && fate.Changed", "")},
+		in("role/gateway/read.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
+	{7, "show a sealed row that was replaced", "handoff-races", in("cluster/readreplica/finish.go", "|| sealed && fate.Changed", "")},
 	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
 	{8, "tag a whole call by its first row", "handoff-races", in("role/gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
-	{8, "trust the tag of a rewritten region", "handoff-races", in("role/gateway/route.go", "if found ||", "if found || true ||")},
+	{8, "trust the tag of a rewritten region", "handoff-races", in("cluster/readreplica/views.go", "if found ||", "if found || true ||")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("storage/raftlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
 	{9, "hedge a search after 2 s", "one-of-each", in("role/gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},

@@ -29,6 +29,9 @@ type Snapshot struct {
 	staleAt time.Duration // when a bounded query may no longer reply; 0 for never
 }
 
+// Taken reports whether s is a snapshot, and not the zero value.
+func (s *Snapshot) Taken() bool { return s.Shards != nil }
+
 // Check fails if the snapshot has outlived its query's bound.
 func (m *Machine) Check(now time.Duration, s Snapshot) error {
 	now += m.suspendedSince(s.taken)

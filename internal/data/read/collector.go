@@ -2,7 +2,6 @@ package read
 
 import (
 	"math"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -101,7 +100,7 @@ func (c Collector) Merge(asked Collector, parts []Result, hides func(part int, k
 func TakeBest(lists [][]Hit) (hit Hit, from int) {
 	from = -1
 	for i, list := range lists {
-		if len(list) > 0 && (from < 0 || Compare(list[0], lists[from][0]) < 0) {
+		if len(list) > 0 && (from < 0 || list[0].compare(&lists[from][0]) < 0) {
 			from = i
 		}
 	}
@@ -117,7 +116,12 @@ type keySet map[schema.Key]struct{}
 func (s *keySet) has(hits []Hit, key schema.Key) bool {
 	const short = 32
 	if len(hits) <= short {
-		return slices.ContainsFunc(hits, func(hit Hit) bool { return hit.Key == key })
+		for i := range hits {
+			if hits[i].Key == key {
+				return true
+			}
+		}
+		return false
 	}
 	if *s == nil {
 		*s = make(keySet, cap(hits))

@@ -23,11 +23,13 @@ type Hit struct {
 }
 
 // Compare orders hits by distance and then by key.
-func Compare(a, b Hit) int {
-	if c := cmp.Compare(a.Distance, b.Distance); c != 0 {
+func Compare(a, b Hit) int { return a.compare(&b) }
+
+func (h *Hit) compare(other *Hit) int {
+	if c := cmp.Compare(h.Distance, other.Distance); c != 0 {
 		return c
 	}
-	return a.Key.Compare(b.Key)
+	return h.Key.Compare(other.Key)
 }
 
 // Result is what a Collector has made of some rows. Hits are in the order of Compare.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -44,7 +46,7 @@ const largeDim, largeCells, largeRegions = 128, 150, 8000
 
 func newLargeGateway(b *testing.B) *largeGateway {
 	g := &largeGateway{store: blob.NewMemory(), view: &view.View{}, centres: make([]float32, largeCells*largeDim+largeRegions)}
-	g.collection = &collection{g: &Gateway{atlases: cellmap.NewCache(g.store)}}
+	g.collection = &collection{g: &Gateway{atlases: cellmap.NewCache(g.store)}, replica: new(readreplica.Replica)}
 	def := &catalog.Collection{}
 	def.Schema.Dim = largeDim
 	g.def.Store(def)
@@ -80,6 +82,9 @@ func (g *largeGateway) rewrite(b *testing.B, regions int) {
 	if err := g.adopt(b.Context(), g.view); err != nil {
 		b.Fatal(err)
 	}
+	for _, old := range g.views()[1:] {
+		g.replica.DropView(old.growing)
+	}
 	g.held.Store(new(g.views()[:1]))
 }
 
@@ -102,9 +107,9 @@ func BenchmarkRefile(b *testing.B) {
 		}
 		mirror.Append(c)
 	}
-	cells := growing.NewCells(mirror, 0, g.views()[0])
+	cells := growing.NewCells(mirror, 0, g.views()[0].growing)
 	for b.ReportAllocs(); b.Loop(); {
-		cells = cells.Next(0, g.views()[0])
+		cells = cells.Next(0, g.views()[0].growing)
 	}
 }
 
@@ -120,7 +125,8 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 			if err := segment.WriteBase(t.Context(), store, region.File, &segment.Region{Centres: make([]float32, dim)}); err != nil {
 				t.Fatal(err)
 			}
-			c := &collection{g: &Gateway{atlases: cellmap.NewCache(store)}}
+			c := newCollection(t, &fakeLogs{})
+			c.g.atlases = cellmap.NewCache(store)
 			adopt := func(metric vector.Metric, regions ...view.Region) *heldView {
 				c.def.Store(&catalog.Collection{Schema: schema.Schema{Dim: dim}, Metric: metric, Shards: make([]catalog.Shard, 1)})
 				if err := c.adopt(t.Context(), &view.View{Regions: regions}); err != nil {
@@ -131,13 +137,17 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 			mirror, change := growing.New(0), &growing.Change{Time: 1}
 			change.Rows.Append(schema.Row{Vector: []float32{1, 2, 3, 4}})
 			mirror.Append(change)
-			adopt(vector.L2, region).filed(0, mirror)
+			q := readreplica.Read{Request: read.Nearest(vector.L2, change.Rows.Vectors, 1), Asked: read.Collector{Limit: 2}, ByCell: true, Cells: []schema.Tag{{Region: 1}}}
+			request := readreplica.Request{At: snapshotAt(1, mirror).Snapshot, View: adopt(vector.L2, region).id(), Reads: []readreplica.Read{q}}
+			if reply, err := c.replica.Finish(t.Context(), &request, nil); err != nil || len(reply.Outcomes[0].Hits) != 1 {
+				t.Fatalf("the row was not filed: %+v, %v", reply, err)
+			}
 
 			var regions []view.Region
 			if next.keepRegion {
 				regions = append(regions, region)
 			}
-			adopt(next.metric, regions...).Retag(schema.Tag{}, change.Rows.Vectors)
+			adopt(next.metric, regions...).growing.Retag(schema.Tag{}, change.Rows.Vectors)
 		})
 	}
 }

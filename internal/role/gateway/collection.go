@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -34,6 +35,7 @@ const (
 type collection struct {
 	g         *Gateway
 	logs      *shardclient.Follower
+	replica   *readreplica.Replica
 	name      string
 	opened    time.Time
 	restarted bool                  // it replaces one that panicked
@@ -66,8 +68,7 @@ type heldView struct {
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	regions, routed, strays []part
-	grown                   []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
-	searched                atomic.Bool                     // by cell
+	growing                 *readreplica.View // the replica's index of the rows above it
 	readers                 atomic.Int32
 	adopted                 int64        // when
 	replaced                atomic.Int64 // when the next was adopted, or 0
@@ -76,6 +77,10 @@ type heldView struct {
 	outdated                atomic.Bool  // the gateway has for some time been unable to adopt a newer one
 	unserved                atomic.Bool  // the last test read of it failed
 	dispensable             atomic.Bool  // it is outdated, and another gateway is up to date
+}
+
+func (v *heldView) id() readreplica.ViewID {
+	return readreplica.ViewID{Stamp: v.Stamp, Frontier: v.Frontier, Metric: v.metric}
 }
 
 // views returns the views that a read may use, newest first.
@@ -122,9 +127,6 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 		return err
 	}
 	next, held := c.hold(v, def, cells), c.views()
-	if len(held) > 0 && held[0].searched.Load() {
-		next.fileAhead(held[0])
-	}
 	if len(held) > 0 {
 		held[0].replaced.Store(elapsed())
 	}
@@ -136,7 +138,8 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed(), grown: make([]atomic.Pointer[growing.Cells], len(def.Shards))}
+	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed()}
+	h.growing = c.replica.AddView(h.id(), cells, len(def.Shards))
 	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
 	var last []part
 	if held := c.views(); len(held) > 0 {
@@ -176,7 +179,7 @@ func (ps *peers) parts(regions []view.Region, last []part) []part {
 
 // release lets go of the views that no read is using or could fall back on, and
 // of the changes that only they needed. A read that loses the race to pin one
-// finds its mask no longer intact, and starts again. Long reads may keep budget
+// is refused by the replica, and starts again. Long reads may keep budget
 // bytes of changes, and it returns how many they do.
 func (c *collection) release(budget int) int {
 	c.changing.Lock()
@@ -191,6 +194,11 @@ func (c *collection) release(budget int) int {
 	c.g.metrics.evictedViews.Add(float64(len(held) - len(left)))
 	clear(held[len(left):])
 
+	for _, v := range c.views() {
+		if !slices.Contains(left, v) {
+			c.replica.DropView(v.growing)
+		}
+	}
 	limit := c.replaceViews(left, oldest, mirrors)
 	c.autoIDs.beforeTrim(mirrors)
 	c.logs.Trim(min(limit, left[len(left)-1].Frontier))

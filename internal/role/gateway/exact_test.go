@@ -29,7 +29,7 @@ func TestABoundFromAnApproximateSearchChangesNoExactAnswer(t *testing.T) {
 			}
 			newSearch := func() *search {
 				shards := []*growing.Segment{growing.New(v.Frontier)}
-				return &search{collection: s.collection, view: s.view, request: request, mask: mask{shards: shards, frontier: v.Frontier, snapshot: v.Frontier}, patience: slow.patience}
+				return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shards...), patience: slow.patience}
 			}
 			want, err := newSearch().answer(t.Context(), recall.Default)
 			must(t, err)
@@ -56,8 +56,7 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 	}
 	newSearch := func() *search {
 		s := newGatewayFor(t, store, v, vector.L2)
-		m := mask{shards: []*growing.Segment{shard}, frontier: v.Frontier, snapshot: v.Frontier}
-		return &search{collection: s.collection, view: s.view, request: request, mask: m, patience: slow.patience}
+		return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shard), patience: slow.patience}
 	}
 	nearest, err := newSearch().answer(t.Context(), recall.Default)
 	must(t, err)

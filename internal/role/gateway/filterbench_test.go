@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -279,7 +278,7 @@ func TestCostOfFilters(t *testing.T) {
 	names := strings.Fields(*costFilters)
 	shoppers, all := make([]*shopper, len(names)), make([][]read.Request, len(names))
 	for i, name := range names {
-		c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}}
+		c := newCollection(t, &fakeLogs{})
 		shoppers[i] = &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *d.schema, Metric: d.metric}, cells)}
 		all[i] = make([]read.Request, costTimed+costWarmUps)
 		inParallel(len(all[i]), func(n int) {

@@ -3,8 +3,8 @@
 //
 //	answer(T) = sealed rows at F, less the keys changed in (F, T], plus growing rows in (F, T]
 //
-// The sealed rows are on query nodes. The growing ones are here, in a mirror of each
-// shard that the feeds keep up.
+// The sealed rows are on query nodes. The growing ones are in this process's read replica, which
+// also hides the sealed rows that have changed.
 //
 // Invariant: every part of an answer comes from the same view and the same
 // snapshot. A node that cannot serve exactly those refuses, and another is asked.
@@ -26,7 +26,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/gateway/keydir"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -41,18 +41,16 @@ type Gateway struct {
 
 	logReplicas int
 	startedAt   uint64 // the catalog's version then; collections with higher IDs are new
-	hub         *shardclient.Hub
+	replicas    *readreplica.Host
 	atlases     *cellmap.Cache
 	proxy       *cluster.ProxyStore
 	adoptions   chan struct{} // a semaphore
 	wake        wait.Signal   // tells Run that the catalog or a view has changed
 	samples     chan sample   // those that wait for the sampler
-	slowReads   *admission.Queue
 	bulkyReads  *admission.Queue
 	searches    admission.SearchQueue
 	pins        pinTable
 	versions    versionHistory
-	shared      sharedMirrors
 	challenges  ChallengeTable
 	peers       peers // query nodes
 	holders     peers // other gateways
@@ -73,9 +71,9 @@ type Gateway struct {
 // New returns a gateway whose new collections get logReplicas copies of each log.
 func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
-		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), hub: shardclient.NewHub(node.Net),
+		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), replicas: readreplica.NewHost(node.Net),
 		atlases: cellmap.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, maxWaitingSamples),
-		slowReads: admission.NewGrowingScanQueue(), keeper: keydir.NewKeeper(node),
+		keeper:     keydir.NewKeeper(node),
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
 	g.linkChecks = make(chan *peer, maxLinkChecks)
@@ -93,7 +91,6 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	protocol.Answer(node.Net, protocol.KindAvailable, maxAvailableCalls, g.serveAvailable)
 	protocol.Answer(node.Net, protocol.KindUpToDate, maxAvailableCalls, g.serveUpToDate)
 	protocol.Answer(node.Net, protocol.KindProveRead, maxAvailableCalls, g.serveProveRead)
-	node.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, g.shared.serve)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
 	node.Net.Handle(protocol.KindAwaitingStore, g.peers.noteStoreWait)
 	node.State.Subscribe(g.follow)

@@ -159,7 +159,7 @@ func (c *collection) answerPinned(ctx context.Context, current shardclient.Snaps
 		return Answer{}, errSnapshotGone(q.pinned, "this gateway does not have it")
 	}
 	defer v.readers.Add(-1)
-	answer, err := c.answerFrom(ctx, v, shardclient.Snapshot{Time: q.pinned, Shards: shards}, q, nil)
+	answer, err := c.answerFrom(ctx, v, snapshotAt(q.pinned, shards...), q)
 	if err == nil && q.Page.Snapshot != 0 {
 		c.renewPin(q.pinned, q.Requests[0].Limit > 0 && len(answer.Results[0].Hits) == 0)
 	}

@@ -29,8 +29,9 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 		return nil
 	}
 	var keys []schema.Key
+	mask := s.mask()
 	for _, hit := range hits {
-		if !s.mask.fate(hit.Key).Changed {
+		if !mask.Changed(hit.Key) {
 			keys = append(keys, hit.Key)
 		}
 	}

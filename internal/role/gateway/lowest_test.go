@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -18,8 +16,6 @@ import (
 func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 	store := blob.NewMemory()
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
-	s.g.slowReads = admission.NewGrowingScanQueue()
-	s.g.Net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, s.g.shared.serve)
 	frontier := s.view.Frontier
 	iterator := pin{view: s.view} // Its pages read a copy of the view.
 	iterator.detach(1, time.Now())
@@ -39,7 +35,7 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 				Collector:  read.Collector{Limit: 10},
 				Projection: read.Projection{WantAttrs: true, WantVector: true},
 			},
-			mask: mask{shards: []*growing.Segment{mirror}, frontier: frontier, snapshot: change.Time},
+			snapshot: snapshotAt(change.Time, mirror),
 		}
 		result, err := scan.answer(t.Context(), recall.Default)
 		must(t, err)

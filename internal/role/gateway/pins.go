@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -78,7 +79,7 @@ func (t *pinTable) find(c *collection, at hlc.Timestamp) *pin {
 func (t *pinTable) add(c *collection, at hlc.Timestamp, mirrors []*growing.Segment, now time.Time) *pin {
 	held := c.views()
 	i := slices.IndexFunc(held, func(v *heldView) bool { return v.Frontier <= at })
-	if i < 0 || (&mask{shards: mirrors, frontier: held[i].Frontier}).intact() != nil {
+	if i < 0 || readreplica.NewMask(shardclient.Snapshot{Shards: mirrors}, held[i].Frontier).Intact() != nil {
 		return nil
 	}
 	j := slices.IndexFunc(t.pins, func(p *pin) bool { return p.collection == c && p.view.Stamp == held[i].Stamp })
@@ -145,7 +146,6 @@ func (p *pin) detach(shards int, now time.Time) {
 	v := p.view
 	p.view = &heldView{
 		View: v.View, metric: v.metric, schema: v.schema, atlas: v.atlas, regions: v.regions, routed: v.routed, strays: v.strays,
-		grown: make([]atomic.Pointer[growing.Cells], shards),
 	}
 	p.segments = make([]*growing.Segment, shards)
 	for i := range p.segments {

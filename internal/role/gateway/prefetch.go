@@ -9,6 +9,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -52,22 +54,19 @@ func (c *collection) prefetchMask(ctx context.Context) bool {
 		return false
 	}
 	v := views[0]
-	all := mask{shards: mirrors, frontier: v.Frontier, snapshot: hlc.Max}
-	hidden := all.exclusion(&c.g.shared)
-	defer hidden.release()
+	hidden := c.replica.Exclude(readreplica.NewMask(shardclient.Snapshot{Time: hlc.Max, Shards: mirrors}, v.Frontier))
+	defer hidden.Release()
 
 	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	if len(hidden.changes) > 0 {
+	if len(hidden.Masked) > 0 {
 		// A count of no regions has a node fetch the keys, and do nothing else. It goes to every
 		// owner, since any of them may be asked next. If it fails, that read does the work.
-		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: read.Request{
-			Source:     read.Source{From: read.AllRows},
-			Collector:  read.Collector{Count: true},
-			Visibility: read.Visibility{Masked: hidden.changes},
-		}})
+		request := read.Count(nil)
+		request.Visibility = hidden.Visibility
+		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request})
 		for owner := range ownersOf(v.View) {
 			calls.Go(func() { _, _ = c.g.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -149,8 +148,8 @@ func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vect
 func newGatewayFor(t *testing.T, store blob.Store, v *view.View, metric vector.Metric) *shopper {
 	cells, err := cellmap.NewCache(store).Open(t.Context(), v.Regions, shopDim, metric)
 	must(t, err)
-	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}}
-	return &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *shopSchema, Metric: metric}, cells)}
+	c := newCollection(t, &fakeLogs{})
+	return &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *shopSchema, Metric: metric, Shards: make([]catalog.Shard, 1)}, cells)}
 }
 
 // keys runs a search, and its sample if one is due.
@@ -167,7 +166,7 @@ func (s *shopper) search(request read.Request, target float64) []int64 {
 	frontier := s.view.Frontier
 	search := search{
 		collection: s.collection, view: s.view, request: request, patience: slow.patience,
-		mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
+		snapshot: snapshotAt(frontier, growing.New(frontier)),
 	}
 	result, err := search.answer(s.t.Context(), target)
 	must(s.t, err)

@@ -63,10 +63,7 @@ const (
 	filterBytesAtOnce = 32 << 20
 )
 
-var (
-	errNoView     = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
-	errViewTooOld = failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
-)
+var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
 
 // Read answers q.
 func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
@@ -91,12 +88,15 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	}
 	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		at, head, err := c.acquire(ctx, q)
-		if err != nil {
-			return Answer{}, g.explain(id, err)
+		at := c.beginSnapshot(ctx, q)
+		if at.err != nil {
+			return Answer{}, g.explain(id, at.err)
 		}
-		answer, err := c.answer(ctx, at, q, head)
-		if err == nil && c.logs.Check(at) != nil {
+		answer, err := c.answer(ctx, at, q)
+		if at.await(ctx) != nil {
+			return Answer{}, g.explain(id, at.err)
+		}
+		if err == nil && c.logs.Check(at.Snapshot) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
 			// from after it arrived satisfies any bound, however long it takes.
 			q.Freshness.Level = shardclient.Strong
@@ -104,8 +104,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 		}
 		if err == nil {
 			succeeded()
-			g.metrics.snapshotAge.Observe(began.Sub(max(at.Time, answer.Snapshot).Time()).Seconds())
-			answer.Epoch = c.logs.Epoch()
+			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
 		retry := passing(err) && time.Since(began) <= readPatience
@@ -170,15 +169,15 @@ func giveUp(err error) error {
 
 // answer tries the views that the gateway holds, newest first. A read by key first
 // tries just the regions that the directory names.
-func (c *collection) answer(ctx context.Context, at shardclient.Snapshot, q Query, head *headStart) (answer Answer, err error) {
+func (c *collection) answer(ctx context.Context, at *snapshot, q Query) (answer Answer, err error) {
 	if q.Page != nil {
-		return c.answerPinned(ctx, at, q)
+		return c.answerPinned(ctx, at.Snapshot, q)
 	}
 	if keys, limited := q.keys(); limited {
 		narrowed := q
 		var v *heldView
 		if v, narrowed.located = c.locate(ctx, keys); v != nil {
-			if answer, err = c.answerFrom(ctx, v, at, narrowed, nil); !passing(err) {
+			if answer, err = c.answerFrom(ctx, v, at, narrowed); !passing(err) {
 				c.g.metrics.located.Inc()
 				return answer, err
 			}
@@ -186,15 +185,6 @@ func (c *collection) answer(ctx context.Context, at shardclient.Snapshot, q Quer
 		c.g.metrics.unlocated.Inc()
 	}
 	views := c.views()
-	// A view is published during a few percent of all barriers. Searching again in the newer
-	// view would add a whole search to each of those queries, and so set the strong p99.
-	if head != nil && head.err == nil && head.view != views[0] && slices.Contains(views, head.view) {
-		answer, err = c.answerFrom(ctx, head.view, at, q, head)
-		if !passing(err) {
-			return answer, err
-		}
-		head = nil
-	}
 	var storeFailure error // says more than that the nodes have dropped an older view
 	triedNewer := false
 	for _, v := range views {
@@ -206,7 +196,7 @@ func (c *collection) answer(ctx context.Context, at shardclient.Snapshot, q Quer
 			}
 			v, triedNewer = held[0], true
 		}
-		answer, err = c.answerFrom(ctx, v, at, q, head)
+		answer, err = c.answerFrom(ctx, v, at, q)
 		if !passing(err) {
 			return answer, err
 		}
@@ -217,11 +207,10 @@ func (c *collection) answer(ctx context.Context, at shardclient.Snapshot, q Quer
 	return answer, cmp.Or(storeFailure, err)
 }
 
-func (c *collection) answerFrom(ctx context.Context, v *heldView, at shardclient.Snapshot, q Query, head *headStart) (Answer, error) {
+func (c *collection) answerFrom(ctx context.Context, v *heldView, at *snapshot, q Query) (Answer, error) {
 	v.readers.Add(1)
 	defer v.readers.Add(-1)
-	shared := newMask(v, at)
-	answer := Answer{Results: make([]read.Result, len(q.Requests)), Snapshot: shared.snapshot, Token: shared.snapshot}
+	answer := Answer{Results: make([]read.Result, len(q.Requests))}
 	searches, target := make([]search, len(q.Requests)), q.target()
 	atOnce, filterBytes := filterCopies(v.View, q.Requests)
 	size := &resultSize{reserve: q.Reserve, filters: filterBytes}
@@ -232,11 +221,8 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at shardclient
 	}
 	run := func(ctx context.Context, i int) (err error) {
 		s := &searches[i]
-		*s = search{collection: c, view: v, mask: shared, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
+		*s = search{collection: c, view: v, snapshot: at, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
 		s.request.Batch = len(searches) > 1
-		if head != nil && head.view == v {
-			s.head = head
-		}
 		answer.Results[i], err = s.answerAbove(ctx, target)
 		size.replies.Add(-s.received)
 		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
@@ -250,10 +236,11 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at shardclient
 	if err := each(ctx, len(searches), atOnce, run); err != nil {
 		return Answer{}, err
 	}
+	answer.Snapshot = max(at.Time, v.Frontier)
 	for i := range searches {
-		answer.Token = max(answer.Token, searches[i].mask.token)
+		answer.Token, answer.Epoch = max(answer.Token, searches[i].token), max(answer.Epoch, searches[i].epoch)
 	}
-	return answer, shared.intact()
+	return answer, nil
 }
 
 // filterCopies returns how many of a call's requests may run at once, and the memory that their filter
@@ -312,10 +299,6 @@ func (s *search) answer(ctx context.Context, target float64) (read.Result, error
 
 // planAndRun runs the search once it has a slot.
 func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
-	if s.head != nil { // it has been planned, and admitted
-		s.searchPlan = s.head.searchPlan
-		return s.run(ctx)
-	}
 	s.plan(target)
 	if s.pace() == quick {
 		if err := s.g.searches.Acquire(ctx); err != nil {

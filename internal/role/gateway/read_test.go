@@ -9,10 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -48,7 +45,7 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 			must(t, segment.WriteBase(t.Context(), store, "base", &segment.Region{Centres: make([]float32, shopDim)}))
 			cells, err := cellmap.NewCache(store).Open(t.Context(), regions, shopDim, vector.L2)
 			must(t, err)
-			coll := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), slowReads: admission.NewGrowingScanQueue()}}
+			coll := newCollection(t, &fakeLogs{})
 			views := map[uint64]*heldView{}
 			for n := uint64(1); n <= 5; n++ {
 				v := &view.View{Number: view.Number(n), Stamp: n, Frontier: hlc.Timestamp(n), Regions: regions}
@@ -86,7 +83,7 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 			})
 
 			q := Query{Requests: []read.Request{{Source: read.Source{Vector: shopData.Query(0), Exact: true}, Collector: read.Collector{Limit: 10}}}}
-			_, err = coll.answer(t.Context(), shardclient.Snapshot{Time: 4, Shards: []*growing.Segment{mirror}}, q, nil)
+			_, err = coll.answer(t.Context(), snapshotAt(4, mirror), q)
 			mu.Lock()
 			defer mu.Unlock()
 			if !errors.Is(err, c.wantErr) || !slices.Equal(slices.Compact(asked), c.wantAsked) {

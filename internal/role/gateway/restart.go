@@ -72,7 +72,7 @@ func (c *collection) justRestarted() bool { return c.restarted && time.Since(c.o
 func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarted bool) *collection {
 	c := &collection{g: g, name: def.Name, opened: time.Now(), restarted: restarted}
 	c.autoIDs.refilling = make(chan struct{}, 1)
-	c.logs = g.hub.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
+	c.replica, c.logs = g.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
 	return c
 }
 

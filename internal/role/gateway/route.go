@@ -4,12 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/base/cpu"
-	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/recall"
-	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
 // exhaustiveCells is so few that searching them all costs no more than the call to a query node.
@@ -57,7 +54,7 @@ func (v *heldView) cellsIn(parts []part) (cells int) {
 // out once, here, and travels with the write to the other gateways and the indexer.
 // It is also nil if this gateway lacks some cells, since those who have them would believe its tags.
 func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
-	if v.atlas.Table.Cells() == 0 || v.LacksCells() || rows.Len() == 0 {
+	if v.atlas.Table.Cells() == 0 || len(v.atlas.Damaged) > 0 || rows.Len() == 0 {
 		return nil
 	}
 	tags := make([]schema.Tag, rows.Len())
@@ -65,54 +62,6 @@ func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
 		tags[i] = v.atlas.Tag(v.atlas.Table.Assign(rows.Row(i).Vector, rows.Keys[i].Hash()))
 	}
 	return tags
-}
-
-// LacksCells implements growing.PartialTagger. It holds while a region's centroids cannot be read, and the view does not mark it as damaged.
-func (v *heldView) LacksCells() bool { return len(v.atlas.Damaged) > 0 }
-
-// Retag implements growing.Tagger. A view has no cells when its collection is empty, or when
-// every region was clustered for another metric. No search of it probes a cell, so any tag will do.
-func (v *heldView) Retag(hint schema.Tag, vec []float32) schema.Tag {
-	_, found := v.atlas.Find(hint)
-	if found || v.atlas.Table.Cells() == 0 {
-		return hint
-	}
-	return v.atlas.Tag(v.atlas.Table.Nearest(vec))
-}
-
-// filed returns the rows of shard i's mirror, filed under this view's cells.
-func (v *heldView) filed(i int, mirror *growing.Segment) *growing.Cells {
-	if !v.searched.Load() { // a store would have every search fight over the cache line
-		v.searched.Store(true)
-	}
-	cells := v.grown[i].Load()
-	if cells == nil || cells.Segment() != mirror {
-		old := cells
-		if cells = growing.NewCells(mirror, v.Frontier, v); !v.grown[i].CompareAndSwap(old, cells) {
-			return v.filed(i, mirror) // searches that race must share one, or each would file every row
-		}
-	}
-	return cells
-}
-
-// fileAhead files the growing rows that a search of the last view had to, before
-// any search can see this one. Rows whose regions were rewritten are routed again,
-// and every search would otherwise wait for that: up to half a second, each view.
-func (v *heldView) fileAhead(last *heldView) {
-	if v.atlas.Table.Cells() == 0 {
-		return
-	}
-	var shards panics.Group
-	for i := range v.grown {
-		if cells := last.grown[i].Load(); cells != nil {
-			file := func() error {
-				v.grown[i].Store(cells.Next(v.Frontier, v))
-				return nil
-			}
-			shards.Go(func() error { return cpu.Run(cpu.Handoff, file) })
-		}
-	}
-	_ = shards.Wait()
 }
 
 // parts groups probes by region.

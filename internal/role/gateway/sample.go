@@ -45,7 +45,7 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
 		return
 	}
-	reference := &search{collection: s.collection, view: s.view, mask: s.mask, request: s.request}
+	reference := &search{collection: s.collection, view: s.view, snapshot: s.snapshot, request: s.request}
 	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true}
 	reference.request.Vector = slices.Clone(s.request.Vector)
 	s.view.readers.Add(1)
@@ -91,7 +91,7 @@ func (x sample) take(ctx context.Context) {
 		s.request.MaxDistance = boundAbove(x.hits[limit-1].Distance)
 	}
 	truth, err := s.run(ctx)
-	if err == nil && s.mask.intact() == nil {
+	if err == nil {
 		s.calibration.AddSample(missed(x.hits, truth.Hits, limit))
 	}
 }

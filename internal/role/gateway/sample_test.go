@@ -28,7 +28,7 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
 		search := search{
 			collection: s.collection, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: slow.patience,
-			mask: mask{shards: []*growing.Segment{growing.New(frontier)}, frontier: frontier, snapshot: frontier},
+			snapshot: snapshotAt(frontier, growing.New(frontier)),
 		}
 		_, err := search.answer(t.Context(), recall.Default)
 		must(t, err)

@@ -19,7 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-func listen(t *testing.T) *transport.Network {
+func listen(t testing.TB) *transport.Network {
 	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)

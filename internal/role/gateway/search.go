@@ -7,28 +7,33 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // search answers one request from one view at one snapshot.
 type search struct {
 	*collection
-	view    *heldView
-	mask    mask
-	request read.Request
+	view     *heldView
+	snapshot *snapshot
+	request  read.Request
 	searchPlan
 
 	keysOnly bool          // the sealed side is asked for no attributes or vectors, which fillRows adds
 	bulky    bool          // its replies may be of any length
 	patience time.Duration // as in Query
 	deadline time.Time     // the caller's, or zero
-	head     *headStart    // until the first ask takes it, if there is one
 	located  []part        // as in Query
 	hasSlot  bool          // it holds a slot in Gateway.searches
 	size     *resultSize   // of its Query, or nil
 	received int64         // the bytes that it has added to size.replies
+
+	// These are as in Answer, from all of the replica's replies so far.
+	token hlc.Timestamp
+	epoch catalog.Epoch
 }
 
 // run answers the request. If some node's reply is too long to share a lane, it
@@ -52,63 +57,81 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 // needs a longer list, and in the end the whole mask goes with the question.
 func (s *search) converge(ctx context.Context) (read.Result, error) {
 	ask := s.request.FirstAsk()
-	var hidden exclusion
-	defer func() { hidden.release() }()
 	s.keysOnly = false
 	for round := 0; ; round++ {
-		if round > 1 || s.request.Aggregates() {
-			hidden.release()
-			hidden = s.mask.exclusion(&s.g.shared)
-		}
-		found, err := s.ask(ctx, ask, hidden)
+		sealed, merged, err := s.ask(ctx, ask, round > 1 || ask.Aggregates())
 		if err != nil {
 			return read.Result{}, err
 		}
-		best := found.merge(s.request.Collector, &s.mask)
-		if best.Duplicates > 0 {
-			s.g.metrics.duplicates.Add(float64(best.Duplicates))
-			s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", s.mask.snapshot)
-		}
-		if !best.More {
+		if !merged.More {
 			if s.nprobe > 0 {
-				s.finish(&found.sealed, best.Hits)
+				s.finish(&sealed, merged.Hits)
 			}
 			if s.keysOnly {
-				err = s.fillRows(ctx, best.Hits)
+				err = s.fillRows(ctx, merged.Hits)
 			}
-			return best.Result, err
+			return merged.Result, err
 		}
 		s.g.metrics.reasks.Inc()
-		ask = best.Next
+		ask = merged.Next
 		if s.gainsFromKeysOnly() {
 			s.keysOnly, ask.Limit = true, max(ask.Limit, keysOnlyAsk)
 		}
 	}
 }
 
-// ask has each side run a collector over its rows, less those excluded.
-func (s *search) ask(ctx context.Context, ask read.Collector, hidden exclusion) (found findings, err error) {
-	request, pace := s.request, s.pace()
-	request.Collector, found.asked = ask, ask
-	request.Exclude, request.Masked = hidden.keys, hidden.changes
-	if head := s.head; head != nil {
-		found.sealed, err, s.head = head.sealed, head.err, nil
-	} else if s.keysOnly {
-		keys := request
-		keys.WantAttrs, keys.WantVector = false, false
-		found.sealed, err = s.askSealed(ctx, keys)
-	} else {
-		found.sealed, err = s.askSealed(ctx, request)
+// ask runs a collector on the sealed side, and has the replica finish the read. With wholeMask,
+// both sides leave out the stale rows before they collect.
+func (s *search) ask(ctx context.Context, ask read.Collector, wholeMask bool) (sealedAnswer, read.Merged, error) {
+	var hidden readreplica.Exclusion
+	if wholeMask {
+		hidden = s.replica.Exclude(s.mask())
+		defer hidden.Release()
+		s.token = max(s.token, hidden.Token)
+	}
+	request := s.request
+	request.Collector, request.Visibility = ask, hidden.Visibility
+	if s.keysOnly {
+		request.Projection = read.Projection{}
+	}
+	sealed, err := s.askSealed(ctx, request)
+	if err != nil {
+		return sealed, read.Merged{}, err
+	}
+	merged, err := s.askReplica(ctx, readreplica.Read{
+		Request: s.request, Sealed: sealed.results, Asked: ask, Through: hidden.Through, Slow: s.pace() == slow,
+		ByCell: sealed.cells != nil || s.approximate() && request.Filter != nil, Cells: sealed.cells,
+	})
+	return sealed, merged, err
+}
+
+// askReplica has the replica mask what the sealed side found, and merge in the growing rows.
+func (s *search) askReplica(ctx context.Context, q readreplica.Read) (read.Merged, error) {
+	s.releaseSlot() // It is for the query nodes' work, and a barrier or a slow read's turn may take long.
+	at := s.snapshot
+	if at.await(ctx) != nil {
+		return read.Merged{}, errNoSnapshot
+	}
+	request := readreplica.Request{At: at.Snapshot, Freshness: at.want, View: s.view.id(), Reads: []readreplica.Read{q}}
+	reply, err := s.replica.Finish(ctx, &request, make([]readreplica.Outcome, 0, 1))
+	if !at.Taken() {
+		at.Snapshot, at.err = reply.At, err
 	}
 	if err != nil {
-		return found, err
+		return read.Merged{}, errNoSnapshot
 	}
-	reach := ask.Reach(found.sealed.results)
-	if request.MaxDistance.Set {
-		reach = min(reach, request.MaxDistance.Distance)
+	outcome := &reply.Outcomes[0]
+	if outcome.Duplicates > 0 {
+		s.g.metrics.duplicates.Add(float64(outcome.Duplicates))
+		s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", reply.Time)
 	}
-	found.grown, err = s.askGrowing(ctx, &request, hidden, found.sealed.cells, reach, pace)
-	return found, err
+	s.token, s.epoch = max(s.token, outcome.Token), reply.Epoch
+	return outcome.Merged, outcome.Err
+}
+
+// mask returns the search's mask. Its snapshot must be known.
+func (s *search) mask() readreplica.Mask {
+	return readreplica.NewMask(s.snapshot.Snapshot, s.view.Frontier)
 }
 
 // askSealed asks the query nodes. An approximate search gets fewer rows than it asks for
@@ -187,38 +210,11 @@ func (s *search) wantsManyVectors() bool {
 	return !limited || len(keys) > quickVectors
 }
 
-// askGrowing reads the gateway's own mirrors of the growing segments: all of them
-// if cells is nil. Slow reads take turns, so that they cannot starve the rest.
-func (s *search) askGrowing(ctx context.Context, request *read.Request, hidden exclusion, cells []schema.Tag, reach float32, pace pace) ([]read.Result, error) {
-	if s.mask.snapshot == s.mask.frontier {
-		return nil, nil
+// releaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
+// slow does so early, or a few hundred of them would keep every quick search waiting.
+func (s *search) releaseSlot() {
+	if s.hasSlot {
+		s.hasSlot = false
+		s.g.searches.Release()
 	}
-	if pace == slow || request.Filter != nil {
-		turn := &growingTurn{ctx: ctx, search: s, slow: pace == slow}
-		turn.meter.Pause = turn.pause
-		defer turn.release()
-		request.Meter = &turn.meter
-		if err := turn.meter.Check(); err != nil {
-			return nil, err
-		}
-	}
-	results := make([]read.Result, len(s.mask.shards))
-	for i, shard := range s.mask.shards {
-		err := ctx.Err() // a long backlog is not worth reading for a caller that has left
-		if err != nil {
-			return nil, err
-		}
-		if hidden.through != nil {
-			request.DeletedThrough = hidden.through[i]
-		}
-		if cells != nil || s.approximate() && request.Filter != nil {
-			results[i], err = s.view.filed(i, shard).Nearest(s.mask.snapshot, cells, reach, request)
-		} else {
-			results[i], err = shard.Read(s.mask.frontier, s.mask.snapshot, request)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return results, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -22,7 +23,7 @@ func TestAGatewayThatCannotReadARegionSendsNoRowAwayFromIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return &heldView{atlas: a}
+		return &heldView{atlas: a, growing: new(readreplica.Replica).AddView(readreplica.ViewID{}, a, 1)}
 	}
 	lacking, whole := open("far", 100), open("near", 0)
 	var rows schema.Rows
@@ -31,7 +32,7 @@ func TestAGatewayThatCannotReadARegionSendsNoRowAwayFromIt(t *testing.T) {
 		t.Fatalf("with every region, the tags are %v", tags)
 	}
 	for _, tag := range lacking.tag(&rows) {
-		if got := whole.Retag(tag, rows.Row(0).Vector); got.Region != 1 {
+		if got := whole.growing.Retag(tag, rows.Row(0).Vector); got.Region != 1 {
 			t.Errorf("the row lies in region %d, where a search for it does not look", got.Region)
 		}
 	}

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -112,7 +110,7 @@ func jitter(random *rand.Rand, vec []float32, spread float64) {
 func (s *shopper) searchBothSides(mirror *growing.Segment, request read.Request) []read.Hit {
 	search := search{
 		collection: s.collection, view: s.view, request: request, patience: slow.patience,
-		mask: mask{shards: []*growing.Segment{mirror}, frontier: 1, snapshot: 2},
+		snapshot: snapshotAt(2, mirror),
 	}
 	result, err := search.answerAbove(s.t.Context(), recall.Default)
 	must(s.t, err)
@@ -154,7 +152,6 @@ func (c tiedShop) check(t *testing.T, metric vector.Metric, vectorCache int64) {
 	host.VectorCache = vectorCache
 	serveShopFrom(t, host, v, metric)
 	s, random := newGatewayFor(t, store, v, metric), rand.New(rand.NewPCG(3, 4))
-	s.view.grown, s.g.slowReads = make([]atomic.Pointer[growing.Cells], 1), admission.NewGrowingScanQueue()
 	even, err := filter.Parse("id % 2 == 0", shopSchema, nil)
 	must(t, err)
 	evenKeys := slices.DeleteFunc(slices.Clone(keys), func(key int64) bool { return key%2 != 0 })

@@ -70,7 +70,7 @@ func New(node cluster.Node) *Server {
 //
 // TIDEWATER_VECTOR_CACHE_MB in the environment sets sealed.Host.VectorCache.
 func (s *Server) Run(ctx context.Context) error {
-	// This limit saves disk: a row of 128 dimensions beyond it takes 160 bytes in place of 524. The effect on speed was
+	// This limit saves disk: a row of 128 dimensions beyond it takes 164 bytes in place of 524. The effect on speed was
 	// not measured. It is off because gets and exact searches that need those vectors fail while the object store is
 	// down. Set it when disk matters more than that. See journal/bugs/bug-085-large-collection-without-the-store.md.
 	if text := os.Getenv("TIDEWATER_VECTOR_CACHE_MB"); text != "" {

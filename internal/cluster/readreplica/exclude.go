@@ -1,4 +1,4 @@
-package gateway
+package readreplica
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 
 // A count, or a search in a neighbourhood that has just been taken down, needs the query nodes to
 // apply the whole mask. A small mask goes with the request as a list of keys. A large one is only
-// named: each query node fetches its keys from this gateway once, in pages, and remembers which rows
+// named: each query node fetches its keys from this node once, in pages, and remembers which rows
 // they hide for as long as it serves the view. So a read's memory does not grow with the backlog.
 
 const (
@@ -30,22 +30,22 @@ const (
 	maxChangedKeysCalls = 256
 )
 
-// exclusion is a mask as it stood at one moment, in the form that both sides apply. They honour
+// Exclusion is a mask as it stood at one moment, in the form that both sides apply. They honour
 // the same deletes, so a write that is atomic on its shard stays so. The zero value hides nothing.
-type exclusion struct {
-	keys    []schema.Key    // for read.Request.Exclude
-	changes []read.Changes  // for read.Request.Masked, if the keys are too many
-	through []hlc.Timestamp // the newest change that it covers, in each shard
-	shared  *sharedMirrors
+type Exclusion struct {
+	read.Visibility                 // for the query nodes
+	Through         []hlc.Timestamp // the newest change that it covers, in each shard
+	Token           hlc.Timestamp   // the newest delete that it covers
+	shared          *sharedMirrors
 }
 
-// exclusion returns all that the mask hides now. The caller must release it.
-func (m *mask) exclusion(shared *sharedMirrors) exclusion {
-	e := exclusion{through: make([]hlc.Timestamp, len(m.shards)), shared: shared}
+// Exclude returns all that a mask hides now. The caller must release it, once the query nodes have answered.
+func (r *Replica) Exclude(m Mask) Exclusion {
+	e := Exclusion{Through: make([]hlc.Timestamp, len(m.shards)), shared: &r.host.shared}
 	room := maxListedBytes
 	list := func(keys []schema.Key) {
 		n := fitKeys(keys, &room)
-		e.keys = append(e.keys, keys[:n]...)
+		e.Exclude = append(e.Exclude, keys[:n]...)
 	}
 	for i, shard := range m.shards {
 		changes := shard.Since(m.frontier)
@@ -57,22 +57,22 @@ func (m *mask) exclusion(shared *sharedMirrors) exclusion {
 			c := changes[j]
 			if len(c.Deletes) > 0 {
 				list(c.Deletes)
-				e.through[i], m.token = c.Time, max(m.token, c.Time)
+				e.Through[i], e.Token = c.Time, max(e.Token, c.Time)
 			}
 			if c.Time <= m.snapshot {
 				list(c.Rows.Keys)
-				e.through[i] = c.Time
+				e.Through[i] = c.Time
 			}
 		}
 	}
 	if room >= 0 {
 		return e
 	}
-	e.keys = nil
+	e.Exclude = nil
 	for i, shard := range m.shards {
-		if e.through[i] != 0 {
-			shared.add(shard)
-			e.changes = append(e.changes, read.Changes{Mirror: shard.ID(), Snapshot: m.snapshot, Through: e.through[i]})
+		if e.Through[i] != 0 {
+			e.shared.add(shard)
+			e.Masked = append(e.Masked, read.Changes{Mirror: shard.ID(), Snapshot: m.snapshot, Through: e.Through[i]})
 		}
 	}
 	return e
@@ -87,8 +87,9 @@ func fitKeys(keys []schema.Key, room *int) (n int) {
 	return n
 }
 
-func (e exclusion) release() {
-	for _, c := range e.changes {
+// Release ends the query nodes' chance to fetch the keys.
+func (e Exclusion) Release() {
+	for _, c := range e.Masked {
 		e.shared.remove(c.Mirror)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package readreplica
 
 import (
 	"errors"
@@ -11,17 +11,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
 func TestASmallMaskIsListed(t *testing.T) {
-	m := testMask()
-	e := m.exclusion(new(sharedMirrors))
-	defer e.release()
-	if want := []schema.Key{{Int: 1}, {Int: 2}, {Int: 3}}; !slices.Equal(e.keys, want) || e.changes != nil || e.through[0] != 21 || m.token != 21 {
-		t.Errorf("got %+v with the token %v, want the keys %v through 21", e, m.token, want)
+	at := testSnapshot()
+	e := newReplica(at).Exclude(NewMask(at, testView.Frontier))
+	defer e.Release()
+	if want := []schema.Key{{Int: 1}, {Int: 2}, {Int: 3}}; !slices.Equal(e.Exclude, want) || e.Masked != nil || e.Through[0] != 21 || e.Token != 21 {
+		t.Errorf("got %+v with the token %v, want the keys %v through 21", e, e.Token, want)
 	}
 }
 
@@ -53,20 +54,21 @@ func TestALargeMaskIsNamedAndSentInPages(t *testing.T) {
 				mirror.Append(c)
 			}
 
-			var shared sharedMirrors
+			replica := newReplica(shardclient.Snapshot{})
+			shared := &replica.host.shared
 			var before, after runtime.MemStats
-			m := mask{shards: []*growing.Segment{mirror}, frontier: 10, snapshot: 12, token: 12}
+			m := Mask{shards: []*growing.Segment{mirror}, frontier: 10, snapshot: 12}
 			runtime.ReadMemStats(&before)
-			e := m.exclusion(&shared)
+			e := replica.Exclude(m)
 			runtime.ReadMemStats(&after)
 			if used := after.TotalAlloc - before.TotalAlloc; used > 2<<20 {
 				t.Errorf("one read took %d bytes for a backlog of %d keys", used, len(want))
 			}
-			if len(e.keys) > 0 || len(e.changes) != 1 || e.changes[0].Through != 13 || m.token != 13 {
-				t.Fatalf("got %d keys, %v and the token %v; want the changes through 13", len(e.keys), e.changes, m.token)
+			if len(e.Exclude) > 0 || len(e.Masked) != 1 || e.Masked[0].Through != 13 || e.Token != 13 {
+				t.Fatalf("got %d keys, %v and the token %v; want the changes through 13", len(e.Exclude), e.Masked, e.Token)
 			}
 
-			ask := protocol.AskChangedKeys{Mirror: e.changes[0].Mirror, From: protocol.KeyPosition{Through: 10}}
+			ask := protocol.AskChangedKeys{Mirror: e.Masked[0].Mirror, From: protocol.KeyPosition{Through: 10}}
 			for ask.From.Through < 14 {
 				var page protocol.ChangedKeys
 				body, err := shared.serve(t.Context(), codec.Marshal(&ask))
@@ -86,7 +88,7 @@ func TestALargeMaskIsNamedAndSentInPages(t *testing.T) {
 			if !slices.Equal(got, want) {
 				t.Errorf("the pages have %d keys, which are not the %d that changed", len(got), len(want))
 			}
-			e.release()
+			e.Release()
 			if _, err := shared.serve(t.Context(), codec.Marshal(&ask)); !errors.Is(err, failure.NotServed) {
 				t.Errorf("after the read had ended: got %v", err)
 			}
@@ -107,12 +109,13 @@ func TestBothSidesOfACountHonourTheSameDeletes(t *testing.T) {
 		mirror.Append(c)
 	}
 	remove(13, 0)
-	s := search{mask: mask{shards: []*growing.Segment{mirror}, frontier: 10, snapshot: 12}}
-	hidden := s.mask.exclusion(new(sharedMirrors))
-	defer hidden.release()
+	at := shardclient.Snapshot{Time: 12, Shards: []*growing.Segment{mirror}}
+	hidden := newReplica(at).Exclude(NewMask(at, testView.Frontier))
+	defer hidden.Release()
 	remove(14, 1)
-	results, err := s.askGrowing(t.Context(), &read.Request{Source: read.Source{From: read.AllRows}, Collector: read.Collector{Count: true}}, hidden, nil, 0, quick)
-	if err != nil || results[0].Count != 2 {
-		t.Errorf("got %+v and %v, want a count of 2", results, err)
+	count := read.Count(nil)
+	got := finishAt(t, at, Read{Request: count, Asked: count.Collector, Through: hidden.Through})
+	if got.Err != nil || got.Count != 2 {
+		t.Errorf("got %+v, want a count of 2", got)
 	}
 }

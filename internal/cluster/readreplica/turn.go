@@ -1,10 +1,11 @@
-package gateway
+package readreplica
 
 import (
 	"context"
 	"runtime"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 )
 
@@ -16,24 +17,15 @@ const (
 	timeSlice = 10 * time.Millisecond
 )
 
-// releaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
-// slow does so early, or a few hundred of them would keep every quick search waiting.
-func (s *search) releaseSlot() {
-	if s.hasSlot {
-		s.hasSlot = false
-		s.g.searches.Release()
-	}
-}
-
-// growingTurn schedules one read of the gateway's growing rows. Slow reads share the slots
-// of Gateway.slowReads round robin, so they use a bounded part of the gateway's cores, and
+// growingTurn schedules one read of growing rows. Slow reads share the slots
+// of Host.slowReads round robin, so they use a bounded part of the process's cores, and
 // a long one cannot hold up a shorter one.
 type growingTurn struct {
-	ctx    context.Context
-	search *search
-	meter  filter.Meter
-	slow   bool
-	since  time.Time // when it took its slot, or zero if it has none
+	ctx   context.Context
+	queue *admission.Queue
+	meter filter.Meter
+	slow  bool
+	since time.Time // when it took its slot, or zero if it has none
 }
 
 // pause is the meter's Pause.
@@ -46,8 +38,7 @@ func (t *growingTurn) pause() error {
 		t.release()
 		runtime.Gosched()
 	}
-	t.search.releaseSlot()
-	if err := t.search.g.slowReads.Acquire(t.ctx, 0); err != nil {
+	if err := t.queue.Acquire(t.ctx, 0); err != nil {
 		return err
 	}
 	t.since = time.Now()
@@ -57,6 +48,6 @@ func (t *growingTurn) pause() error {
 func (t *growingTurn) release() {
 	if !t.since.IsZero() {
 		t.since = time.Time{}
-		t.search.g.slowReads.Release()
+		t.queue.Release()
 	}
 }

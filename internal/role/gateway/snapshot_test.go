@@ -1,15 +1,15 @@
 package gateway
 
 import (
-	"errors"
+	"context"
 	"reflect"
 	"slices"
-	"sync/atomic"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -23,7 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-func TestOnlyOneApproximateStrongSearchStartsEarly(t *testing.T) {
+func TestOnlyOneApproximateSearchStartsBeforeItsSnapshot(t *testing.T) {
 	where, err := filter.Parse("id > 0", shopSchema, nil)
 	must(t, err)
 	for name, c := range map[string]struct {
@@ -32,22 +32,48 @@ func TestOnlyOneApproximateStrongSearchStartsEarly(t *testing.T) {
 		want     bool
 	}{
 		"plain":         {shardclient.Strong, []read.Request{{}}, true},
-		"bounded":       {shardclient.Bounded, []read.Request{{}}, false},
+		"bounded":       {shardclient.Bounded, []read.Request{{}}, true},
 		"two vectors":   {shardclient.Strong, []read.Request{{}, {}}, false},
 		"exact":         {shardclient.Strong, []read.Request{{Source: read.Source{Exact: true}}}, false},
 		"filtered":      {shardclient.Strong, []read.Request{{Filter: where}}, true},
 		"above a floor": {shardclient.Strong, []read.Request{{Source: read.Source{Floor: read.Bound{Set: true}}}}, false},
 	} {
 		q := Query{Freshness: shardclient.Freshness{Level: c.level}, Requests: c.requests}
-		if got := q.startsEarly(); got != c.want {
+		if got := q.isLoneSearch(); got != c.want {
 			t.Errorf("%s: starts early: %v", name, got)
 		}
 	}
 }
 
+// fakeLogs gives every read the same snapshot, or the same error.
+type fakeLogs struct {
+	at        shardclient.Snapshot
+	err       error
+	meanwhile func() // is called during the wait for it, unless nil
+	acquired  int
+}
+
+func (l *fakeLogs) Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error) {
+	l.acquired++
+	if l.meanwhile != nil {
+		l.meanwhile()
+	}
+	return l.at, l.err
+}
+
+func (*fakeLogs) Epoch() catalog.Epoch { return 7 }
+
+// newCollection returns a collection with no views, on a gateway of its own.
+func newCollection(t testing.TB, logs readreplica.Logs) *collection {
+	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}
+	return &collection{g: g, replica: readreplica.NewHost(g.Net).Attach(logs)}
+}
+
 // earlyShop is one search of the shop.
 type earlyShop struct {
 	*collection
+	logs  fakeLogs
+	def   *catalog.Collection
 	view  *heldView
 	query Query
 }
@@ -58,87 +84,81 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	serveShop(t, store, v, vector.L2)
 	cells, err := cellmap.NewCache(store).Open(t.Context(), v.Regions, shopDim, vector.L2)
 	must(t, err)
-	c := &collection{g: &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}}
-	return &earlyShop{c, c.hold(v, &catalog.Collection{Schema: *shopSchema}, cells), Query{
-		Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: slow.patience,
-	}}
+	s := &earlyShop{
+		def:   &catalog.Collection{Schema: *shopSchema, Shards: make([]catalog.Shard, 1)},
+		query: Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: slow.patience},
+	}
+	s.collection = newCollection(t, &s.logs)
+	s.view = s.hold(v, s.def, cells)
+	s.held.Store(&[]*heldView{s.view})
+	return s
 }
 
-func (s *earlyShop) start(t *testing.T, v *heldView) *headStart {
-	s.calibrator = recall.Calibrator{} // so that every search probes the same cells
-	early := search{collection: s.collection, view: v, request: s.query.Requests[0], patience: s.query.patience}
-	return early.startEarly(t.Context(), s.query.target())
-}
-
-// finish answers at the view's frontier, less the rows that have been taken down since.
-func (s *earlyShop) finish(t *testing.T, head *headStart, takenDown ...read.Hit) ([]read.Hit, error) {
+// afterTakedown returns a snapshot at the view's frontier, after which some rows were taken down.
+func (s *earlyShop) afterTakedown(rows ...read.Hit) *snapshot {
 	mirror, takedown := growing.New(s.view.Frontier), &growing.Change{Time: s.view.Frontier + 1}
-	for _, hit := range takenDown {
+	for _, hit := range rows {
 		takedown.Deletes = append(takedown.Deletes, hit.Key)
 	}
 	mirror.Append(takedown)
-	s.calibrator = recall.Calibrator{} // as in start
-	at := shardclient.Snapshot{Time: s.view.Frontier, Shards: []*growing.Segment{mirror}}
-	answer, err := s.answerFrom(t.Context(), s.view, at, s.query, head)
-	if err != nil {
-		return nil, err
-	}
-	return answer.Results[0].Hits, nil
+	return snapshotAt(s.view.Frontier, mirror)
 }
 
-func TestAHeadStart(t *testing.T) {
+// search answers the query. If late is set, it learns its snapshot only from the replica's first reply.
+func (s *earlyShop) search(t *testing.T, at *snapshot, late bool) Answer {
+	s.calibrator = recall.Calibrator{} // so that every search probes the same cells
+	if late {
+		s.logs, at = fakeLogs{at: at.Snapshot}, &snapshot{}
+	}
+	answer, err := s.answer(t.Context(), at, s.query)
+	must(t, err)
+	if late && s.logs.acquired != 1 || s.g.searches.Running() != 0 || answer.Epoch != s.logs.Epoch() {
+		t.Errorf("it took %d snapshots, kept %d slots and reported epoch %d", s.logs.acquired, s.g.searches.Running(), answer.Epoch)
+	}
+	return answer
+}
+
+func TestASearchThatStartsBeforeItsSnapshot(t *testing.T) {
 	s := newEarlyShop(t)
-	t.Run("unfiltered", func(t *testing.T) { testHeadStart(t, s) })
+	t.Run("unfiltered", func(t *testing.T) { testLateSnapshot(t, s) })
 	where, err := filter.Parse("lean > 1", shopSchema, nil)
 	must(t, err)
 	s.query.Requests[0].Filter = where
-	t.Run("filtered", func(t *testing.T) { testHeadStart(t, s) })
+	t.Run("filtered", func(t *testing.T) { testLateSnapshot(t, s) })
 }
 
-func testHeadStart(t *testing.T, s *earlyShop) {
-	want, err := s.finish(t, nil)
-	must(t, err)
+func testLateSnapshot(t *testing.T, s *earlyShop) {
+	want := s.search(t, s.afterTakedown(), false).Results[0].Hits
 
-	t.Run("changes no answer, and keeps no slot", func(t *testing.T) {
-		head := s.start(t, s.view)
-		got, err := s.finish(t, head)
-		if must(t, err); head.nprobe == 0 || len(got) != 10 || !reflect.DeepEqual(got, want) || s.g.searches.Running() != 0 {
-			t.Errorf("at nprobe %v, with %d slots taken: got %v, want %v", head.nprobe, s.g.searches.Running(), got, want)
-		}
-	})
-	t.Run("passes through the mask, and is not used again", func(t *testing.T) {
-		got, err := s.finish(t, s.start(t, s.view), want...)
-		gone := func(hit read.Hit) bool {
-			return slices.ContainsFunc(want, func(w read.Hit) bool { return w.Key == hit.Key })
-		}
-		if must(t, err); len(got) != 10 || slices.ContainsFunc(got, gone) {
-			t.Errorf("got %v, after %v were taken down", got, want)
-		}
-	})
-	t.Run("stands for the first ask of its own view, and of no other", func(t *testing.T) {
-		if _, err := s.finish(t, &headStart{view: s.view, err: admission.ErrTooManySearches}); !errors.Is(err, admission.ErrTooManySearches) {
-			t.Errorf("its failure became %v", err)
-		}
-		got, err := s.finish(t, &headStart{view: &heldView{}, err: admission.ErrTooManySearches})
-		if must(t, err); !reflect.DeepEqual(got, want) {
+	t.Run("has the same answer", func(t *testing.T) {
+		got := s.search(t, s.afterTakedown(), true).Results[0].Hits
+		if len(got) != 10 || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	})
-	t.Run("is not taken by a slow search", func(t *testing.T) {
-		withStrays := s.hold(s.view.View, &catalog.Collection{Schema: *shopSchema}, s.view.atlas)
-		withStrays.strays = withStrays.regions[:1]
-		if head := s.start(t, withStrays); head != nil {
-			t.Errorf("it took %+v", head)
+	t.Run("passes through the mask, and asks again at the same snapshot", func(t *testing.T) {
+		got := s.search(t, s.afterTakedown(want...), true).Results[0].Hits
+		gone := func(hit read.Hit) bool {
+			return slices.ContainsFunc(want, func(w read.Hit) bool { return w.Key == hit.Key })
+		}
+		if len(got) != 10 || slices.ContainsFunc(got, gone) {
+			t.Errorf("got %v, after %v were taken down", got, want)
+		}
+	})
+	t.Run("fails if there is none, and tries no other view", func(t *testing.T) {
+		s.logs = fakeLogs{err: failure.Unavailable.Errorf("a shard has no majority")}
+		s.held.Store(&[]*heldView{s.view, s.view})
+		at := &snapshot{}
+		if _, err := s.answer(t.Context(), at, s.query); err == nil || at.err != s.logs.err || s.logs.acquired != 1 {
+			t.Errorf("got %v and %v, after %d tries", err, at.err, s.logs.acquired)
 		}
 	})
 }
 
 func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 	s := newEarlyShop(t)
-	sealedHits, err := s.finish(t, nil)
-	must(t, err)
+	sealedHits := s.search(t, s.afterTakedown(), false).Results[0].Hits
 	older, query := s.view, s.query.Requests[0].Vector
-	older.grown = make([]atomic.Pointer[growing.Cells], 1)
 	// The newer view has no regions, so any sealed row in an answer comes from the older one.
 	newer := s.hold(&view.View{Number: older.Number + 1, Frontier: older.Frontier + 3}, &catalog.Collection{Schema: *shopSchema}, &cellmap.Atlas{Table: older.atlas.Table})
 	newer.metric = vector.IP // It is searched whole, as after a change of metric.
@@ -146,7 +166,6 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 
 	// answer begins a search in the older view. The writes and the newer view arrive during its barrier.
 	answer := func(t *testing.T, floor hlc.Timestamp, held ...*heldView) Answer {
-		head := s.start(t, older)
 		mirror := growing.New(older.Frontier)
 		write := func(after hlc.Timestamp, key schema.Key, vec []float32) {
 			change := &growing.Change{Time: older.Frontier + after}
@@ -162,8 +181,18 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 		write(4, added, query)
 		write(5, takenDown, nil)
 		mirror.Trim(floor)
-		s.held.Store(&held)
-		got, err := s.answer(t.Context(), shardclient.Snapshot{Time: older.Frontier + 4, Shards: []*growing.Segment{mirror}}, s.query, head)
+		s.held.Store(&[]*heldView{older})
+		s.logs = fakeLogs{at: snapshotAt(older.Frontier+4, mirror).Snapshot, meanwhile: func() {
+			s.held.Store(&held)
+			if !slices.Contains(held, older) {
+				s.replica.DropView(older.growing)
+			}
+		}}
+		at := &snapshot{}
+		got, err := s.answer(t.Context(), at, s.query)
+		if passing(err) { // as Read does
+			got, err = s.answer(t.Context(), at, s.query)
+		}
 		must(t, err)
 		return got
 	}
@@ -178,14 +207,15 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 			t.Errorf("the snapshot is %v and the token %v, over frontier %v", got.Snapshot, got.Token, older.Frontier)
 		}
 	})
-	for name, c := range map[string]struct {
+	for _, c := range []struct {
+		name  string
 		floor hlc.Timestamp
 		held  []*heldView
 	}{
-		"unless those writes have been trimmed": {newer.Frontier, []*heldView{newer, older}},
-		"unless the view has been released":     {older.Frontier, []*heldView{newer}},
+		{"unless those writes have been trimmed", newer.Frontier, []*heldView{newer, older}},
+		{"unless the view has been released", older.Frontier, []*heldView{newer}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(c.name, func(t *testing.T) {
 			hits := answer(t, c.floor, c.held...).Results[0].Hits
 			if len(hits) != 1 || hits[0].Key != added {
 				t.Errorf("got %v, want only the row above the newer view", hits)
