@@ -22,6 +22,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
 - [Where the growing rows are searched](log/growing-rows.md)
 - [The layout of a gateway's growing rows](log/growing-layout.md)
+- [The edit record](log/edit-record.md), a design for partial updates
 
 ## From growing to sealed
 
@@ -39,6 +40,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A panic in one collection](handoff/panics.md)
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
 - [One rule for restores, which never orders two histories](handoff/restore-rule.md)
+- [The region image](handoff/region-image.md), a design for warm restarts and checkpoints
 
 ## Searching
 
@@ -52,6 +54,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A layout for filters: lists by value](search/filter-layout.md), which replaced most of [filtered search, and ranges](search/filters.md)
 - [Get by ID](search/get-by-id.md)
 - [Exact search by error bounds](search/exact-search.md)
+- [A read is a source, a filter, a collector and a projection](search/collector.md)
 - [One order for rows with equal scores](search/equal-scores.md)
 - [Queries with a limit](search/queries-with-a-limit.md)
 - [The query node](search/query-node.md)
@@ -66,6 +69,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## The cluster
 
+- [The read replica's call](cluster/read-replica-call.md)
 - [The object store, and ledgers in it](cluster/object-store.md)
 - [An etcd that can be thrown away](cluster/metadata.md)
 - [Messages between nodes](cluster/transport.md)
