@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/net/auth"
@@ -62,6 +63,7 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 	if err != nil {
 		return err
 	}
+	request.Header.Set(versionHeader, fmt.Sprint(compat.Newest))
 	response, err := c.web.Do(request)
 	if err != nil {
 		return failure.Unavailable.Errorf("%w", err)

@@ -68,6 +68,9 @@ func (s *Server) Handler() http.Handler {
 		mux.HandleFunc("POST "+root+version+"/"+name, func(w http.ResponseWriter, r *http.Request) {
 			out, err := reply{gob.NewEncoder(w)}, failure.NotServed.Errorf("%s is not a gateway", s.Name)
 			if here {
+				err = s.checkCaller(name, r)
+			}
+			if err == nil {
 				err = serve(r.Context(), json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)), out)
 			}
 			end := chunk{End: true}

@@ -3,6 +3,9 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -90,4 +93,22 @@ func (s *Server) raiseClusterVersion(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// versionHeader has the newest cluster version that the caller's program supports. Unversioned releases send none.
+const versionHeader = "Tidewater-Cluster-Version"
+
+// definitionRoutes are those with which a backup, an export, a restore or an import gets or gives a collection's definition.
+var definitionRoutes = []string{"describe", "snapshot", "create"}
+
+// checkCaller refuses to let a program that is older than the cluster copy a collection. It would leave out what it does not know.
+func (s *Server) checkCaller(route string, r *http.Request) error {
+	if !slices.Contains(definitionRoutes, route) {
+		return nil
+	}
+	newest, _ := strconv.Atoi(r.Header.Get(versionHeader))
+	if active := max(s.State.Catalog().ClusterVersion, compat.Oldest); newest < int(active) {
+		return failure.Invalid.Errorf("this program is too old for the cluster, which is at version %d; run the command with the release that the nodes run", active)
+	}
+	return nil
 }
