@@ -2,12 +2,10 @@ package milvus
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"strconv"
-	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -22,28 +20,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// The keys of a collection's Notes.
-const (
-	noteSchema   = "schema"      // as the client declared it
-	noteLevel    = "consistency" // the default level's name
-	noteReleased = "released"    // present between a release and the next load
-	noteIndex    = "index/"      // and then the index's name
-
-	// Each of these is a catalog.Drop. See guardRemoval.
-	noteLastRelease   = "last_release"
-	noteLastIndexDrop = "last_index_drop"
-
-	noteDroppedIndexes = "dropped_indexes" // their digests, with spaces between
-)
-
-// collection is a definition with its notes decoded. It is immutable.
+// collection is a definition with its declared schema decoded. It is immutable.
 type collection struct {
 	*catalog.Collection
 	declared *schemapb.CollectionSchema
 	level    commonpb.ConsistencyLevel
 	created  hlc.Timestamp
-	released bool
-	indexes  map[string]index
 	exact    bool // the vector's index is FLAT, which promises full recall
 
 	fields      []field // as declared, and then the dynamic field
@@ -52,8 +34,7 @@ type collection struct {
 
 // field says where one of a client's fields is in a row.
 type field struct {
-	schema.Field // only its name is set for the vector
-	id           int64
+	schema.Field // only its ID and name are set for the vector
 	dataType     schemapb.DataType
 	attr         int          // its position in Schema.Attrs, or -1
 	fallback     schema.Value // its default value, or null
@@ -101,10 +82,10 @@ func (s *server) collectionByID(ctx context.Context, id int64) (*collection, err
 // readable returns a collection that has not been released.
 func (s *server) readable(ctx context.Context, name string) (*collection, error) {
 	c, err := s.collection(ctx, name)
-	if err == nil && c.released {
+	if err == nil && c.Released {
 		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
 	}
-	if err == nil && c.released {
+	if err == nil && c.Released {
 		return nil, c.errNotLoaded()
 	}
 	return c, err
@@ -187,25 +168,20 @@ func (s *server) explainDrop(ctx context.Context, c *collection, err error) erro
 func newCollection(def *catalog.Collection) (*collection, error) {
 	created, _ := strconv.ParseUint(def.Notes[catalog.NoteCreated], 10, 64)
 	c := &collection{
-		Collection: def, declared: &schemapb.CollectionSchema{}, indexes: make(map[string]index),
-		level:   commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Notes[noteLevel]]),
-		created: hlc.Timestamp(created), released: def.Notes[noteReleased] != "",
+		Collection: def, declared: &schemapb.CollectionSchema{}, created: hlc.Timestamp(created),
+		level: commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Consistency]),
 	}
-	err := protojson.Unmarshal([]byte(def.Notes[noteSchema]), c.declared)
+	err := protojson.Unmarshal([]byte(def.Declared), c.declared)
 	c.declared.Name = def.Name // which differs if it was restored under another
-	for key, note := range def.Notes {
-		if name, ok := strings.CutPrefix(key, noteIndex); ok {
-			var x index
-			err = errors.Join(err, json.Unmarshal([]byte(note), &x))
-			c.indexes[name] = x
-			// An index of type FLAT makes every search exact. It is not the default because an exact search took about
-			// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
-			// may miss a row. journal/search/exact-search.md covers the search, but does not name this type.
-			c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
-		}
+	showProperties(c.declared, def.Properties)
+	for _, x := range def.Indexes {
+		// An index of type FLAT makes every search exact. It is not the default because an exact search took about
+		// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
+		// may miss a row. journal/search/exact-search.md covers the search, but does not name this type.
+		c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
 	}
 	if err = errors.Join(err, c.placeFields()); err != nil {
-		return nil, failure.Unavailable.Errorf("the catalog's notes on collection %q are damaged: %v", def.Name, err)
+		return nil, failure.Unavailable.Errorf("the catalog's definition of collection %q is damaged: %v", def.Name, err)
 	}
 	return c, nil
 }
@@ -213,7 +189,7 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 func (c *collection) placeFields() error {
 	s := &c.Schema
 	for _, declared := range c.declared.Fields {
-		f := field{Field: schema.Field{Name: declared.Name}, id: declared.FieldID, dataType: declared.DataType, attr: s.Attr(declared.Name)}
+		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
 		if f.attr >= 0 {
 			f.Field = s.Attrs[f.attr]
 			f.fallback, _ = defaultOf(declared, f.Field) // checked at creation
@@ -222,8 +198,8 @@ func (c *collection) placeFields() error {
 		}
 		c.fields = append(c.fields, f)
 	}
-	if last := len(s.Attrs) - 1; s.Dynamic {
-		c.fields = append(c.fields, field{Field: s.Attrs[last], id: int64(firstFieldID + len(c.fields)), dataType: schemapb.DataType_JSON, attr: last})
+	if dynamic := s.DynamicAttr(); dynamic >= 0 {
+		c.fields = append(c.fields, field{Field: s.Attrs[dynamic], dataType: schemapb.DataType_JSON, attr: dynamic})
 	}
 	if c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector); c.key == nil || c.vector == nil {
 		return errors.New("the key or the vector is missing")
@@ -248,20 +224,18 @@ func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().Uni
 func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
 	return s.editDefinition(ctx, name, func(c *collection) error {
 		c.Epoch++
-		if err := c.dateRemovals(); err != nil {
-			return err
-		}
+		c.dateRemovals()
 		return edit(c)
 	})
 }
 
-// editDefinition edits the newest definition of a collection, whose notes edit may change in place.
+// editDefinition edits the newest definition of a collection, whose Indexes and LastRemovals edit may change in place.
 func (s *server) editDefinition(ctx context.Context, name string, edit func(*collection) error) error {
 	if _, err := s.collection(ctx, name); err != nil {
 		return err
 	}
 	return s.gateway.Alter(ctx, name, func(def *catalog.Collection) error {
-		def.Notes = maps.Clone(def.Notes)
+		def.Indexes, def.LastRemovals = maps.Collect(maps.All(def.Indexes)), maps.Collect(maps.All(def.LastRemovals)) // copies, never nil
 		c, err := newCollection(def)
 		if err != nil {
 			return err

@@ -12,9 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// firstFieldID is where Milvus starts numbering a collection's fields.
-const firstFieldID = 100
-
 var fieldTypes = map[schemapb.DataType]schema.Type{
 	schemapb.DataType_Bool: schema.Bool, schemapb.DataType_Int8: schema.Int8, schemapb.DataType_Int16: schema.Int16,
 	schemapb.DataType_Int32: schema.Int32, schemapb.DataType_Int64: schema.Int64, schemapb.DataType_Float: schema.Float,
@@ -39,15 +36,15 @@ func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
 	declared.Fields = slices.DeleteFunc(declared.Fields, func(f *schemapb.FieldSchema) bool {
 		return declared.EnableDynamicField && f.IsDynamic && f.Name == schema.DynamicField
 	})
-	for i, f := range declared.Fields {
-		f.FieldID, f.AutoID = int64(firstFieldID+i), f.AutoID || f.IsPrimaryKey && declared.AutoID
+	for _, f := range declared.Fields {
+		f.FieldID, f.AutoID = int64(s.NextFieldID()), f.AutoID || f.IsPrimaryKey && declared.AutoID
 		slices.SortFunc(f.TypeParams, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
 		if err := addField(&s, f); err != nil {
 			return s, err
 		}
 	}
 	if s.Dynamic = declared.EnableDynamicField; s.Dynamic {
-		s.Attrs = append(s.Attrs, schema.Field{Name: schema.DynamicField, Type: schema.JSON, Nullable: true})
+		s.Attrs = append(s.Attrs, schema.Field{ID: s.NextFieldID(), Name: schema.DynamicField, Type: schema.JSON, Nullable: true})
 	}
 	if declared.AutoID, declared.DbName = s.AutoID, ""; s.Dim == 0 {
 		return s, invalid("the schema needs a FloatVector field with a dimension of 1 to %d", schema.MaxDim)
@@ -69,10 +66,10 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 		if f.Nullable || f.DefaultValue.GetData() != nil {
 			return unsupported("a vector field that is nullable or has a default")
 		}
-		s.Vector, s.Dim = f.Name, typeParam(f, "dim")
+		s.VectorID, s.Vector, s.Dim = schema.FieldID(f.FieldID), f.Name, typeParam(f, "dim")
 		return nil
 	}
-	field := schema.Field{Name: f.Name, Type: fieldTypes[f.DataType], Nullable: f.Nullable}
+	field := schema.Field{ID: schema.FieldID(f.FieldID), Name: f.Name, Type: fieldTypes[f.DataType], Nullable: f.Nullable}
 	if field.Type == schema.String {
 		field.MaxLength = typeParam(f, "max_length")
 	}
@@ -152,7 +149,7 @@ func defaultOf(f *schemapb.FieldSchema, field schema.Field) (schema.Value, error
 	case *schemapb.ValueField_BytesData:
 		v = jsonValue(data.BytesData)
 	}
-	if v.Type != valueType(field.Type) {
+	if v.Type != field.Type.ValueType() {
 		return v, invalid("the default value of field %.80q is not of type %v", f.Name, field.Type)
 	}
 	if err := field.CheckNew(v); err != nil {

@@ -44,7 +44,7 @@ func (s *server) deleteWith(ctx context.Context, r *milvuspb.DeleteRequest, opti
 	if err != nil {
 		return nil, err
 	}
-	if options.ban == nil && c.deletesAreBans() {
+	if options.ban == nil && c.Properties.DeletesAreBans {
 		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, "deleted while "+banProperty+" was set")}
 	}
 	result, err := s.deleteRows(ctx, c, call, r, options)
@@ -68,7 +68,7 @@ func (s *server) startedBanning(ctx context.Context, c *collection) (bool, error
 	if errors.Is(err, failure.NotFound) {
 		return false, nil
 	}
-	return err == nil && current.ID == c.ID && current.deletesAreBans(), err
+	return err == nil && current.ID == c.ID && current.Properties.DeletesAreBans, err
 }
 
 // banID returns the ID of the ban that a delete makes. Attempts that are known to be of one call share it.

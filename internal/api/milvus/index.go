@@ -3,11 +3,9 @@ package milvus
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,15 +17,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
-
-// index is what a client asked for. Tidewater indexes every vector in its own
-// way, so only the metric and FLAT change what it does. An index on a scalar field has
-// the query nodes make theirs before the first filter needs it.
-type index struct {
-	Field  string
-	Params map[string]string
-}
 
 // The types of index that change only how fast, or how nearly, a query is answered.
 var (
@@ -52,14 +43,14 @@ func (s *server) createIndexes(ctx context.Context, name string, requests ...*mi
 	request := fmt.Sprintf("create index %q %q %q", name, requests[0].FieldName, requests[0].IndexName)
 	return s.guardAddition(ctx, request, func(attempt addition) error {
 		return s.alter(ctx, name, func(c *collection) error {
-			before := maps.Clone(c.indexes)
-			if err := s.addIndexes(c, requests...); err != nil || len(c.indexes) == len(before) {
+			before := maps.Clone(c.Indexes)
+			if err := s.addIndexes(c, requests...); err != nil || len(c.Indexes) == len(before) {
 				return err
 			}
 			if !c.restoresDroppedIndex(before) {
 				attempt.retry.ResentSince = time.Time{}
 			}
-			return attempt.checkNote(c, noteLastIndexDrop)
+			return attempt.checkLast(c, catalog.IndexDrop)
 		})
 	})
 }
@@ -75,14 +66,14 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 			return err
 		}
 		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
-		if err := c.addIndex(cmp.Or(r.IndexName, r.FieldName), index{Field: r.FieldName, Params: params}); err != nil {
+		if err := c.addIndex(cmp.Or(r.IndexName, r.FieldName), catalog.Index{Field: r.FieldName, Params: params}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *collection) addIndex(name string, x index) (err error) {
+func (c *collection) addIndex(name string, x catalog.Index) (err error) {
 	types := scalarIndexes
 	if x.Field == c.Schema.Vector {
 		// COSINE is what Milvus takes if no metric is named.
@@ -96,35 +87,24 @@ func (c *collection) addIndex(name string, x index) (err error) {
 		return invalid("field %.80q does not exist", x.Field)
 	case !slices.Contains(types, x.Params["index_type"]):
 		return unsupported("the index type %.40q on field %.80q", x.Params["index_type"], x.Field)
-	case len(c.indexes) >= schema.MaxFields:
+	case len(c.Indexes) >= schema.MaxFields:
 		return invalid("a collection can have %d indexes at most", schema.MaxFields)
 	}
-	for otherName, other := range c.indexes {
+	for otherName, other := range c.Indexes {
 		clashes := otherName == name || other.Field == x.Field && x.Field == c.Schema.Vector
 		if same := otherName == name && other.Field == x.Field && maps.Equal(other.Params, x.Params); clashes && !same {
 			return failure.Exists.Errorf("field %q already has a different index, %q; drop it first", other.Field, otherName)
 		}
 	}
-	note, err := json.Marshal(x)
-	c.indexes[name], c.Notes[noteIndex+name] = x, string(note)
-	c.declareIndexed()
-	return err
-}
-
-func (c *collection) declareIndexed() {
-	c.Indexed = nil
-	for _, attr := range c.Schema.Attrs {
-		if len(c.indexNames(attr.Name, "")) > 0 {
-			c.Indexed = append(c.Indexed, attr.Name)
-		}
-	}
+	c.Indexes[name] = x
+	return nil
 }
 
 // indexNames returns, in order, the indexes with that field and name. Either may
 // be empty to match any.
 func (c *collection) indexNames(field, name string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.indexes)), func(other string) bool {
-		return name != "" && name != other || field != "" && field != c.indexes[other].Field
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Indexes)), func(other string) bool {
+		return name != "" && name != other || field != "" && field != c.Indexes[other].Field
 	})
 }
 
@@ -145,34 +125,31 @@ func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) er
 		return nil
 	}
 	c.noteDropped(names[0])
-	delete(c.Notes, noteIndex+names[0])
-	delete(c.indexes, names[0])
-	c.declareIndexed()
-	return attempt.record(c, noteLastIndexDrop)
+	delete(c.Indexes, names[0])
+	return attempt.record(c, catalog.IndexDrop)
 }
 
 // maxDroppedIndexes bounds a collection's list of them. Once it is full, every index counts as listed.
 const maxDroppedIndexes = 64
 
-func (c *collection) indexDigest(name string) string {
-	x := c.indexes[name]
-	return strconv.FormatUint(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", name, x.Field, x.Params)), 36) // fmt sorts a map's keys.
+func (c *collection) indexDigest(name string) uint64 {
+	x := c.Indexes[name]
+	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %q", name, x.Field, x.Params)) // fmt sorts a map's keys.
 }
 
 func (c *collection) wasDropped(name string) bool {
-	dropped := strings.Fields(c.Notes[noteDroppedIndexes])
-	return len(dropped) >= maxDroppedIndexes || slices.Contains(dropped, c.indexDigest(name))
+	return len(c.DroppedIndexes) >= maxDroppedIndexes || slices.Contains(c.DroppedIndexes, c.indexDigest(name))
 }
 
 func (c *collection) noteDropped(name string) {
 	if !c.wasDropped(name) {
-		c.Notes[noteDroppedIndexes] += c.indexDigest(name) + " "
+		c.DroppedIndexes = append(slices.Clip(c.DroppedIndexes), c.indexDigest(name))
 	}
 }
 
 // restoresDroppedIndex reports whether an index that has just been added equals one that was dropped.
-func (c *collection) restoresDroppedIndex(before map[string]index) bool {
-	for name := range c.indexes {
+func (c *collection) restoresDroppedIndex(before map[string]catalog.Index) bool {
+	for name := range c.Indexes {
 		if _, old := before[name]; !old && c.wasDropped(name) {
 			return true
 		}
@@ -202,7 +179,7 @@ func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeInde
 	pending, err := s.gateway.PendingRows(ctx, c.ID)
 	reply := &milvuspb.DescribeIndexResponse{Status: success}
 	for i, name := range names {
-		x := c.indexes[name]
+		x := c.Indexes[name]
 		description := &milvuspb.IndexDescription{
 			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field,
 			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),

@@ -35,18 +35,17 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if err != nil {
 		return nil, err
 	}
-	def := catalog.Collection{Name: r.CollectionName}
+	def := catalog.Collection{Name: r.CollectionName, Consistency: r.ConsistencyLevel.String(), Indexes: map[string]catalog.Index{}}
 	if def.Schema, err = define(declared); err != nil {
 		return nil, err
 	}
-	note, err := protojson.Marshal(declared)
+	def.Properties = takeProperties(declared)
+	text, err := protojson.Marshal(declared)
 	if err != nil {
 		return nil, invalid("the schema: %v", err)
 	}
-	def.Notes = map[string]string{
-		noteSchema: string(note), noteLevel: r.ConsistencyLevel.String(),
-		catalog.NoteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10),
-	}
+	def.Declared = string(text)
+	def.Notes = map[string]string{catalog.NoteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10)}
 	c, err := newCollection(&def)
 	if err == nil {
 		err = s.addIndexes(c, indexes...)
@@ -61,11 +60,11 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 		return success, err
 	}
 	// Creating the same collection twice succeeds, so that it is safe to retry.
+	wanted := c.declared
 	if c, err = s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
-	wanted := &schemapb.CollectionSchema{}
-	if protojson.Unmarshal(note, wanted) != nil || !proto.Equal(c.declared, wanted) ||
+	if !proto.Equal(c.declared, wanted) ||
 		c.level != r.ConsistencyLevel || r.ShardsNum != 0 && int(r.ShardsNum) != len(c.Shards) {
 		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
 	}
@@ -162,7 +161,7 @@ func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollection
 		if err != nil {
 			return nil, err
 		}
-		if len(names) > 0 && !slices.Contains(names, c.Name) || onlyLoaded && c.released {
+		if len(names) > 0 && !slices.Contains(names, c.Name) || onlyLoaded && c.Released {
 			continue
 		}
 		reply.CollectionNames = append(reply.CollectionNames, c.Name)
@@ -187,16 +186,16 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 	if slices.ContainsFunc(r.ResourceGroups, func(name string) bool { return name != "__default_resource_group" }) {
 		return nil, unsupported("a resource group")
 	}
-	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.released {
+	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.Released {
 		return success, err
 	}
 	return success, s.guardAddition(ctx, "load "+r.CollectionName, func(attempt addition) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if !c.released {
+			if !c.Released {
 				return nil
 			}
-			delete(c.Notes, noteReleased)
-			return attempt.checkNote(c, noteLastRelease)
+			c.Released = false
+			return attempt.checkLast(c, catalog.Release)
 		})
 	})
 }
@@ -205,11 +204,11 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 func (s *server) releaseCollection(ctx context.Context, r *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
 	return success, s.guardRemoval(ctx, "release "+r.CollectionName, func(attempt removal) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if c.released {
+			if c.Released {
 				return nil
 			}
-			c.Notes[noteReleased] = "true"
-			return attempt.record(c, noteLastRelease)
+			c.Released = true
+			return attempt.record(c, catalog.Release)
 		})
 	})
 }
@@ -219,7 +218,7 @@ func (s *server) loadingProgress(ctx context.Context, r *milvuspb.GetLoadingProg
 	if err != nil {
 		return nil, err
 	}
-	if c.released {
+	if c.Released {
 		return nil, c.errNotLoaded()
 	}
 	return &milvuspb.GetLoadingProgressResponse{Status: success, Progress: 100, RefreshProgress: 100}, checkScope("", r.PartitionNames...)
@@ -239,7 +238,7 @@ func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest)
 }
 
 func (c *collection) loadState() commonpb.LoadState {
-	if c.released {
+	if c.Released {
 		return commonpb.LoadState_LoadStateNotLoad
 	}
 	return commonpb.LoadState_LoadStateLoaded

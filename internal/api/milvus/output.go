@@ -92,7 +92,7 @@ func (out *output) size(hits int64) int64 {
 func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.FieldData, error) {
 	columns := make([]*schemapb.FieldData, len(out.columns))
 	for i, f := range out.columns {
-		data := &schemapb.FieldData{Type: f.dataType, FieldName: f.Name, FieldId: f.id, IsDynamic: f.dynamic()}
+		data := &schemapb.FieldData{Type: f.dataType, FieldName: f.Name, FieldId: int64(f.ID), IsDynamic: f.dynamic()}
 		columns[i] = data
 		if f == out.vector {
 			data.Field = &schemapb.FieldData_Vectors{Vectors: out.vectorsOf(hits)}

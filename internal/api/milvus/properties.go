@@ -3,21 +3,19 @@ package milvus
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/protobuf/encoding/protojson"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // banProperty makes every delete in a collection a ban, so that a stock SDK's takedown is final. It is off by default because
 // a program that deletes a row and writes it again would fail, and because each ban is kept for ever. Turn it on
 // if every delete is a takedown. See journal/api/bans-api.md.
 const banProperty = "tidewater.deletes_are_bans"
-
-// noteLastBanPropertyDrop is a catalog.Drop, as noteLastRelease is.
-const noteLastBanPropertyDrop = "last_ban_property_drop"
 
 // checkProperties refuses any collection property that is not supported.
 func checkProperties(properties []*commonpb.KeyValuePair) error {
@@ -39,19 +37,22 @@ func banPropertyIn(properties []*commonpb.KeyValuePair) (on, found bool) {
 	return on, found
 }
 
-func (c *collection) deletesAreBans() bool {
-	on, _ := banPropertyIn(c.declared.Properties)
-	return on
+func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
+
+// takeProperties removes the properties that have an effect from a declared schema, and returns them.
+func takeProperties(declared *schemapb.CollectionSchema) catalog.Properties {
+	on, _ := banPropertyIn(declared.Properties)
+	if on {
+		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
+	}
+	return catalog.Properties{DeletesAreBans: on}
 }
 
-func (c *collection) setBanProperty(on bool) error {
-	c.declared.Properties = slices.DeleteFunc(c.declared.Properties, func(p *commonpb.KeyValuePair) bool { return p.Key == banProperty })
-	if on {
-		c.declared.Properties = append(c.declared.Properties, &commonpb.KeyValuePair{Key: banProperty, Value: strconv.FormatBool(on)})
+// showProperties is the reverse of takeProperties.
+func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
+	if p.DeletesAreBans {
+		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}
-	note, err := protojson.Marshal(c.declared)
-	c.Notes[noteSchema] = string(note)
-	return err
 }
 
 // alterCollection sets or drops banProperty. Dropping it is guarded against retries as a release is, and setting it as a load is.
@@ -70,19 +71,17 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	if set && len(r.DeleteKeys) > 0 {
 		return nil, invalid("one call cannot both set and drop a property")
 	}
-	change := func(check func(*collection, string) error) error {
+	change := func(check func(*collection, catalog.Removal) error) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if c.deletesAreBans() == on {
+			if c.Properties.DeletesAreBans == on {
 				return nil
 			}
-			if err := c.setBanProperty(on); err != nil {
-				return err
-			}
-			return check(c, noteLastBanPropertyDrop)
+			c.Properties.DeletesAreBans = on
+			return check(c, catalog.BanPropertyDrop)
 		})
 	}
 	if on {
-		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkNote) })
+		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
 	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
 }

@@ -3,7 +3,6 @@ package milvus
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -87,20 +86,15 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 	return age > transitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.arrived.Add(-age))
 }
 
-// record checks a release or a drop of an index from a definition that is being altered, and keeps it in a note.
-// The note has only the last such call. It stands for all of them, and none is later than the last change.
-func (r removal) record(c *collection, note string) error {
+// record checks a release or a drop of an index from a definition that is being altered, and keeps it there.
+// The definition has only the last such call. It stands for all of them, and none is later than the last change.
+func (r removal) record(c *collection, kind catalog.Removal) error {
 	changed := max(uint64(c.ID), c.ChangedIn)
 	var earlier []catalog.Drop
-	var last catalog.Drop
-	if json.Unmarshal([]byte(c.Notes[note]), &last) == nil {
+	if last, ok := c.LastRemovals[kind]; ok {
 		earlier = []catalog.Drop{{Name: c.Name, Version: changed, Call: last.Call}}
 	}
-	next, err := json.Marshal(catalog.Drop{Call: r.idempotencyKey()})
-	if err != nil {
-		return err
-	}
-	c.Notes[note] = string(next)
+	c.LastRemovals[kind] = catalog.Drop{Call: r.idempotencyKey()}
 	return r.check(changed, earlier)
 }
 
@@ -127,31 +121,22 @@ func (a addition) check(removals []catalog.Drop) error {
 		"if it is still wanted, make a new call", shardclient.ErrSuperseded)
 }
 
-// checkNote is check for the removal in a note of a definition that is being altered.
-func (a addition) checkNote(c *collection, note string) error {
-	var last catalog.Drop
-	if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
+// checkLast is check for the last removal of one kind from a definition that is being altered.
+func (a addition) checkLast(c *collection, kind catalog.Removal) error {
+	last, ok := c.LastRemovals[kind]
+	if !ok {
 		return nil
 	}
 	last.Name = c.Name
 	return a.check([]catalog.Drop{last})
 }
 
-// dateRemovals begins each alteration. A removal's note is written before its version is known, so the next
+// dateRemovals begins each alteration. A removal is recorded before its version is known, so the next
 // alteration of any kind fills that in. Calls that are sent together then do not stop each other.
-func (c *collection) dateRemovals() error {
+func (c *collection) dateRemovals() {
 	changed := max(uint64(c.ID), c.ChangedIn)
-	for _, note := range []string{noteLastRelease, noteLastIndexDrop, noteLastBanPropertyDrop} {
-		var last catalog.Drop
-		if json.Unmarshal([]byte(c.Notes[note]), &last) != nil {
-			continue
-		}
-		last.Version = min(cmp.Or(last.Version, changed), changed) // A restored note has another catalog's version.
-		dated, err := json.Marshal(last)
-		if err != nil {
-			return err
-		}
-		c.Notes[note] = string(dated)
+	for kind, last := range c.LastRemovals {
+		last.Version = min(cmp.Or(last.Version, changed), changed) // A restored one has another catalog's version.
+		c.LastRemovals[kind] = last
 	}
-	return nil
 }

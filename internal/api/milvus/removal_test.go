@@ -103,14 +103,14 @@ func manyNames() []string {
 // Node gives the calls of one millisecond the same identifier and send time.
 func TestOneNodeCallIsNotTakenForAnother(t *testing.T) {
 	_, s := newStub(t)
-	ctx, def := sdkCall(t, s, nodeSDK)(0), &collection{Collection: &catalog.Collection{Notes: map[string]string{}}}
+	ctx, def := sdkCall(t, s, nodeSDK)(0), &collection{Collection: &catalog.Collection{LastRemovals: map[catalog.Removal]catalog.Drop{}}}
 	for _, c := range []struct {
 		request  string
 		repeated bool
 	}{{"drop index a", false}, {"drop index b", false}, {"drop index b", true}} {
 		var verdict error
 		err := s.guardRemoval(ctx, c.request, func(attempt removal) error {
-			verdict = attempt.record(def, noteLastIndexDrop)
+			verdict = attempt.record(def, catalog.IndexDrop)
 			return verdict
 		})
 		if err != nil || errors.Is(verdict, errAlreadyApplied) != c.repeated {
@@ -121,7 +121,7 @@ func TestOneNodeCallIsNotTakenForAnother(t *testing.T) {
 
 func TestARemovalWithARetryIDAppliesOnce(t *testing.T) {
 	_, s := newStub(t)
-	def := &collection{Collection: &catalog.Collection{Notes: map[string]string{}}}
+	def := &collection{Collection: &catalog.Collection{LastRemovals: map[catalog.Removal]catalog.Drop{}}}
 	for _, c := range []struct {
 		id       int
 		repeated bool
@@ -129,7 +129,7 @@ func TestARemovalWithARetryIDAppliesOnce(t *testing.T) {
 		id := fmt.Sprintf("tidewater-retry:%032x:%d", c.id, time.Now().Add(time.Minute).UnixMilli())
 		var verdict error
 		err := s.guardRemoval(metadata.NewIncomingContext(t.Context(), metadata.Pairs("client-request-id", id)), "drop index a", func(attempt removal) error {
-			verdict = attempt.record(def, noteLastIndexDrop)
+			verdict = attempt.record(def, catalog.IndexDrop)
 			return verdict
 		})
 		if err != nil || errors.Is(verdict, errAlreadyApplied) != c.repeated {

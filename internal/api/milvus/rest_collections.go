@@ -47,7 +47,7 @@ func (s *server) restLoadState(ctx context.Context, r struct {
 		return restReply{}, err
 	}
 	state := record{"loadState": c.loadState().String()}
-	if !c.released {
+	if !c.Released {
 		state["loadProgress"] = 100
 	}
 	return restReply{Data: state}, checkScope("", r.PartitionNames...)
@@ -81,7 +81,7 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 func pairRecord(p *commonpb.KeyValuePair) record { return record{"key": p.Key, "value": p.Value} }
 
 func (c *collection) indexRecord(name string) record {
-	x := c.indexes[name]
+	x := c.Indexes[name]
 	return record{"indexName": name, "fieldName": x.Field, "indexType": x.Params["index_type"], "metricType": x.Params["metric_type"]}
 }
 

@@ -138,7 +138,7 @@ func parseVector(text json.RawMessage) (floats []float32, err error) {
 // parseValue reads a value for a scalar field. An integer may come in quotes, for
 // the sake of languages whose numbers are all floats.
 func parseValue(text json.RawMessage, f schema.Field) (v schema.Value, err error) {
-	switch v.Type = valueType(f.Type); v.Type {
+	switch v.Type = f.Type.ValueType(); v.Type {
 	case schema.Bool:
 		var b bool
 		err = json.Unmarshal(text, &b)

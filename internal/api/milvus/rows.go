@@ -65,7 +65,7 @@ func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (rows s
 func (c *collection) sortColumns(given, data []*schemapb.FieldData) error {
 	for _, d := range data {
 		i := slices.IndexFunc(c.fields, func(f field) bool {
-			return f.Name == d.FieldName || d.FieldName == "" && (f.id == d.FieldId || d.IsDynamic && f.dynamic())
+			return f.Name == d.FieldName || d.FieldName == "" && (int64(f.ID) == d.FieldId || d.IsDynamic && f.dynamic())
 		})
 		switch {
 		case i < 0:
@@ -122,15 +122,15 @@ func (c *collection) keys(data *schemapb.FieldData, n int, keyed bool) ([]schema
 
 func (c *collection) attrs(columns []column, n int) ([][]byte, error) {
 	attrs := make([][]byte, n)
-	values := make([]schema.Value, len(columns))
+	values, dynamic := make([]schema.Value, len(c.Schema.Attrs)), c.Schema.DynamicAttr()
 	var all []byte // rows share it, so that there is no allocation for each
 	for i := 0; i < n && len(columns) > 0; i++ {
 		var err error
 		for j := 0; j < len(columns) && err == nil; j++ {
-			values[j], err = columns[j].next(i)
+			values[columns[j].attr], err = columns[j].next(i)
 		}
-		if last := len(values) - 1; err == nil && c.Schema.Dynamic {
-			values[last], err = c.dynamicValue(values[last], i)
+		if err == nil && dynamic >= 0 {
+			values[dynamic], err = c.dynamicValue(values[dynamic], i)
 		}
 		if err != nil {
 			return nil, err

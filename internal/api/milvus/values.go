@@ -14,14 +14,6 @@ func doubleValue(x float64) schema.Value { return schema.Value{Type: schema.Doub
 func stringValue(s string) schema.Value  { return schema.Value{Type: schema.String, Bytes: []byte(s)} }
 func jsonValue(text []byte) schema.Value { return schema.Value{Type: schema.JSON, Bytes: text} }
 
-// valueType returns the type of the values in a field of type t.
-func valueType(t schema.Type) schema.Type {
-	if t >= schema.Int8 && t < schema.Int64 {
-		return schema.Int64
-	}
-	return t
-}
-
 func convert[From, To any](list []From, f func(From) To) []To {
 	converted := make([]To, len(list))
 	for i, x := range list {

@@ -77,7 +77,7 @@ func calculate(op op, a, b schema.Value) (result schema.Value, ok bool) {
 	switch {
 	case a.Null() || b.Null():
 		return schema.Value{}, true
-	case family(a.Type) != schema.Double || family(b.Type) != schema.Double:
+	case a.Type.Family() != schema.Double || b.Type.Family() != schema.Double:
 		return missing, true
 	case !finite(x) || !finite(y) || op.divides() && y == 0 && !isRational(b):
 		return schema.Value{}, true

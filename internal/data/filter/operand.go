@@ -83,12 +83,12 @@ func (p *parser) field(name string) term {
 	case t.attr >= 0:
 		t.typ = s.Attrs[t.attr].Type
 	case s.Dynamic:
-		t.attr, t.typ, t.values = len(s.Attrs)-1, schema.JSON, []schema.Value{text(name)}
+		t.attr, t.typ, t.values = s.DynamicAttr(), schema.JSON, []schema.Value{text(name)}
 	default:
 		p.fail("field %.40q does not exist", name)
 	}
 	if t.typ == schema.JSON {
-		t.op, t.dynamic = opPath, s.Dynamic && t.attr == len(s.Attrs)-1
+		t.op, t.dynamic = opPath, t.attr == s.DynamicAttr()
 	}
 	for p.accept("[") {
 		step := p.constant()

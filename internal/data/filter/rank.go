@@ -28,7 +28,7 @@ const (
 var stringSeed = maphash.MakeSeed()
 
 func rankOf(v schema.Value) Rank {
-	switch family(v.Type) {
+	switch v.Type.Family() {
 	case schema.Double:
 		x := asFloat(v) // which also turns -0 into 0
 		if x != x {
@@ -52,7 +52,7 @@ func rankOf(v schema.Value) Rank {
 // sharesRank reports whether unequal values have v's rank, as large integers do.
 // Two strings do once in 2^52 pairs, which can cost a search a row but never add one.
 func sharesRank(v schema.Value) bool {
-	return family(v.Type) == schema.Double && math.Abs(asFloat(v)) >= 1<<53
+	return v.Type.Family() == schema.Double && math.Abs(asFloat(v)) >= 1<<53
 }
 
 // span is the ranks from low to high, both included.

@@ -258,7 +258,7 @@ func orderTest(n *node) *Test {
 	if !below {
 		operand, bound = bound, operand
 	}
-	if bound.op != opLiteral || family(bound.values[0].Type) != schema.Double {
+	if bound.op != opLiteral || bound.values[0].Type.Family() != schema.Double {
 		return nil
 	}
 	rank := rankOf(bound.values[0])

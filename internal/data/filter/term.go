@@ -36,7 +36,7 @@ func typeOf(v schema.Value) schema.Type {
 	return v.Type
 }
 
-func (t term) isInteger() bool { return t.typ >= schema.Int8 && t.typ <= schema.Int64 }
+func (t term) isInteger() bool { return t.typ.IsInteger() }
 
 func (t term) String() string {
 	if t.name != "" {
@@ -66,7 +66,7 @@ func (p *parser) condition(t term) term {
 }
 
 func (p *parser) comparable(a, b term) {
-	if a.typ != schema.JSON && b.typ != schema.JSON && family(a.typ) != family(b.typ) {
+	if a.typ != schema.JSON && b.typ != schema.JSON && a.typ.Family() != b.typ.Family() {
 		p.fail("cannot compare %v with %v", a, b)
 	}
 	p.checkTruncation(a, b)
@@ -172,7 +172,7 @@ func sortedSet(values []schema.Value) []schema.Value {
 
 func (p *parser) arithmetic(op op, a, b term) term {
 	for _, t := range []term{a, b} {
-		if t.typ != schema.JSON && family(t.typ) != schema.Double {
+		if t.typ != schema.JSON && t.typ.Family() != schema.Double {
 			p.fail("cannot do arithmetic on %v", t)
 		}
 	}

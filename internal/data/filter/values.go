@@ -8,14 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// family maps the types that can be compared with each other to one of them.
-func family(t schema.Type) schema.Type {
-	if t >= schema.Int8 && t <= schema.Double {
-		return schema.Double
-	}
-	return t
-}
-
 // asFloat returns a number of any type. Only one of its two fields is set.
 func asFloat(v schema.Value) float64 { return v.Float + float64(v.Int) }
 
@@ -24,8 +16,8 @@ func compare(a, b schema.Value) int {
 	switch {
 	case a.Type == schema.Int64 && b.Type == schema.Int64:
 		return cmp.Compare(a.Int, b.Int)
-	case family(a.Type) != family(b.Type):
-		return cmp.Compare(family(a.Type), family(b.Type))
+	case a.Type.Family() != b.Type.Family():
+		return cmp.Compare(a.Type.Family(), b.Type.Family())
 	case isRational(a) || isRational(b):
 		if c := cmp.Compare(asFloat(a), asFloat(b)); c != 0 {
 			return c
@@ -53,7 +45,7 @@ func compareMixed(n int64, x float64) int {
 // related applies a comparison. Values of different families, and JSON arrays
 // and objects, are in no relation.
 func related(op op, a, b schema.Value) bool {
-	if family(a.Type) != family(b.Type) || a.Type == schema.JSON {
+	if a.Type.Family() != b.Type.Family() || a.Type == schema.JSON {
 		return false
 	}
 	c := compare(a, b)

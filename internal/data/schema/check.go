@@ -1,10 +1,8 @@
 package schema
 
 import (
-	"encoding/json"
 	"fmt"
-	"math"
-	"unicode/utf8"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 )
@@ -23,25 +21,6 @@ const (
 	MinNorm = 1e-18
 )
 
-// String returns the name by which Milvus clients know t.
-func (t Type) String() string {
-	names := [...]string{"null", "Bool", "Int8", "Int16", "Int32", "Int64", "Float", "Double", "VarChar", "JSON"}
-	if int(t) >= len(names) {
-		return fmt.Sprintf("Type(%d)", uint8(t))
-	}
-	return names[t]
-}
-
-// Attr returns the position in Attrs of the field with that name, or -1.
-func (s *Schema) Attr(name string) int {
-	for i := range s.Attrs {
-		if s.Attrs[i].Name == name {
-			return i
-		}
-	}
-	return -1
-}
-
 // Check says what, if anything, is wrong with a schema.
 func (s *Schema) Check() error {
 	switch {
@@ -56,7 +35,8 @@ func (s *Schema) Check() error {
 	}
 	named := append([]Field{s.Key, {Name: s.Vector}}, s.Attrs...)
 	if s.Dynamic {
-		named = named[:len(named)-1]
+		dynamic := 2 + s.DynamicAttr()
+		named = slices.Delete(named, dynamic, dynamic+1)
 	}
 	seen := make(map[string]bool)
 	for _, f := range named {
@@ -96,29 +76,8 @@ func (f *Field) Check(v Value) error {
 		}
 		return nil
 	}
-	switch f.Type {
-	case Int8, Int16, Int32:
-		if limit := int64(1) << (8<<(f.Type-Int8) - 1); v.Int < -limit || v.Int >= limit {
-			return invalid("%d is out of range for %v", v.Int, f.Type)
-		}
-	case Float, Double:
-		if math.IsNaN(v.Float) || math.IsInf(v.Float, 0) {
-			return invalid("%v is not a finite number", v.Float)
-		}
-	case String:
-		if len(v.Bytes) > f.MaxLength {
-			return invalid("the string's length is %d bytes, over the max_length of %d", len(v.Bytes), f.MaxLength)
-		}
-		if !utf8.Valid(v.Bytes) {
-			return invalid("the string is not UTF-8")
-		}
-	case JSON:
-		if len(v.Bytes) > MaxJSON {
-			return invalid("the JSON's length is %d bytes, over the limit of %d", len(v.Bytes), MaxJSON)
-		}
-		if !json.Valid(v.Bytes) || !utf8.Valid(v.Bytes) {
-			return invalid("the value is not valid JSON")
-		}
+	if check := types[f.Type].check; check != nil {
+		return check(f, v)
 	}
 	return nil
 }

@@ -2,30 +2,21 @@
 // attributes that hold every other field.
 package schema
 
-// Type is the type of a key or an attribute.
-type Type uint8
-
-// The types.
-const (
-	Bool Type = iota + 1
-	Int8
-	Int16
-	Int32
-	Int64
-	Float
-	Double
-	String
-	JSON
-)
-
 // MaxDim is the largest dimension of a vector.
 const MaxDim = 4096
 
+// FieldID identifies a field within its collection, whatever its name or position. Clients see it too.
+type FieldID int64
+
+// FirstFieldID is where the numbering of a collection's fields starts, as in Milvus.
+const FirstFieldID FieldID = 100
+
 // Field is one named column.
 type Field struct {
-	Name      string `json:"Name"`
-	Type      Type   `json:"Type"`
-	MaxLength int    `json:"MaxLength,omitempty"` // of a String, in bytes
+	ID        FieldID `json:"ID"`
+	Name      string  `json:"Name"`
+	Type      Type    `json:"Type"`
+	MaxLength int     `json:"MaxLength,omitempty"` // of a String, in bytes
 	// Nullable lets a row have no value for the field; no gain was measured. It is off unless the client's schema asks
 	// for it, since the schema is the client's to choose. Set it for optional fields. No journal entry discusses the
 	// choice; journal/bugs/bug-018-null-json-field.md shows how filters treat a null.
@@ -38,12 +29,14 @@ type Schema struct {
 	// AutoID spares clients from making unique keys; no gain was measured. It is off unless the client's schema asks
 	// for it, and an insert with auto IDs cannot have a retry ID. Set it only for rows that have no key of their own.
 	// See journal/api/api.md.
-	AutoID bool   `json:"AutoID"` // the gateway chooses the keys
-	Vector string `json:"Vector"`
-	Dim    int    `json:"Dim"`
-	// Attrs are the other fields, in the order in which a row encodes them.
+	AutoID   bool    `json:"AutoID"` // the gateway chooses the keys
+	Vector   string  `json:"Vector"`
+	VectorID FieldID `json:"VectorID"`
+	Dim      int     `json:"Dim"`
+	// Attrs are the other fields, in the order in which a row encodes them. A field keeps its position
+	// for good. A row that ends early has null in the rest, so appending a nullable field changes no stored row.
 	Attrs []Field `json:"Attrs"`
-	// Dynamic says that the last of Attrs is the JSON field DynamicField, which
+	// Dynamic says that one of Attrs is the JSON field DynamicField, which
 	// holds whatever fields the schema does not name.
 	// Rows can then have new fields without a new schema; that gain was not measured. It is off unless the client's
 	// schema asks for it, as the Go client's and REST's quick setup do. A filter matches such a field in about 270 ns,
@@ -53,3 +46,25 @@ type Schema struct {
 
 // DynamicField is the name under which Milvus clients send dynamic fields.
 const DynamicField = "$meta"
+
+// Attr returns the position in Attrs of the field with that name, or -1.
+func (s *Schema) Attr(name string) int {
+	for i := range s.Attrs {
+		if s.Attrs[i].Name == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// DynamicAttr returns the position in Attrs of the dynamic field, or -1.
+func (s *Schema) DynamicAttr() int { return s.Attr(DynamicField) }
+
+// NextFieldID returns the ID for a field that is being added.
+func (s *Schema) NextFieldID() FieldID {
+	last := max(FirstFieldID-1, s.Key.ID, s.VectorID)
+	for _, f := range s.Attrs {
+		last = max(last, f.ID)
+	}
+	return last + 1
+}

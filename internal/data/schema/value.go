@@ -21,23 +21,30 @@ func BoolValue(b bool) Value {
 // Null reports whether there is no value.
 func (v Value) Null() bool { return v.Type == 0 }
 
-// Encode writes v with its type, so that it can be read without the schema.
+// Encode writes v with its type, so that it can be read without the schema. Every type
+// from String on, including those of later releases, is written as a length and that many bytes.
 func (v Value) Encode(w *codec.Writer) {
 	w.Byte(byte(v.Type))
 	switch v.Type {
+	case 0:
 	case Bool, Int64:
 		w.Int(v.Int)
 	case Float:
 		w.Float32(float32(v.Float))
 	case Double:
 		w.Float64(v.Float)
-	case String, JSON:
+	default:
 		w.Bytes(v.Bytes)
 	}
 }
 
-// Decode implements codec.Decoder.
-func (v *Value) Decode(r *codec.Reader) { *v = readValue(r) }
+// Decode implements codec.Decoder. It refuses an unknown type, since its caller means to use the value.
+func (v *Value) Decode(r *codec.Reader) {
+	*v = readValue(r)
+	if v.Type.ValueType() != v.Type {
+		r.FailTooNew("a value has the unknown " + v.Type.String())
+	}
+}
 
 func readValue(r *codec.Reader) Value {
 	v := Value{Type: Type(r.Byte())}
@@ -49,11 +56,11 @@ func readValue(r *codec.Reader) Value {
 		v.Float = float64(r.Float32())
 	case Double:
 		v.Float = r.Float64()
-	case String, JSON:
-		v.Bytes = r.Bytes()
-	default:
+	case Int8, Int16, Int32:
 		r.Fail("unknown type of value")
 		return Value{}
+	default:
+		v.Bytes = r.Bytes()
 	}
 	return v
 }
@@ -72,7 +79,8 @@ func AppendAttrs(dst []byte, values []Value) []byte {
 	return w.Buf
 }
 
-// Attr returns value i of what AppendAttrs wrote. It points into attrs.
+// Attr returns value i of what AppendAttrs wrote. It points into attrs. A value of
+// an unknown type has its Type and its Bytes, so AppendAttrs writes it back unchanged.
 func Attr(attrs []byte, i int) Value {
 	for r := codec.NewReader(attrs); r.Len() > 0; i-- {
 		if v := readValue(r); i == 0 {

@@ -71,20 +71,29 @@ type Collection struct {
 	FormerKeys []string `json:"FormerKeys,omitempty"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric `json:"Metric"`
-	// Indexed names the fields whose scalar indexes are made before a filter needs them.
-	// That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
-	// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
-	// takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
-	// journal/search/filter-layout.md.
-	Indexed []string `json:"Indexed,omitempty"`
-	Shards  []Shard  `json:"Shards"`
-	// Notes holds what the public API must remember and repeat to clients, such
-	// as index names, and how far its auto IDs have got.
+	// Declared is the schema as the client gave it, which the public API repeats to clients. It is Milvus's CollectionSchema, in JSON.
+	Declared string `json:"Declared,omitempty"`
+	// Indexes has the indexes by their names.
+	Indexes map[string]Index `json:"Indexes,omitempty"`
+	// DroppedIndexes has digests of the indexes that were dropped, by which a retry that would bring one back is recognised.
+	DroppedIndexes []uint64 `json:"DroppedIndexes,omitempty"`
+	// Consistency is the name of the default consistency level.
+	Consistency string `json:"Consistency,omitempty"`
+	// Released is set from a release until the next load. Reads are refused meanwhile.
+	Released   bool       `json:"Released,omitempty"`
+	Properties Properties `json:"Properties,omitzero"`
+	// LastRemovals has the last call of each kind that took effect.
+	LastRemovals map[Removal]Drop `json:"LastRemovals,omitempty"`
+	Shards       []Shard          `json:"Shards"`
+	// Notes says when the collection was created, imported and dropped, and how far its auto IDs
+	// have got. An import compares them, as a whole, to recognise a collection's own export.
 	Notes map[string]string `json:"Notes,omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:"Origin,omitempty"`
 	// Copied is no longer used. Stored catalogs may have it.
 	Copied bool `json:"Copied,omitempty"`
+
+	unread error // as in Catalog
 }
 
 // Origin links a restored collection to the others that may hold the same rows.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -88,16 +87,15 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	}
 
 	var r record
-	strict := json.NewDecoder(bytes.NewReader(data))
-	if head.Format == format { // In the earlier format, an unknown field is one that has been retired.
-		strict.DisallowUnknownFields()
+	unread, err := unmarshal(data, &r)
+	if err != nil {
+		return nil, fmt.Errorf("catalog %d: %w", version, err)
 	}
-	unread := strict.Decode(&r)
-	if unread != nil {
-		r = record{}
-		if err := json.Unmarshal(data, &r); err != nil {
-			return nil, fmt.Errorf("catalog %d: %w", version, err)
-		}
+	for _, def := range r.Collections {
+		unread = cmp.Or(unread, def.unread)
+	}
+	if head.Format == unversionedFormat {
+		unread = nil // Its unknown fields are ones that have been retired.
 	}
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,

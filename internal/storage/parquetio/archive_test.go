@@ -87,7 +87,7 @@ func TestAFileFromElsewhere(t *testing.T) {
 	}
 	refused(`row 1: field "vector" has dimension 2`, row{Vector: []float64{1}})
 	refused(`row 1: field "vector"`, row{Vector: []float64{1, math.NaN()}})
-	refused("has version 2", good, parquet.KeyValueMetadata(versionKey, "2"))
+	refused("has version 3", good, parquet.KeyValueMetadata(versionKey, "3"))
 	s.Dynamic, s.Attrs = false, nil
 	refused(`no field "colour"`, good)
 }

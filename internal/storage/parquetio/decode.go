@@ -106,7 +106,7 @@ func keepsMeaning(kind string, field *schema.Field) bool {
 		return field != nil
 	case "DATE", "TIME", "TIMESTAMP":
 		// Only a declared integer field says that a count of the file's unit is wanted.
-		return field != nil && field.Type >= schema.Int8 && field.Type <= schema.Int64
+		return field != nil && field.Type.IsInteger()
 	}
 	return false
 }
@@ -190,7 +190,7 @@ func convert(plain any, to schema.Type) (schema.Value, error) {
 			return schema.BoolValue(x), nil
 		}
 	case int64:
-		if to >= schema.Int8 && to <= schema.Int64 {
+		if to.IsInteger() {
 			return schema.Value{Type: schema.Int64, Int: x}, nil
 		}
 		if to == schema.Float || to == schema.Double {
@@ -223,7 +223,7 @@ func (d *decoder) check() error {
 		return fmt.Errorf("field %q: %w", s.Key.Name, err)
 	}
 	if s.Dynamic {
-		if err := d.gather(&d.attrs[len(d.attrs)-1]); err != nil {
+		if err := d.gather(&d.attrs[s.DynamicAttr()]); err != nil {
 			return fmt.Errorf("the dynamic fields: %w", err)
 		}
 	}

@@ -41,8 +41,8 @@ func Open(r io.ReaderAt, size int64) (_ *File, err error) {
 	f.verify = sync.OnceValue(func() error { return verifyPages(file) })
 	if v, ours := file.Lookup(versionKey); !ours {
 		return f, nil
-	} else if v != version {
-		return nil, fmt.Errorf("the file has version %s, and this program reads only %s", v, version)
+	} else if v != version && v != firstVersion {
+		return nil, fmt.Errorf("the file has version %s, and this program reads only up to %s", v, version)
 	}
 	text, _ := file.Lookup(collectionKey)
 	return f, json.Unmarshal([]byte(text), &f.Collection)

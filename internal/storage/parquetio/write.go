@@ -19,7 +19,8 @@ import (
 const (
 	versionKey    = "tidewater.version"
 	collectionKey = "tidewater.collection"
-	version       = "1"
+	// Version 1 kept most of the definition in its notes. See catalog.Collection.UnmarshalJSON.
+	firstVersion, version = "1", "2"
 )
 
 var nodes = map[schema.Type]parquet.Node{

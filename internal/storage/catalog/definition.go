@@ -1,0 +1,42 @@
+package catalog
+
+// Index is an index that a client asked for. Tidewater indexes every vector in its own way,
+// so on the vector field only the metric and the type FLAT change what it does.
+type Index struct {
+	// Field is the name of a field, or of a member of the dynamic field.
+	Field  string            `json:"Field"`
+	Params map[string]string `json:"Params"`
+}
+
+// Properties are the settings of a collection that clients can alter.
+type Properties struct {
+	// DeletesAreBans makes every delete a ban.
+	DeletesAreBans bool `json:"DeletesAreBans,omitempty"`
+}
+
+// Removal is a kind of call that takes something from a collection, and that a late retry must neither repeat nor undo.
+type Removal string
+
+// The removals. Their names are stored.
+const (
+	Release         Removal = "last_release"
+	IndexDrop       Removal = "last_index_drop"
+	BanPropertyDrop Removal = "last_ban_property_drop"
+)
+
+// IndexedFields names the fields whose scalar indexes are made before a filter needs them.
+// That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
+// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
+// takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
+// journal/search/filter-layout.md.
+func (c *Collection) IndexedFields() (names []string) {
+	for _, attr := range c.Schema.Attrs {
+		for _, index := range c.Indexes {
+			if index.Field == attr.Name {
+				names = append(names, attr.Name)
+				break
+			}
+		}
+	}
+	return names
+}
