@@ -58,6 +58,9 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 	if err == nil || released.Written > 0 {
 		say(cmd, "Released %d rows to %s.", released.Written, job.Collection)
 	}
+	if released.Banned > 0 {
+		say(cmd, "%d rows were not released, because their keys are banned.", released.Banned)
+	}
 	if released.Changed > 0 {
 		say(cmd, "%d rows were not released, because their keys have been written or deleted since the restore.", released.Changed)
 	}

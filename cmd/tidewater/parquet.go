@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 )
 
@@ -70,13 +71,20 @@ func importCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		done, err := job.Import(cmd.Context(), file, skip)
+		banned := int64(0)
+		done, err := job.Import(cmd.Context(), file, skip, func(key schema.Key) {
+			banned++
+			say(cmd, "Left out the row with the banned key %v.", key)
+		})
 		if err != nil && done.Rows > 0 && !errors.Is(err, backup.ErrFileChanged) {
 			return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
 		} else if err != nil {
 			return err
 		}
-		say(cmd, "Imported %d rows.", done.Rows-skip.Rows)
+		say(cmd, "Imported %d rows.", done.Rows-skip.Rows-banned)
+		if banned > 0 {
+			say(cmd, "Left out %d more, whose keys are banned.", banned)
+		}
 		if skip.Rows > 0 && !skip.Checked() {
 			say(cmd, "Left out the first %d, without checking that they were ever imported.", skip.Rows)
 		}

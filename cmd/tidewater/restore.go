@@ -18,10 +18,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// heldStatus is the exit status of a restore that has opened its collection, but holds rows for other collections' deletes.
+// heldStatus is the exit status of a restore that has opened its collection, but leaves rows out for other collections' deletes or bans.
 const heldStatus = 3
 
-var errHeldForOthers = errors.New("rows are held for deletes that were made in other collections")
+var errHeldForOthers = errors.New("rows are left out for deletes or bans that were made in other collections")
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -48,13 +48,16 @@ func restoreCommand() *cobra.Command {
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	held := addHeldFlags(cmd)
 	transfer(cmd, func(job backup.Job, place string) error {
-		target, err := job.Gateway.Describe(cmd.Context(), cmp.Or(*as, job.Collection))
-		if err == nil && target.CatchingUp() && target.Origin.CatchUp.Name == job.Collection && !*dry && !held.given() {
-			return resumeRestore(cmd, job.Gateway, target, *accepted)
-		}
 		store, err := blob.Open(place)
 		if err != nil {
 			return err
+		}
+		target, err := job.Gateway.Describe(cmd.Context(), cmp.Or(*as, job.Collection))
+		if err == nil && target.CatchingUp() && target.Origin.CatchUp.Name == job.Collection && !*dry && !held.given() {
+			if err := job.ResumeBans(cmd.Context(), store, target); err != nil {
+				return err
+			}
+			return resumeRestore(cmd, job.Gateway, target, *accepted)
 		}
 		backups, unreadable, err := backup.List(cmd.Context(), store, job.Collection)
 		if err != nil {
@@ -105,14 +108,14 @@ func restore(cmd *cobra.Command, job backup.Job, plan *backup.Plan) error {
 		if plan.Uncounted != nil {
 			say(cmd, "WARNING: the rows that were deleted as %s opened are left out, but are neither counted nor listed as held: %v.", job.Collection, plan.Uncounted)
 		}
-		say(cmd, "Restored %s. Of the backup's %d rows, %d were restored, %d are held and %d are banned.", job.Collection, plan.Rows, plan.Restored(), plan.Held.Total(), 0)
+		say(cmd, "Restored %s. Of the backup's %d rows, %d were restored, %d are held and %d are banned.", job.Collection, plan.Rows, plan.Restored(), plan.Held.Total(), plan.Banned)
 		reach = "do not"
 	}
 	for _, name := range slices.Sorted(maps.Keys(plan.ReplayedThrough)) {
 		say(cmd, "Deletes in %s after %s %s reach %s.", name, when(plan.ReplayedThrough[name]), reach, job.Collection)
 	}
-	if err == nil && plan.Held.ForOthers > 0 {
-		return fmt.Errorf("%s is open, but %d %w; release them unless those were takedowns", job.Collection, plan.Held.ForOthers, errHeldForOthers)
+	if rows := plan.Held.ForOthers + plan.BannedByOthers; err == nil && rows > 0 {
+		return fmt.Errorf("%s is open, but %d %w; release them unless those were takedowns", job.Collection, rows, errHeldForOthers)
 	}
 	return err
 }
@@ -169,6 +172,13 @@ func chooseBackup(backups []*backup.Manifest, unreadable map[string]error, name 
 
 func describe(cmd *cobra.Command, p *backup.Plan) {
 	say(cmd, "Backup %s has %d rows, of which %d were deleted since and are left out.", p.Name(), p.Rows, p.Held.TakenDown)
+	if p.Banned > 0 {
+		say(cmd, "%d more are banned, and are left out.", p.Banned)
+	}
+	if p.BannedByOthers > 0 {
+		say(cmd, "WARNING: %d of those were banned only in a related collection of another name. The new collection takes over those bans. "+
+			"If they were a test's, lift them there with 'tidewater unban', and then release the rows.", p.BannedByOthers)
+	}
 	describeDoubts(cmd, p)
 	if p.Until != hlc.Max {
 		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))

@@ -66,3 +66,12 @@ Only 4 of those were in histories with no rollback. The real rule is stricter on
 
 Status 3 means that rows are held only for deletes under neither the backup's name nor the target's. Refusing such a restore was considered, but an outage is the wrong time to sort a test's deletes from takedowns, and a release can follow.
 A delete under the target's own name gives a warning and status 0, since those clients have already seen that row go.
+
+## Bans
+
+Bans are kept by name, and the first plan was to merge the ledger of every related name into the target's. Two stories, thought through before it was built, ruled that out.
+
+- A name such as `staging` serves the drills of several collections, and its ledger gathers all their bans. A restore of one would then ban, for good, the keys of another. So a ban records the root of the collection in which it was made, and only those of the backup's root are taken from a third name.
+- A lift in a test copy has the ID of the real ban, and would lift it in production. So a third name gives only its bans in force, and no lifts.
+
+A staging copy whose deletes are bans is the emptied copy again. Those bans count, since a ban is final, but the restore exits with 3.

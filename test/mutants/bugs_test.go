@@ -128,7 +128,7 @@ var bugs = []bug{
 	{11, "ignore the Go SDK's retry header", "every-workload", in("api/milvus/retry.go", "if call.retries > 0 {", "if false {")},
 	{11, "take every pymilvus call for a new one", "every-workload", in("api/milvus/retry.go", "	case pythonSDK:", "	case sdks:")},
 	{11, "ignore how long a request was delayed", "every-workload", in("api/milvus/retry.go", "call.sendTime = cmp.Or(millis(sendTime), retryIDMade(ctx))", "")},
-	{11, "apply no delete made during a restore", "every-workload", in("api/backup/restore.go", "keys = append(keys, r.key)", "keys = nil")},
+	{11, "apply no delete made during a restore", "every-workload", in("api/backup/restore.go", "return deletes.add(ctx, r.key)", "return nil")},
 	{2, "delete by filter whatever has changed", "every-workload", in("role/stream/shard/condition.go", "if !state.changed {", "if true {")},
 	{7, "take a new snapshot for each page", "every-workload", in("role/gateway/iterator.go", "if q.pinned == 0 {", "if true {")},
 	{6, "hide no later delete from an iterator", "every-workload", in("role/gateway/pins.go", "if len(c.Deletes) == 0 {", "if true {")},

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -53,9 +55,24 @@ func (s *Server) banNames(ctx context.Context, _ struct{}, out reply) error {
 }
 
 // BansOf returns the bans and lifts that the cluster has under a name.
-func (c Client) BansOf(name string) ban.Source {
+func (c Client) BansOf(name string) ban.Source { return c.exportedBans(exportRequest{Name: name}) }
+
+// ReachableBansOf is BansOf, except that it returns just the sealed ones if the collection's logs do not answer.
+func (c Client) ReachableBansOf(name string) ban.Source {
+	return c.exportedBans(exportRequest{Name: name, OrSealed: true})
+}
+
+type exportRequest struct {
+	Name     string
+	OrSealed bool
+}
+
+// stalledAfter outlasts a failover.
+const stalledAfter = 5 * time.Second
+
+func (c Client) exportedBans(request exportRequest) ban.Source {
 	return func(ctx context.Context, visit func([]ban.Record) error) error {
-		return c.call(ctx, "export-bans", name, nil, func(next chunk) error {
+		return c.call(ctx, "export-bans", request, nil, func(next chunk) error {
 			records, err := decodeRecords(next.Data)
 			if err != nil {
 				return err
@@ -65,9 +82,15 @@ func (c Client) BansOf(name string) ban.Source {
 	}
 }
 
-func (s *Server) exportBans(ctx context.Context, name string, out reply) error {
-	snapshot, err := s.Gateway.Bans(ctx, name)
-	if err != nil {
+func (s *Server) exportBans(ctx context.Context, r exportRequest, out reply) error {
+	timeout := writePatience
+	if r.OrSealed {
+		timeout = stalledAfter
+	}
+	logs, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	snapshot, err := s.Gateway.Bans(logs, r.Name)
+	if err != nil && (!r.OrSealed || errors.Is(err, failure.Invalid)) {
 		return err
 	}
 	return snapshot.Each(ctx, func(records []ban.Record) error {
@@ -82,19 +105,12 @@ func (s *Server) exportBans(ctx context.Context, name string, out reply) error {
 
 // SaveBans gives a place the records that it lacks of those that the cluster has under a name, and returns how many there were.
 func (c Client) SaveBans(ctx context.Context, name string, place blob.Store) (int, error) {
-	saved := ban.NewLedger(place, name)
-	return ban.Copy(ctx, []ban.Source{c.BansOf(name)}, saved.Source(), func(records []ban.Record) error { return saved.AddAndCompact(ctx, records) })
+	return ban.NewLedger(place, name).Save(ctx, c.BansOf(name))
 }
 
-// LoadBans gives a collection that has no rows yet the records under some names, from both a place and the cluster.
-func (c Client) LoadBans(ctx context.Context, def *catalog.Collection, place blob.Store, names ...string) error {
-	var sources []ban.Source
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		sources = append(sources, ban.NewLedger(place, name).Source())
-		if name != def.Name {
-			sources = append(sources, c.BansOf(name))
-		}
-	}
+// LoadBans gives a collection that is being restored the records that it lacks of some sources.
+// It deletes no row.
+func (c Client) LoadBans(ctx context.Context, def *catalog.Collection, sources ...ban.Source) error {
 	_, err := c.copyBans(ctx, importRequest{Collection: def.Name, Empty: def.ID}, sources)
 	return err
 }

@@ -115,7 +115,7 @@ type releaseRequest struct {
 }
 
 // Release writes held rows to a restored collection, unless their keys have changed after a time that Changes returned.
-// It returns the keys that have, or may have.
+// It returns the keys that have, or may have. It fails if a key is banned.
 func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp) (skipped []schema.Key, err error) {
 	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince}, &skipped, nil)
 	return skipped, err

@@ -78,12 +78,8 @@ const (
 // Write upserts rows, which must be valid. If def is that of a collection being
 // restored, the write counts as the restore's own. Any other fails if it is held
 // up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
-func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
-	return c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), Rows: codec.Marshal(rows)}, new([]schema.Key))
-}
-
-// WriteUnbanned is Write, except that it leaves out the rows whose keys are banned, and returns the key of each.
-func (c Client) WriteUnbanned(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
+// It leaves out the rows whose keys are banned, and returns the key of each.
+func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
 	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, Rows: codec.Marshal(rows)}, &banned)
 	return banned, err
 }

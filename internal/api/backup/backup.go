@@ -76,6 +76,9 @@ func (j Job) backupOnce(ctx context.Context, store blob.Store) (*Manifest, error
 	if err := d.recordDeletes(ctx, &keys); err != nil {
 		return nil, err
 	}
+	if err := j.saveBans(ctx, d.Manifest, store); err != nil {
+		return nil, err
+	}
 	return d.Manifest, d.commit(ctx, store)
 }
 
@@ -163,6 +166,9 @@ func (d *draft) recordDeletes(ctx context.Context, keys *keySorter) error {
 	}
 	if d.Collection.Origin != nil {
 		_, err = readSettled(ctx, d.records, d.Collection.ID, func(x deletion) error {
+			if x.flags.has(banned) {
+				return nil
+			}
 			if x.flags.has(held | applied) {
 				x.flags = known | applied // A row that was held has since been released, or written anew.
 			} else {

@@ -224,7 +224,8 @@ func (c *fakeCluster) restore(m *Manifest, target string, ignore ...string) outc
 	c.check(err)
 	p := newPlan(c, c.place, m, keys, target, Options{Until: hlc.Max, Ignore: ignore})
 	defer p.Close()
-	c.check(p.decide(c.t.Context()))
+	c.check(p.readDeletes(c.t.Context()))
+	c.check(p.holdRows())
 	o := outcome{Plan: p}
 	for _, gap := range p.Gaps {
 		o.gapsIn = append(o.gapsIn, gap.Name)
@@ -234,7 +235,7 @@ func (c *fakeCluster) restore(m *Manifest, target string, ignore ...string) outc
 	x.def.Notes, x.def.Origin = m.Collection.Notes, p.origin()
 	x.def.Origin.Phase, x.def.Origin.Opened = catalog.RestoreDone, c.tick()
 	for number, key := range model.keys {
-		if p.heldRows.has(uint64(number)) {
+		if p.leftOut.has(uint64(number)) {
 			o.held = append(o.held, key)
 		} else {
 			x.rows[key] = true

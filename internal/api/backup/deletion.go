@@ -45,6 +45,8 @@ const (
 	held
 	// released means that an operator has since had the row written to the restored collection.
 	released
+	// banned marks an entry that is no delete. It says that a restore left the row out because its key was banned.
+	banned
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }

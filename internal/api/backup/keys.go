@@ -64,10 +64,18 @@ func (x *keyIndex) find(digest takedown.Digest) (r row, found bool, err error) {
 	if record == nil {
 		return row{}, false, err
 	}
-	in := codec.NewReader(record[len(digest):])
+	return decodeRow(record), true, nil
+}
+
+func (x *keyIndex) each(visit func(row) error) error {
+	return x.table.Each(func(record []byte) error { return visit(decodeRow(record)) })
+}
+
+func decodeRow(record []byte) (r row) {
+	in := codec.NewReader(record[len(takedown.Digest{}):])
 	r.number = in.Uint()
 	r.key.Decode(in)
-	return r, true, in.Finish()
+	return r
 }
 
 func (x *keyIndex) close() { x.table.Close() }

@@ -142,7 +142,7 @@ func (m *Manifest) readRows(ctx context.Context, store blob.Store, visit func(*s
 		}
 		file, err := parquetio.Open(bytes.NewReader(data), int64(len(data)))
 		if err == nil {
-			err = file.Read(&m.Collection.Schema, 0, visit)
+			err = file.Read(&m.Collection.Schema, visit)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", m.path(part.Name), err)

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -36,6 +37,9 @@ type Plan struct {
 	Options
 	// Held grows during the restore, by the rows that are deleted meanwhile.
 	Held Held
+	// Banned counts the rows whose keys are banned. They are not among Held. BannedByOthers
+	// counts those of them that are banned under neither the backup's name nor the target's.
+	Banned, BannedByOthers int64
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []admin.Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
@@ -44,15 +48,16 @@ type Plan struct {
 	// Uncounted, unless nil, says why Held and the stored list may lack the rows that were deleted as the collection opened.
 	Uncounted error
 
-	records  records
-	store    blob.Store
-	backups  []*Manifest // the related ones in store, oldest first
-	target   string
-	cluster  string // that the target will be in
-	sources  sources
-	keys     *keyIndex
-	deletes  *deleteSet // those that have been read, and are not in the target's list yet
-	heldRows rowSet
+	records records
+	store   blob.Store
+	backups []*Manifest // the related ones in store, oldest first
+	target  string
+	cluster string // that the target will be in
+	sources sources
+	keys    *keyIndex
+	deletes *deleteSet   // those that have been read, and are not in the target's list yet
+	leftOut rowSet       // held or banned
+	refused []schema.Key // by the target, as banned, during the load
 }
 
 // Close frees the plan's temporary files.
@@ -62,7 +67,7 @@ func (p *Plan) Close() {
 }
 
 // Restored returns how many of the backup's rows are not left out.
-func (p *Plan) Restored() int64 { return p.Rows - p.Held.Total() }
+func (p *Plan) Restored() int64 { return p.Rows - p.Held.Total() - p.Banned }
 
 // Plan reads all of a backup, and works out which of its rows a restore must hold. It learns
 // of the related collections' deletes from the other backups in store, and from the cluster.
@@ -81,7 +86,14 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 		return nil, err
 	}
 	p := newPlan(j.Gateway, store, backup, keys, j.Collection, options)
-	if err := p.decide(ctx); err != nil {
+	err = p.readDeletes(ctx)
+	if err == nil {
+		err = j.eachBanned(ctx, p, p.leaveBanned)
+	}
+	if err == nil {
+		err = p.holdRows()
+	}
+	if err != nil {
 		p.Close()
 		return nil, err
 	}
@@ -91,7 +103,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 func newPlan(records records, store blob.Store, backup *Manifest, keys *keyIndex, target string, options Options) *Plan {
 	return &Plan{
 		Manifest: backup, Options: options, Held: Held{InDoubt: map[string]int64{}},
-		records: records, store: store, target: target, keys: keys, deletes: newDeleteSet(keys), heldRows: newRowSet(keys.rows),
+		records: records, store: store, target: target, keys: keys, deletes: newDeleteSet(keys), leftOut: newRowSet(keys.rows),
 	}
 }
 
@@ -108,11 +120,8 @@ func (m *Manifest) indexKeys(ctx context.Context, store blob.Store) (*keyIndex, 
 	return keys.index()
 }
 
-// decide sets Held and Gaps.
-func (p *Plan) decide(ctx context.Context) error {
-	if err := p.readDeletes(ctx); err != nil {
-		return err
-	}
+// holdRows sets Held.
+func (p *Plan) holdRows() error {
 	return p.eachSettled(func(r row, deletions []deletion) error {
 		p.hold(r, deletions)
 		return nil

@@ -36,7 +36,7 @@ func listHeld(visit func(HeldRow)) func(row, []deletion) error {
 				result.Deletes = append(result.Deletes, Delete{x.in.cluster, x.in.name, x.time})
 			}
 		}
-		if len(result.Deletes) > 0 && !anyHas(deletions, released) {
+		if len(result.Deletes) > 0 && !anyHas(deletions, released|banned) {
 			visit(result)
 		}
 		return nil
@@ -117,6 +117,8 @@ type Released struct {
 	Written int64
 	// Changed rows are not: since the restore, their keys have been written or deleted there, or deleted in a related collection.
 	Changed int64
+	// Banned rows are not either.
+	Banned int64
 }
 
 // Release writes the chosen rows to the collection. It may be repeated after an error, and uses up the list.
@@ -125,10 +127,18 @@ func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error)
 	if err := l.plan.readDeletes(ctx); err != nil {
 		return Released{}, err
 	}
-	if err := r.choose(choice); err != nil {
+	bannedRows := newRowSet(l.plan.Rows)
+	err := Job{Gateway: l.gateway}.eachBanned(ctx, l.plan, func(row row, _ bool) error {
+		bannedRows.add(row.number)
+		return nil
+	})
+	if err != nil {
 		return Released{}, err
 	}
-	err := r.writePending(ctx)
+	if err := r.choose(choice, bannedRows); err != nil {
+		return Released{}, err
+	}
+	err = r.writePending(ctx)
 	return r.Released, errors.Join(err, r.markWritten(ctx))
 }
 
@@ -149,7 +159,7 @@ type release struct {
 	checked hlc.Timestamp
 }
 
-func (r *release) choose(choice Choice) error {
+func (r *release) choose(choice Choice, bannedRows rowSet) error {
 	unseen := map[schema.Key]bool{}
 	for _, key := range choice.Keys {
 		unseen[key] = true
@@ -159,10 +169,10 @@ func (r *release) choose(choice Choice) error {
 		return slices.Contains(choice.DeletedIn, x.in.name) && !r.plan.isTakedownSince(x)
 	}
 	err := r.plan.deletes.each(func(row row, deletions []deletion) error {
-		if !anyHas(deletions, held) {
+		if !anyHas(deletions, held|banned) {
 			return nil
 		}
-		byName, deletedSince := true, false
+		byName, deletedSince := anyHas(deletions, held), false
 		for _, x := range deletions {
 			if disregarded(x) {
 				unseenNames = slices.DeleteFunc(unseenNames, func(name string) bool { return name == x.in.name && x.flags.has(held) })
@@ -172,6 +182,8 @@ func (r *release) choose(choice Choice) error {
 			deletedSince = deletedSince || !x.flags.has(settled|known)
 		}
 		switch chosen := byName || unseen[row.key]; {
+		case chosen && bannedRows.has(row.number):
+			r.Banned++
 		case chosen && deletedSince:
 			r.Changed++
 		case chosen:

@@ -36,12 +36,9 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 	if err != nil {
 		return err
 	}
-	err = j.storeSettled(ctx, def, p)
-	if err == nil {
-		err = j.loadKept(ctx, def, p)
-	}
-	if err == nil {
-		err = j.finish(ctx, def, p)
+	steps := []func(context.Context, *catalog.Collection, *Plan) error{j.installBans, j.storeSettled, j.loadKept, j.catchUpBans, j.finish, j.importLastBans}
+	for i := 0; i < len(steps) && err == nil; i++ {
+		err = steps[i](ctx, def, p)
 	}
 	if err == nil {
 		return nil
@@ -50,7 +47,7 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 		now, unknown := j.Gateway.Describe(ctx, j.Collection)
 		if !errors.Is(unknown, failure.NotFound) && (unknown != nil || now.ID == def.ID && !now.Restoring()) {
 			return fmt.Errorf("%w; unless 'tidewater status' shows collection %q as RESTORING, it has opened with all its rows: "+
-				"repeat in it the deletes made after the times above", err, j.Collection)
+				"repeat in it the bans made during the restore, and the deletes made after the times above", err, j.Collection)
 		}
 		p.ReplayedThrough = nil
 	}
@@ -75,21 +72,38 @@ func (j Job) storeSettled(ctx context.Context, def *catalog.Collection, p *Plan)
 
 // deleteHeld deletes from the target the loaded rows that the deletes which have just been read hold.
 func (j Job) deleteHeld(ctx context.Context, def *catalog.Collection, p *Plan) error {
-	var keys []schema.Key
+	deletes := deleter{gateway: j.Gateway, def: def}
 	err := p.eachSettled(func(r row, deletions []deletion) error {
-		if anyHas(deletions, held) && !p.heldRows.has(r.number) {
-			keys = append(keys, r.key)
-		}
-		if len(keys) < deletesAtOnce {
+		if !anyHas(deletions, held) || p.leftOut.has(r.number) {
 			return nil
 		}
-		defer func() { keys = keys[:0] }()
-		return j.Gateway.Delete(ctx, def, keys)
+		return deletes.add(ctx, r.key)
 	})
 	if err != nil {
 		return err
 	}
-	return j.Gateway.Delete(ctx, def, keys)
+	return deletes.flush(ctx)
+}
+
+// deleter deletes, in batches, rows that a restore has loaded.
+type deleter struct {
+	gateway admin.Client
+	def     *catalog.Collection
+	keys    []schema.Key
+}
+
+func (d *deleter) add(ctx context.Context, key schema.Key) error {
+	d.keys = append(d.keys, key)
+	if len(d.keys) < deletesAtOnce {
+		return nil
+	}
+	return d.flush(ctx)
+}
+
+func (d *deleter) flush(ctx context.Context) error {
+	keys := d.keys
+	d.keys = nil
+	return d.gateway.Delete(ctx, d.def, keys)
 }
 
 func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) error {
@@ -98,7 +112,7 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 		return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
 			kept := &schema.Rows{}
 			for i := range rows.Len() {
-				if !p.heldRows.has(number) {
+				if !p.leftOut.has(number) {
 					kept.Append(rows.Row(i))
 				}
 				number++
@@ -110,7 +124,8 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 		})
 	}
 	done, total := int64(0), p.Restored()
-	return j.load(ctx, def, source, func(n int) {
+	return j.load(ctx, def, source, func(n int, refused []schema.Key) {
+		p.refused = append(p.refused, refused...)
 		done += int64(n)
 		j.Progress(done, float64(done)/float64(total))
 	})

@@ -11,7 +11,7 @@ import (
 // name under which it was deleted. No write overrules such a delete, and no two clocks or logs are compared.
 // journal/handoff/restore-rule.md has the reasons.
 func (p *Plan) holds(x deletion) bool {
-	if x.flags.has(applied) || x.time > p.Until || p.ignores(x.in) {
+	if x.flags.has(applied|banned) || x.time > p.Until || p.ignores(x.in) {
 		return false
 	}
 	return !x.flags.has(known) || p.returnsTo(x.in)
@@ -69,10 +69,10 @@ func (p *Plan) eachSettled(visit func(row, []deletion) error) error {
 
 // hold takes a row from eachSettled. It reports whether the row is held, and was not before.
 func (p *Plan) hold(r row, deletions []deletion) bool {
-	if !anyHas(deletions, held) || p.heldRows.has(r.number) {
+	if !anyHas(deletions, held) || p.leftOut.has(r.number) {
 		return false
 	}
-	p.heldRows.add(r.number)
+	p.leftOut.add(r.number)
 	name, forOthers := "", true
 	for _, x := range deletions {
 		switch {

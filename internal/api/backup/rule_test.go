@@ -251,7 +251,7 @@ func TestARestoreFailsIfItCannotFetchAManifest(t *testing.T) {
 	a.check(err)
 	p := newPlan(a, place, first, keys, "new", Options{Until: hlc.Max})
 	defer p.Close()
-	if err := p.decide(t.Context()); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := p.readDeletes(t.Context()); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Fatalf("the restore went on without that backup: %v", err)
 	}
 }

@@ -1,9 +1,9 @@
 // Package backup copies collections out of a cluster and back in: as one Parquet
 // file, or as a backup, which is several and a copy of the record of takedowns.
 //
-// Invariant: a restored collection opens only once every delete since its backup, in
-// any collection that shares its rows, has been applied to it. The only exceptions are
-// intervals that were shown to the operator, who accepted them.
+// Invariant: a restored collection opens only once it has the bans of every collection that shares
+// its rows, and every delete there that its backup did not know of. The only exceptions are intervals
+// that were shown to the operator, who accepted them. Each row is restored, held or banned: see rule.go.
 package backup
 
 import (
@@ -61,7 +61,8 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 
 // Import upserts a file's rows, in order, after those that an earlier attempt has done. It returns the
 // point up to which they are certainly done, which is where to resume after an error.
-func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint) (ResumePoint, error) {
+// It leaves out each row whose key is banned, and passes that key to banned.
+func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint, banned func(schema.Key)) (ResumePoint, error) {
 	def, err := j.Gateway.Describe(ctx, j.Collection)
 	switch missing := errors.Is(err, failure.NotFound); {
 	case missing && file.Collection != nil:
@@ -88,10 +89,13 @@ func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint)
 	}
 	progress := newImportProgress(skip)
 	source := func(write func(*schema.Rows) error) error {
-		err := file.Read(&def.Schema, 0, func(rows *schema.Rows) error { return progress.read(rows, write) })
+		err := file.Read(&def.Schema, func(rows *schema.Rows) error { return progress.read(rows, write) })
 		return cmp.Or(err, progress.end())
 	}
-	err = j.load(ctx, def, source, func(int) {
+	err = j.load(ctx, def, source, func(_ int, refused []schema.Key) {
+		for _, key := range refused {
+			banned(key)
+		}
 		progress.wrote()
 		j.Progress(progress.done.Rows, float64(progress.done.Rows)/float64(file.Rows))
 	})
@@ -100,15 +104,17 @@ func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint)
 
 // load writes one batch at a time, so that the last row with a key wins, while the
 // next is being read. A fault in the source stops it after the batches before.
-func (j Job) load(ctx context.Context, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(int)) error {
+// It tells wrote the size of each batch, and the keys of the rows in it that were left out as banned.
+func (j Job) load(ctx context.Context, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(rows int, banned []schema.Key)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan *schema.Rows, 1)
 	group.Go(func() error {
 		for rows := range batches {
-			if err := j.Gateway.Write(ctx, def, rows); err != nil {
+			banned, err := j.Gateway.Write(ctx, def, rows)
+			if err != nil {
 				return err
 			}
-			wrote(rows.Len())
+			wrote(rows.Len(), banned)
 		}
 		return nil
 	})

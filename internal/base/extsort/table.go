@@ -1,9 +1,11 @@
 package extsort
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"sort"
 )
@@ -67,6 +69,23 @@ func (t *Table) Find(key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	return t.records[i], nil
+}
+
+// Each passes every record to visit, in order. The visitor may call Find.
+func (t *Table) Each(visit func(record []byte) error) error {
+	all := run{in: bufio.NewReaderSize(io.NewSectionReader(&t.file, 0, t.file.size()), readBytes)}
+	for {
+		err := all.advance()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = visit(all.record)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (t *Table) load(block int) error {

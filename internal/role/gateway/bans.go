@@ -21,15 +21,17 @@ const bansPerWrite = 8192
 func banBatch(keys []schema.Key) int { return ConditionalBatch(keys[:min(bansPerWrite, len(keys))]) }
 
 // bans returns the records that each of m's parts adds to its shard's log, or nil if there are none, and the mode of the write.
-func (m *Mutation) bans(parts []schema.Write) (records [][]ban.Record, mode protocol.BanMode) {
+func (m *Mutation) bans(parts []schema.Write, c *collection) (records [][]ban.Record, mode protocol.BanMode) {
 	switch {
 	case m.SkipBanned:
 		return nil, protocol.SkipBanned
 	case m.Ban == nil:
 		return nil, protocol.RefuseBanned
 	}
+	order := *m.Ban
+	order.Note.Root = string(c.def.Load().Root(c.g.Net.Cluster()))
 	for _, part := range parts {
-		records = append(records, m.Ban.Records(part.Deletes))
+		records = append(records, order.Records(part.Deletes))
 	}
 	return records, protocol.DeleteBanned
 }

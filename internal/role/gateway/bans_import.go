@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -43,22 +42,6 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 		}
 	}
 	return g.addBans(ctx, def.ID, records, def.Schema.Key.Type != schema.String)
-}
-
-// CopyBans imports into a collection the bans and lifts that it lacks of those under other names.
-func (g *Gateway) CopyBans(ctx context.Context, id catalog.ID, names ...string) error {
-	c, err := g.awaitCollection(ctx, id)
-	if err != nil {
-		return err
-	}
-	var sources []ban.Source
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if name != c.name {
-			sources = append(sources, g.banSource(name))
-		}
-	}
-	_, err = ban.Copy(ctx, sources, g.banSource(c.name), func(records []ban.Record) error { return g.ImportBans(ctx, c.name, records) })
-	return err
 }
 
 func (g *Gateway) banSource(name string) ban.Source {

@@ -59,7 +59,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
 	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
-	bans, banMode := m.bans(parts)
+	bans, banMode := m.bans(parts, c)
 	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
 		err = c.checkBans(ctx, parts, m.Retry)
 		if err != nil {

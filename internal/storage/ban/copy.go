@@ -87,3 +87,20 @@ func (c *copier) flush() error {
 	c.copied, c.missing = c.copied+len(batch), nil
 	return c.add(batch)
 }
+
+// Concat returns a source that has the records of all of some others.
+func Concat(sources ...Source) Source {
+	return func(ctx context.Context, visit func([]Record) error) error {
+		for _, source := range sources {
+			if err := source(ctx, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// Save adds the records that the ledger lacks of a source, and returns how many there were. It is for a ledger that no replica keeps.
+func (l Ledger) Save(ctx context.Context, source Source) (int, error) {
+	return Copy(ctx, []Source{source}, l.Source(), func(records []Record) error { return l.AddAndCompact(ctx, records) })
+}

@@ -18,7 +18,7 @@ func Size(records []Record) int {
 	var last *Note
 	for i := range records {
 		if note := records[i].Note; note != last {
-			size += len(note.Caller) + len(note.Reason)
+			size += len(note.Caller) + len(note.Reason) + len(note.Root)
 			last = note
 		}
 	}
@@ -51,6 +51,7 @@ func Encode(w *codec.Writer, records []Record) {
 			w.Uint64(uint64(r.Note.Time))
 			w.Text(r.Note.Caller)
 			w.Text(r.Note.Reason)
+			w.Text(r.Note.Root)
 		}
 	}
 }
@@ -64,11 +65,11 @@ type detail bool
 const withNotes, withoutNotes detail = true, false
 
 func decodeNote(r *codec.Reader, wanted detail) *Note {
-	at, caller, reason := hlc.Timestamp(r.Uint64()), r.Take(r.Count(1)), r.Take(r.Count(1))
+	at, caller, reason, root := hlc.Timestamp(r.Uint64()), r.Take(r.Count(1)), r.Take(r.Count(1)), r.Take(r.Count(1))
 	if wanted == withoutNotes {
 		return nil
 	}
-	return &Note{at, string(caller), string(reason)}
+	return &Note{at, string(caller), string(reason), string(root)}
 }
 
 func decode(r *codec.Reader, wanted detail) []Record {

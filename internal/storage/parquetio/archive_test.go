@@ -14,12 +14,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-func read(data []byte, s *schema.Schema, skip int64) (all schema.Rows, err error) {
+func read(data []byte, s *schema.Schema) (all schema.Rows, err error) {
 	f, err := Open(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return all, err
 	}
-	err = f.Read(s, skip, func(rows *schema.Rows) error {
+	err = f.Read(s, func(rows *schema.Rows) error {
 		for i := range rows.Len() {
 			all.Append(rows.Row(i))
 		}
@@ -49,10 +49,10 @@ func TestEveryTypeReadsBackExactly(t *testing.T) {
 	if err != nil || w.Write(&rows) != nil || w.Write(&rows) != nil || w.Close() != nil {
 		t.Fatal("cannot write", err)
 	}
-	for i := 7; i < 2000; i++ {
+	for i := range 2000 {
 		twice.Append(rows.Row(i % 1000))
 	}
-	if got, err := read(file.Bytes(), &s, 7); err != nil || !reflect.DeepEqual(got, twice) {
+	if got, err := read(file.Bytes(), &s); err != nil || !reflect.DeepEqual(got, twice) {
 		t.Fatalf("read %d rows that differ: %v", got.Len(), err)
 	}
 }
@@ -72,7 +72,7 @@ func TestAFileFromElsewhere(t *testing.T) {
 		if err := parquet.Write(&file, []row{r}, options...); err != nil {
 			t.Fatal(err)
 		}
-		return read(file.Bytes(), &s, 0)
+		return read(file.Bytes(), &s)
 	}
 	refused := func(why string, r row, options ...parquet.WriterOption) {
 		t.Helper()

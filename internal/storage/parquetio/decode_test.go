@@ -58,7 +58,7 @@ func TestColumnsKeepTheirMeaningOrAreRefused(t *testing.T) {
 		{name: "n", node: parquet.Int(64), value: parquet.Int64Value(2), refusal: "both a column"},
 		{name: "vector", node: parquet.List(parquet.List(parquet.Leaf(parquet.FloatType))), value: parquet.FloatValue(1), refusal: "one list"},
 	} {
-		rows, err := read(foreignFile(t, c.name, c.node, c.value), &shop, 0)
+		rows, err := read(foreignFile(t, c.name, c.node, c.value), &shop)
 		switch {
 		case (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal):
 			t.Errorf("%s of type %v: got %v, want %q", c.name, c.node.Type(), err, c.refusal)
@@ -77,7 +77,7 @@ func TestRowsThatAnEarlierVersionAcceptedStillReadBack(t *testing.T) {
 	if err != nil || w.Write(&rows) != nil || w.Close() != nil {
 		t.Fatal("cannot write", err)
 	}
-	if got, err := read(file.Bytes(), &shop, 0); err != nil || !bytes.Equal(got.Attrs[0], rows.Attrs[0]) {
+	if got, err := read(file.Bytes(), &shop); err != nil || !bytes.Equal(got.Attrs[0], rows.Attrs[0]) {
 		t.Errorf("the row did not read back: %v", err)
 	}
 }

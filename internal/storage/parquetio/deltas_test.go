@@ -29,7 +29,7 @@ func TestDeltasWiderThanTheirTypeAreRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return read(data, &hashesSchema, 0)
+		return read(data, &hashesSchema)
 	}
 	rows, err := try(32)
 	if !errors.Is(err, errWideDeltas) || rows.Len() > 0 {
@@ -68,7 +68,7 @@ func TestValidDeltasOfAnyWidthAreRead(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			rows, err := read(file.Bytes(), &hashesSchema, 0)
+			rows, err := read(file.Bytes(), &hashesSchema)
 			if err != nil || rows.Len() != len(written) {
 				t.Fatalf("pages of version %d, %v: read %d rows: %v", version, codec, rows.Len(), err)
 			}

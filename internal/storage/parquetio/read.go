@@ -89,10 +89,10 @@ func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) (err error) {
 	}
 }
 
-// Read passes the rows after the first skip to visit, which owns them, in order
+// Read passes the rows to visit, which owns them, in order
 // and a batch at a time. Columns are matched to the fields of s by name.
 // A file with a damaged page is refused before any row is passed on.
-func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error) error {
+func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
 	d, err := newDecoder(f.file.Schema(), s, f.Collection != nil)
 	if err != nil {
 		return err
@@ -110,9 +110,7 @@ func (f *File) Read(s *schema.Schema, skip int64, visit func(*schema.Rows) error
 			return fmt.Errorf("after row %d: %w", number, err)
 		}
 		for _, values := range buffer[:n] {
-			if number++; number <= skip {
-				continue
-			}
+			number++
 			row, err := d.decode(values)
 			if err != nil {
 				return fmt.Errorf("row %d: %w", number, err)

@@ -43,14 +43,14 @@ func TestDamageAnywhereIsRefusedOrHarmless(t *testing.T) {
 	}
 	for _, name := range names {
 		file, _ := os.ReadFile(name)
-		want, err := read(file, &listings, 0)
+		want, err := read(file, &listings)
 		if err != nil || want.Len() != 12 || want.Keys[11].Int != 7_000_034 || schema.Attr(want.Attrs[11], 0).Int != 121 {
 			t.Fatalf("%s reads as %v: %v", name, want, err)
 		}
 		for offset := range file {
 			for i, damaged := range damagedAt(file, offset) {
 				before := allocatedBytes()
-				got, err := read(damaged, &listings, 0)
+				got, err := read(damaged, &listings)
 				if err == nil && !reflect.DeepEqual(got, want) {
 					t.Errorf("%s with damage %d at byte %d reads as other rows", name, i, offset)
 				}
@@ -83,7 +83,7 @@ func TestAnEmptyPageOfNullsIsRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows, err := read(file.Bytes(), &shop, 0)
+	rows, err := read(file.Bytes(), &shop)
 	if err != nil || rows.Keys[0].Int != 5 || !schema.Attr(rows.Attrs[0], 0).Null() {
 		t.Errorf("read %v: %v", rows, err)
 	}
@@ -91,7 +91,7 @@ func TestAnEmptyPageOfNullsIsRead(t *testing.T) {
 
 func TestAColumnThatNearlyNamesAFieldIsRefused(t *testing.T) {
 	for name, refused := range map[string]bool{"Count": true, "count ": true, "ID": false, "counts": false} {
-		_, err := read(foreignFile(t, name, parquet.Int(64), parquet.Int64Value(2)), &shop, 0)
+		_, err := read(foreignFile(t, name, parquet.Int(64), parquet.Int64Value(2)), &shop)
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), `field "count"`) {
 			t.Errorf("column %q gives %v", name, err)
 		}
@@ -99,7 +99,7 @@ func TestAColumnThatNearlyNamesAFieldIsRefused(t *testing.T) {
 }
 
 func TestTheIndexOfAPandasFrameIsLeftOut(t *testing.T) {
-	rows, err := read(foreignFile(t, "__index_level_0__", parquet.Int(64), parquet.Int64Value(2)), &shop, 0)
+	rows, err := read(foreignFile(t, "__index_level_0__", parquet.Int(64), parquet.Int64Value(2)), &shop)
 	if err != nil || string(schema.Attr(rows.Attrs[0], 2).Bytes) != `{"n":1}` {
 		t.Errorf("read %q: %v", rows.Attrs, err)
 	}
