@@ -67,7 +67,7 @@ func (n Node) fenceShard(ctx context.Context, def *catalog.Collection, index int
 // fenceReplica repeats a request until it succeeds, ctx ends, or the collection is gone.
 func (n Node) fenceReplica(ctx context.Context, addr transport.Addr, request protocol.Fence) error {
 	for pause := firstFencePause; ; pause = min(2*pause, longestFencePause) {
-		_, err := protocol.Ask[struct{}](ctx, n.Net, addr, protocol.KindFence, request)
+		_, err := protocol.FenceMethod.Call(ctx, n.Net, addr, request)
 		if err == nil || n.State.Catalog().Dropped(request.Shard.Collection) {
 			return nil
 		}

@@ -40,6 +40,8 @@ type Node struct {
 	Contact *Contact
 }
 
+var membersMethod = protocol.Control[struct{}, []meta.Member](protocol.KindMembers)
+
 // Members is Meta.Members with every node, even on one that does not follow them all.
 // If no meta node answers, it returns those that this node knows of.
 func (n Node) Members(ctx context.Context) []meta.Member {
@@ -47,7 +49,7 @@ func (n Node) Members(ctx context.Context) []meta.Member {
 	for _, m := range known {
 		if n.State.asker != nil && m.Serves(meta.MetaRole) {
 			ctx, cancel := context.WithTimeout(ctx, sharePatience/4)
-			all, err := protocol.Ask[[]meta.Member](ctx, n.Net, m.Addr, protocol.KindMembers, struct{}{})
+			all, err := membersMethod.Call(ctx, n.Net, m.Addr, struct{}{})
 			if cancel(); err == nil {
 				return all
 			}
@@ -68,6 +70,6 @@ func (n Node) ReportDamage(ctx context.Context, id catalog.ID, files []string) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	if coordinator := n.Meta.Coordinator(); coordinator != "" {
-		_, _ = protocol.Ask[protocol.UpkeepState](ctx, n.Net, coordinator, protocol.KindUpkeep, protocol.Upkeep{Collection: id, Damaged: files})
+		_, _ = protocol.UpkeepMethod.Call(ctx, n.Net, coordinator, protocol.Upkeep{Collection: id, Damaged: files})
 	}
 }

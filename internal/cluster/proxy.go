@@ -32,7 +32,7 @@ const (
 // ServeStore answers the reads of other nodes' ProxyStores.
 func ServeStore(net *transport.Network, store blob.Store) {
 	store = timedStore{store}
-	protocol.Answer(net, protocol.KindReadStore, maxProxyCalls, func(ctx context.Context, ask protocol.ReadStore) (reply protocol.StoreData, err error) {
+	protocol.ReadStoreMethod.Serve(net, maxProxyCalls, func(ctx context.Context, ask protocol.ReadStore) (reply protocol.StoreData, err error) {
 		switch {
 		case ask.List:
 			reply.Objects, err = store.List(ctx, ask.Name)
@@ -75,7 +75,7 @@ func (p *ProxyStore) read(ctx context.Context, ask protocol.ReadStore) (reply pr
 	err = errors.New("no meta or index node is known")
 	turn := p.turn.Load()
 	for range nodes {
-		reply, err = protocol.Ask[protocol.StoreData](ctx, p.net, nodes[turn%uint32(len(nodes))], protocol.KindReadStore, ask)
+		reply, err = protocol.ReadStoreMethod.Call(ctx, p.net, nodes[turn%uint32(len(nodes))], ask)
 		if err == nil && reply.Missing {
 			return reply, fmt.Errorf("%s: %w", ask.Name, blob.ErrNotFound)
 		}

@@ -44,9 +44,9 @@ const (
 
 // ServeShares answers the nodes that AskShares.
 func (s *State) ServeShares(net *transport.Network, members func() []meta.Member) {
-	protocol.Answer(net, protocol.KindMembers, maxShareCalls, func(context.Context, struct{}) ([]meta.Member, error) { return members(), nil })
+	membersMethod.Serve(net, maxShareCalls, func(context.Context, struct{}) ([]meta.Member, error) { return members(), nil })
 	d := &dealer{state: s, decks: map[catalog.ID]*deck{}}
-	protocol.Answer(net, protocol.KindNews, maxShareCalls, d.news)
+	protocol.NewsMethod.Serve(net, maxShareCalls, d.news)
 }
 
 // dealer hands out shares. It works on each view once, however many nodes ask.
@@ -187,7 +187,7 @@ func (a *asker) ask(ctx context.Context, ask protocol.AskNews) (news protocol.Ne
 	}
 	for range servers {
 		ctx, cancel := context.WithTimeout(ctx, patience)
-		news, err = protocol.Ask[protocol.News](ctx, a.net, servers[a.turn%uint64(len(servers))].Addr, protocol.KindNews, ask)
+		news, err = protocol.NewsMethod.Call(ctx, a.net, servers[a.turn%uint64(len(servers))].Addr, ask)
 		if cancel(); err == nil {
 			break
 		}

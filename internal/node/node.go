@@ -204,8 +204,8 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	n.addRoles(p, env, operator)
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
 	p.admin = operator.Handler()
-	protocol.Answer(network, protocol.KindPing, maxRefreshes, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
-	network.Serve(protocol.KindRefresh, maxRefreshes, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, state.Refresh(ctx) })
+	protocol.PingMethod.Serve(network, maxRefreshes, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	protocol.RefreshMethod.Serve(network, maxRefreshes, func(ctx context.Context, none struct{}) (struct{}, error) { return none, state.Refresh(ctx) })
 	return nil
 }
 

@@ -182,7 +182,7 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		case a.Action == raftlog.ActionResume:
 			obstacle = errors.New("a majority has its logs, but has not elected a leader; check the links between its nodes")
 			if len(a.Missing) > 0 {
-				askAll[struct{}](ctx, j.Net, inspectTimeout, a.replicas, protocol.KindResume, protocol.Resume{Shard: j.id, Missing: a.Missing})
+				askAll(ctx, j.Net, inspectTimeout, a.replicas, protocol.ResumeMethod, protocol.Resume{Shard: j.id, Missing: a.Missing})
 				done = a.summary.as(Resumed)
 			}
 		case previous == nil || !previous.Best.SameLog(a.Best):
@@ -237,7 +237,7 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 			return fmt.Errorf("cannot remove the lost writes from the record in the object store: %w", err)
 		}
 	}
-	_, err := protocol.Ask[struct{}](ctx, j.Net, a.Best.Addr, protocol.KindForce, a.force)
+	_, err := protocol.ForceMethod.Call(ctx, j.Net, a.Best.Addr, a.force)
 	return err
 }
 
@@ -352,7 +352,7 @@ func (j *shardRecovery) inspect(ctx context.Context, members []meta.Member) (map
 	}
 	slices.Sort(nodes)
 	ask := protocol.AskInspection{ShardID: j.id, Record: record}
-	inspections, failures := askAll[protocol.Inspection](ctx, j.Net, inspectTimeout, slices.Compact(nodes), protocol.KindInspect, ask)
+	inspections, failures := askAll(ctx, j.Net, inspectTimeout, slices.Compact(nodes), protocol.InspectMethod, ask)
 	return inspections, failures, nil
 }
 
@@ -386,7 +386,7 @@ func (j *shardRecovery) planAfresh(members []meta.Member, failures map[transport
 // gateways that have stopped. One that is running must answer, since it may be the only one to know of a takedown.
 func (j *shardRecovery) longestMirror(ctx context.Context, members []meta.Member, after hlc.Timestamp) (longest protocol.Mirror, silent []string, err error) {
 	gateways := withRole(members, meta.GatewayRole)
-	mirrors, failures := askAll[protocol.Mirror](ctx, j.Net, mirrorTimeout, gateways, protocol.KindMirror, protocol.AskMirror{Shard: j.id, After: after})
+	mirrors, failures := askAll(ctx, j.Net, mirrorTimeout, gateways, protocol.MirrorMethod, protocol.AskMirror{Shard: j.id, After: after})
 	for _, gateway := range gateways {
 		switch mirror, name := mirrors[gateway], nameOf(members, gateway); {
 		case failures[gateway] != nil && isAlive(members, gateway):
@@ -454,7 +454,7 @@ func nameOf(members []meta.Member, node transport.Addr) string {
 }
 
 // askAll makes the same call to several nodes at once, and returns the replies and the errors by node.
-func askAll[Reply any](ctx context.Context, net *transport.Network, timeout time.Duration, nodes []transport.Addr, kind transport.Kind, request any) (map[transport.Addr]Reply, map[transport.Addr]error) {
+func askAll[Request, Reply any](ctx context.Context, net *transport.Network, timeout time.Duration, nodes []transport.Addr, method protocol.Method[Request, Reply], request Request) (map[transport.Addr]Reply, map[transport.Addr]error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mu sync.Mutex // guards the maps
@@ -462,7 +462,7 @@ func askAll[Reply any](ctx context.Context, net *transport.Network, timeout time
 	var calls sync.WaitGroup
 	for _, node := range nodes {
 		calls.Go(func() {
-			reply, err := protocol.Ask[Reply](ctx, net, node, kind, request)
+			reply, err := method.Call(ctx, net, node, request)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {

@@ -28,9 +28,11 @@ type Console struct {
 	gateway *gateway.Gateway // or nil, and then there is no search
 }
 
+var vitalsMethod = protocol.Control[struct{}, Vitals](protocol.KindVitals)
+
 // New returns a node's console, and has the node answer other nodes' consoles.
 func New(node cluster.Node, g *gateway.Gateway, status func() protocol.Status, metrics prometheus.Gatherer) *Console {
-	protocol.Answer(node.Net, protocol.KindVitals, 16, func(context.Context, struct{}) (Vitals, error) { return vitals(status(), metrics) })
+	vitalsMethod.Serve(node.Net, 16, func(context.Context, struct{}) (Vitals, error) { return vitals(status(), metrics) })
 	c := &Console{node: node, gateway: g}
 	c.HandleFunc("GET /console/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")

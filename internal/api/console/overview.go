@@ -102,7 +102,7 @@ func (c *Console) survey(ctx context.Context) []Node {
 			continue
 		}
 		asking.Go(func() {
-			switch v, err := protocol.Ask[Vitals](ctx, c.node.Net, m.Addr, protocol.KindVitals, nil); {
+			switch v, err := vitalsMethod.Call(ctx, c.node.Net, m.Addr, struct{}{}); {
 			case err == nil && len(v.Problems) > 0:
 				n.State, n.Vitals = "degraded", &v
 			case err == nil && v.Ready:
@@ -144,7 +144,7 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 			}
 			s.Leader, s.Stalled = n.Name, n.Vitals.Values["stream_tick_age_seconds:"+s.Name] > stalledAfter
 			ask := protocol.AskBacklog{Shard: catalog.ShardID{Collection: def.ID, Index: i}, After: v.Frontier}
-			backlog, _ := protocol.Ask[protocol.Backlog](ctx, c.node.Net, n.Addr, protocol.KindBacklog, ask) // none, if just sealed
+			backlog, _ := protocol.BacklogMethod.Call(ctx, c.node.Net, n.Addr, ask) // none, if just sealed
 			s.Growing = backlog.Changes
 		}
 		d.Shards = append(d.Shards, s)

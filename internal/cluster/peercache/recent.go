@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -105,7 +104,7 @@ func (s *Store) ask(ctx context.Context, writer transport.Addr, name string, p [
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	ask := protocol.AskRange{File: name, Offset: uint64(offset), Size: uint64(len(p))}
-	data, err := s.net.Call(ctx, writer, transport.Bulk, protocol.KindRange, codec.Marshal(&ask))
+	data, err := protocol.RangeMethod.Call(ctx, s.net, writer, ask)
 	if err == nil && len(data) != len(p) {
 		return fmt.Errorf("%s sent %d bytes of %s, not %d", writer, len(data), name, len(p))
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -41,7 +40,7 @@ type shelved struct {
 // NewShelf returns a shelf of so many bytes, and has net serve it.
 func NewShelf(store blob.Store, net *transport.Network, capacity int) *Shelf {
 	s := &Shelf{Store: store, mark: Mark(net.Self()), capacity: capacity, files: map[string][]byte{}}
-	net.Serve(protocol.KindRange, maxRanges, s.serve)
+	protocol.RangeMethod.Serve(net, maxRanges, s.serve)
 	return s
 }
 
@@ -77,11 +76,7 @@ func (s *Shelf) dropOldest() {
 	delete(s.files, name)
 }
 
-func (s *Shelf) serve(_ context.Context, body []byte) ([]byte, error) {
-	var ask protocol.AskRange
-	if err := codec.Unmarshal(body, &ask); err != nil {
-		return nil, failure.Invalid.Errorf("asking for a range: %w", err)
-	}
+func (s *Shelf) serve(_ context.Context, ask protocol.AskRange) ([]byte, error) {
 	s.mu.Lock()
 	data, ok := s.files[ask.File]
 	s.mu.Unlock()

@@ -28,6 +28,17 @@ func Binary[Request, Reply any, P codable[Request], Q codable[Reply]](kind trans
 	return Method[Request, Reply]{kind, lane, asBinary[Request, P](), asBinary[Reply, Q]()}
 }
 
+// download declares a call, on the Bulk lane, whose reply is bare bytes.
+func download[Request any, P codable[Request]](kind transport.Kind) Method[Request, []byte] {
+	return Method[Request, []byte]{kind, transport.Bulk, asBinary[Request, P](), encoding[[]byte]{
+		func(v *[]byte) ([]byte, error) { return *v, nil },
+		func(body []byte, v *[]byte) error { *v = body; return nil },
+	}}
+}
+
+// Kind returns the call's number.
+func (m Method[Request, Reply]) Kind() transport.Kind { return m.kind }
+
 // Call makes the call and waits for its reply, or for the end of ctx.
 func (m Method[Request, Reply]) Call(ctx context.Context, net *transport.Network, to transport.Addr, request Request) (Reply, error) {
 	body, err := m.request.marshal(&request)

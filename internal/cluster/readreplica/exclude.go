@@ -5,7 +5,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -124,24 +123,20 @@ func (s *sharedMirrors) remove(id uint64) {
 	}
 }
 
-// serve handles protocol.KindChangedKeys.
-func (s *sharedMirrors) serve(_ context.Context, body []byte) ([]byte, error) {
-	var ask protocol.AskChangedKeys
-	if err := codec.Unmarshal(body, &ask); err != nil {
-		return nil, failure.Invalid.Errorf("asking for changed keys: %w", err)
-	}
+// serve handles protocol.ChangedKeysMethod.
+func (s *sharedMirrors) serve(_ context.Context, ask protocol.AskChangedKeys) (protocol.ChangedKeys, error) {
 	s.mu.Lock()
 	mirror := s.byID[ask.Mirror].Segment
 	s.mu.Unlock()
 	if mirror == nil {
-		return nil, failure.NotServed.Errorf("the read that named this mirror has ended")
+		return protocol.ChangedKeys{}, failure.NotServed.Errorf("the read that named this mirror has ended")
 	}
 	_, newest := mirror.Bounds()
 	changes, err := mirror.Changes(ask.From.Through, newest)
 	if err != nil {
-		return nil, err
+		return protocol.ChangedKeys{}, err
 	}
-	return codec.Marshal(pageOfKeys(changes, ask.From)), nil
+	return *pageOfKeys(changes, ask.From), nil
 }
 
 // pageOfKeys returns the first page of the keys of the changes that follow from.Through.

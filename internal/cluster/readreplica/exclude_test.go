@@ -71,7 +71,8 @@ func TestALargeMaskIsNamedAndSentInPages(t *testing.T) {
 			ask := protocol.AskChangedKeys{Mirror: e.Masked[0].Mirror, From: protocol.KeyPosition{Through: 10}}
 			for ask.From.Through < 14 {
 				var page protocol.ChangedKeys
-				body, err := shared.serve(t.Context(), codec.Marshal(&ask))
+				sent, err := shared.serve(t.Context(), ask)
+				body := codec.Marshal(&sent)
 				if err == nil {
 					err = codec.Unmarshal(body, &page)
 				}
@@ -89,7 +90,7 @@ func TestALargeMaskIsNamedAndSentInPages(t *testing.T) {
 				t.Errorf("the pages have %d keys, which are not the %d that changed", len(got), len(want))
 			}
 			e.Release()
-			if _, err := shared.serve(t.Context(), codec.Marshal(&ask)); !errors.Is(err, failure.NotServed) {
+			if _, err := shared.serve(t.Context(), ask); !errors.Is(err, failure.NotServed) {
 				t.Errorf("after the read had ended: got %v", err)
 			}
 		})

@@ -31,7 +31,7 @@ type Host struct {
 // NewHost returns a Host, and registers its handlers.
 func NewHost(net *transport.Network) *Host {
 	h := &Host{hub: shardclient.NewHub(net), slowReads: admission.NewGrowingScanQueue()}
-	net.Serve(protocol.KindChangedKeys, maxChangedKeysCalls, h.shared.serve)
+	protocol.ChangedKeysMethod.Serve(net, maxChangedKeysCalls, h.shared.serve)
 	return h
 }
 

@@ -45,7 +45,7 @@ func NewHub(net *transport.Network) *Hub {
 			h.deliver(vouch.Shard, func(m *Machine, now time.Duration) { m.Vouch(now, r.From, &vouch) })
 		}
 	})
-	protocol.Answer(net, protocol.KindMirror, maxMirrorCalls, h.mirror)
+	protocol.MirrorMethod.Serve(net, maxMirrorCalls, h.mirror)
 	return h
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -192,17 +193,26 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 	net := d.node.Net
 	switch call.Kind {
 	case protocol.KindBacklog:
-		return protocol.Ask[protocol.Backlog](ctx, net, call.To, call.Kind, call.Request)
+		return invoke(ctx, net, protocol.BacklogMethod, call)
 	case protocol.KindPrepare:
-		return protocol.Ask[protocol.Prepared](ctx, net, call.To, call.Kind, call.Request)
+		return invoke(ctx, net, protocol.PrepareMethod, call)
 	case protocol.KindSealJob:
-		return protocol.Ask[protocol.Sealed](ctx, net, call.To, call.Kind, call.Request)
+		return invoke(ctx, net, protocol.SealJobMethod, call)
 	case protocol.KindCompactJob:
-		return protocol.Ask[protocol.Compacted](ctx, net, call.To, call.Kind, call.Request)
+		return invoke(ctx, net, protocol.CompactJobMethod, call)
 	case protocol.KindMergeJob:
-		return protocol.Ask[view.Delta](ctx, net, call.To, call.Kind, call.Request)
+		return invoke(ctx, net, protocol.MergeJobMethod, call)
+	case protocol.KindSeal:
+		return invoke(ctx, net, protocol.SealMethod, call)
+	case protocol.KindPreload:
+		return protocol.PreloadMethod.Call(ctx, net, call.To, *call.Request.(*view.View))
 	}
-	return protocol.Ask[struct{}](ctx, net, call.To, call.Kind, call.Request)
+	panic(fmt.Sprintf("coordinator: the planner made a call of kind %d", call.Kind))
+}
+
+// invoke makes one of the planner's calls, which are data so that the simulator can answer them too.
+func invoke[Request, Reply any](ctx context.Context, net *transport.Network, method protocol.Method[Request, Reply], call planner.Call) (Reply, error) {
+	return method.Call(ctx, net, call.To, call.Request.(Request))
 }
 
 func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.UpkeepState, error) {

@@ -134,7 +134,7 @@ func (s *Server) watchFitness(ctx context.Context, resign func()) {
 		if stalled != nil {
 			_, err = s.probe(ctx, stalled.ID)
 		}
-		if err == nil || !s.someAnswer(ctx, s.peers(), protocol.KindProbe, stalled.ID, 3*probeTimeout) {
+		if err == nil || !someAnswer(ctx, s.node.Net, s.peers(), protocol.ProbeMethod, stalled.ID, 3*probeTimeout) {
 			failed = 0
 			continue
 		}
@@ -156,7 +156,7 @@ func (s *Server) probe(ctx context.Context, id catalog.ID) (struct{}, error) {
 		pings.Go(func() {
 			nodes := s.alive(role)
 			rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-			if len(nodes) > 0 && !s.someAnswer(ctx, nodes[:min(len(nodes), probedPerRole)], protocol.KindPing, struct{}{}, probeTimeout) {
+			if len(nodes) > 0 && !someAnswer(ctx, s.node.Net, nodes[:min(len(nodes), probedPerRole)], protocol.PingMethod, struct{}{}, probeTimeout) {
 				errs[i] = fmt.Errorf("no %s node answers", role)
 			}
 		})
@@ -194,7 +194,9 @@ func (s *Server) cutOffFromPeers(ctx context.Context) bool {
 	silent := make([]bool, len(peers))
 	var pings sync.WaitGroup
 	for i := range peers {
-		pings.Go(func() { silent[i] = !s.someAnswer(ctx, peers[i:i+1], protocol.KindPing, struct{}{}, probeTimeout) })
+		pings.Go(func() {
+			silent[i] = !someAnswer(ctx, s.node.Net, peers[i:i+1], protocol.PingMethod, struct{}{}, probeTimeout)
+		})
 	}
 	pings.Wait()
 	unreached := len(slices.DeleteFunc(silent, func(silent bool) bool { return !silent }))
@@ -217,16 +219,16 @@ func (s *Server) peers() []transport.Addr {
 }
 
 // someAnswer asks the nodes all at once, and reports whether any succeeded in time.
-func (s *Server) someAnswer(ctx context.Context, nodes []transport.Addr, kind transport.Kind, request any, timeout time.Duration) bool {
+func someAnswer[Request any](ctx context.Context, net *transport.Network, nodes []transport.Addr, method protocol.Method[Request, struct{}], request Request, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	succeeded := make([]bool, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
-			_, err := protocol.Ask[struct{}](ctx, s.node.Net, node, kind, request)
+			_, err := method.Call(ctx, net, node, request)
 			succeeded[i] = err == nil
-			if err == nil && kind == protocol.KindPing { // A probe is left to delete its file.
+			if err == nil && method.Kind() == protocol.KindPing { // A probe is left to delete its file.
 				cancel()
 			}
 		})

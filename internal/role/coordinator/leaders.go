@@ -42,7 +42,7 @@ func (s *Server) standings(ctx context.Context) map[transport.Addr]protocol.Stan
 	var mu sync.Mutex // guards said
 	said := map[transport.Addr]protocol.Standings{}
 	_ = s.askEach(ctx, meta.StreamRole, func(ctx context.Context, node transport.Addr) error {
-		standings, err := protocol.Ask[protocol.Standings](ctx, s.node.Net, node, protocol.KindStandings, struct{}{})
+		standings, err := protocol.StandingsMethod.Call(ctx, s.node.Net, node, struct{}{})
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (s *Server) standings(ctx context.Context) map[transport.Addr]protocol.Stan
 // stall, and if none could, the heir would only hand the lead on.
 func (s *Server) handOver(ctx context.Context, move planner.Succession) error {
 	err := s.askEach(ctx, meta.GatewayRole, func(ctx context.Context, gateway transport.Addr) error {
-		_, err := protocol.Ask[struct{}](ctx, s.node.Net, gateway, protocol.KindReach, move.To)
+		_, err := protocol.ReachMethod.Call(ctx, s.node.Net, gateway, move.To)
 		return err
 	})
 	if err != nil {
@@ -66,7 +66,7 @@ func (s *Server) handOver(ctx context.Context, move planner.Succession) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	_, err = protocol.Ask[struct{}](ctx, s.node.Net, move.From, protocol.KindHandOver, move.HandOver)
+	_, err = protocol.HandOverMethod.Call(ctx, s.node.Net, move.From, move.HandOver)
 	return err
 }
 

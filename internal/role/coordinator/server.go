@@ -63,8 +63,8 @@ func New(node cluster.Node, embeddedEtcd bool) *Server {
 		Name: "tidewater_coordinator_seal_wait_seconds", Help: "The longest that any collection has been waiting for its next seal.",
 	}, s.longestSealWait))
 	node.State.Subscribe(func(context.Context) { s.changed.Raise() })
-	protocol.Answer(node.Net, protocol.KindUpkeep, maxUpkeeps, s.upkeep)
-	protocol.Answer(node.Net, protocol.KindProbe, maxProbes, s.probe)
+	protocol.UpkeepMethod.Serve(node.Net, maxUpkeeps, s.upkeep)
+	protocol.ProbeMethod.Serve(node.Net, maxProbes, s.probe)
 	return s
 }
 

@@ -327,7 +327,7 @@ func (g *Gateway) broadcastCatalog(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, m := range g.Meta.Members() {
 		if m.Has(meta.StreamRole) || m.Has(meta.GatewayRole) {
-			wg.Go(func() { _, _ = g.Net.Call(ctx, m.Addr, transport.Bulk, protocol.KindRefresh, nil) })
+			wg.Go(func() { _, _ = protocol.RefreshMethod.Call(ctx, g.Net, m.Addr, struct{}{}) })
 		}
 	}
 	wg.Wait()

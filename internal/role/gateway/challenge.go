@@ -35,7 +35,7 @@ func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) prot
 	}
 	short, cancel := context.WithTimeout(ctx, challengeCallTimeout)
 	defer cancel()
-	found, err := protocol.Ask[protocol.ChallengeFound](short, g.Net, home, protocol.KindChallenge, ask)
+	found, err := protocol.ChallengeMethod.Call(short, g.Net, home, ask)
 	if err == nil || ctx.Err() != nil || ask.Op != protocol.PutChallenge && ask.Op != protocol.AwaitRuling {
 		return found
 	}

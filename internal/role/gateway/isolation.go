@@ -22,7 +22,7 @@ func (g *Gateway) watchIsolation(ctx context.Context) {
 			g.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
 		}
-		if len(askOtherGateways(ctx, g, protocol.KindProveRead, names)) > 0 {
+		if len(askOtherGateways(ctx, g, protocol.ProveReadMethod, names)) > 0 {
 			g.readiness.isolatedChecks.Add(1)
 		} else {
 			g.readiness.isolatedChecks.Store(0)

@@ -95,7 +95,7 @@ func (c *collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 	var overtaken atomic.Bool
 	for _, addr := range c.g.otherGateways() {
 		calls.Go(func() {
-			_, err := protocol.Ask[struct{}](ctx, c.g.Net, addr, protocol.KindPinSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
+			_, err := protocol.PinSnapshotMethod.Call(ctx, c.g.Net, addr, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
 			if errors.Is(err, failure.NotServed) {
 				overtaken.Store(true)
 			}

@@ -12,6 +12,6 @@ const maxReaches = 4
 
 // reach tells the coordinator whether this gateway could follow a lead to a stream node.
 func (g *Gateway) reach(ctx context.Context, node transport.Addr) (none struct{}, err error) {
-	_, err = protocol.Ask[protocol.Standings](ctx, g.Net, node, protocol.KindStandings, none)
+	_, err = protocol.StandingsMethod.Call(ctx, g.Net, node, none)
 	return none, err
 }

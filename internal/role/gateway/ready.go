@@ -10,7 +10,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -136,7 +135,7 @@ func (g *Gateway) watchOutages(ctx context.Context) {
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		g.readiness.record(ids, askOtherGateways(ctx, g, protocol.KindAvailable, ids))
+		g.readiness.record(ids, askOtherGateways(ctx, g, protocol.AvailableMethod, ids))
 	}
 }
 
@@ -157,8 +156,8 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 	}
 }
 
-// askOtherGateways returns those of some collections that another gateway names in its answer to a kind of call.
-func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, kind transport.Kind, ids []ID) []ID {
+// askOtherGateways returns those of some collections that another gateway names in its answer to a call.
+func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, method protocol.Method[[]ID, []ID], ids []ID) []ID {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -169,7 +168,7 @@ func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, k
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = protocol.Ask[[]ID](ctx, g.Net, addr, kind, ids) })
+		calls.Go(func() { replies[i], _ = method.Call(ctx, g.Net, addr, ids) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)

@@ -141,7 +141,7 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 				ids, views = append(ids, id), append(views, held[0])
 			}
 		}
-		elsewhere := askOtherGateways(ctx, g, protocol.KindUpToDate, ids)
+		elsewhere := askOtherGateways(ctx, g, protocol.UpToDateMethod, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
 			c := open[ids[i]]

@@ -42,7 +42,7 @@ func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, upkeepPatience)
 	defer cancel()
-	return protocol.Ask[protocol.UpkeepState](ctx, g.Net, coordinator, protocol.KindUpkeep, request)
+	return protocol.UpkeepMethod.Call(ctx, g.Net, coordinator, request)
 }
 
 // damageReportInterval is the pause between a gateway's reports of the same damage.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -41,11 +39,7 @@ type held struct {
 	asked time.Time
 }
 
-func (c *courier) parcel(_ context.Context, body []byte) ([]byte, error) {
-	var ask protocol.AskParcel
-	if err := codec.Unmarshal(body, &ask); err != nil {
-		return nil, failure.Invalid.Errorf("asking for a parcel: %w", err)
-	}
+func (c *courier) parcel(_ context.Context, ask protocol.AskParcel) ([]byte, error) {
 	h := c.hold(ask.Delta, time.Now())
 	parcels, err := h.read()
 	if err != nil {

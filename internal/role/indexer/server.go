@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -72,22 +71,19 @@ func New(node cluster.Node) *Server {
 		}
 		return result, err
 	}
-	protocol.Answer(node.Net, protocol.KindSealJob, maxSealJobs, handler(s, "seal", atPriority(cpu.Handoff, w.Seal)))
-	protocol.Answer(node.Net, protocol.KindCompactJob, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
-	protocol.Answer(node.Net, protocol.KindMergeJob, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
-	node.Net.Serve(protocol.KindParcel, maxParcelCalls, s.courier.parcel)
+	protocol.SealJobMethod.Serve(node.Net, maxSealJobs, handler(s, "seal", atPriority(cpu.Handoff, w.Seal)))
+	protocol.CompactJobMethod.Serve(node.Net, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
+	protocol.MergeJobMethod.Serve(node.Net, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
+	protocol.ParcelMethod.Serve(node.Net, maxParcelCalls, s.courier.parcel)
 	return s
 }
 
 // lender asks query nodes over the network.
 func lender(net *transport.Network) Lender {
 	return func(ctx context.Context, owner transport.Addr, ask protocol.AskPage) (page protocol.Page, err error) {
-		body, err := net.Call(ctx, owner, transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		page, err = protocol.PageMethod.Call(ctx, net, owner, ask)
 		for tries := 1; ask.Cursor == 0 && errors.Is(err, failure.NotServed) && tries < lendTries && wait.Sleep(ctx, lendPause) == nil; tries++ {
-			body, err = net.Call(ctx, owner, transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
-		}
-		if err == nil {
-			err = codec.Unmarshal(body, &page)
+			page, err = protocol.PageMethod.Call(ctx, net, owner, ask)
 		}
 		return page, err
 	}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 )
 
@@ -27,11 +25,7 @@ func (r *reads) fetchChanges(ctx context.Context, t *task, lacking *sealed.Lacks
 	fetch := func(ask protocol.AskChangedKeys) (page protocol.ChangedKeys, err error) {
 		call, cancel := context.WithTimeout(fetching, changedKeysTimeout)
 		defer cancel()
-		body, err := r.net.Call(call, t.request.From, transport.Bulk, protocol.KindChangedKeys, codec.Marshal(&ask))
-		if err == nil {
-			err = codec.Unmarshal(body, &page)
-		}
-		return page, err
+		return protocol.ChangedKeysMethod.Call(call, r.net, t.request.From, ask)
 	}
 	for _, changes := range lacking.Changes {
 		group.Go(func() (err error) {

@@ -231,7 +231,7 @@ func (w *world) owned() (ids []view.RegionID) {
 }
 
 func (h *harness) askPrepare(w *world) (protocol.Prepared, error) {
-	return protocol.Ask[protocol.Prepared](h.Context(), h.node.Net, h.node.Net.Self(), protocol.KindPrepare, w.View)
+	return protocol.PrepareMethod.Call(h.Context(), h.node.Net, h.node.Net.Self(), protocol.Prepare{View: *w.View})
 }
 
 func (h *harness) prepare(w *world) {

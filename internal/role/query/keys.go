@@ -3,8 +3,6 @@ package query
 import (
 	"context"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
@@ -12,16 +10,12 @@ import (
 const maxKeyCalls = 128
 
 // keys tells a gateway's directory which keys some regions have gained.
-func (s *Server) keys(_ context.Context, body []byte) (_ []byte, err error) {
-	var ask protocol.AskKeys
-	if err := codec.Unmarshal(body, &ask); err != nil {
-		return nil, failure.Invalid.Errorf("asking for keys: %w", err)
-	}
+func (s *Server) keys(_ context.Context, ask protocol.AskKeys) (_ protocol.Keys, err error) {
 	defer s.node.Panics.Recover(s.node.State.Catalog().NameOf(ask.Collection), "listing the keys", &err)
 	v, err := s.follower(ask.Collection).pin(ask.Stamp)
 	if err != nil {
-		return nil, err
+		return protocol.Keys{}, err
 	}
 	defer v.unpin()
-	return codec.Marshal(new(v.Keys(&ask))), nil
+	return v.Keys(&ask), nil
 }

@@ -73,7 +73,7 @@ func (h *harness) change() *world {
 func (h *harness) preload(w *world) {
 	draft := view.View{Collection: w.Collection, Regions: []view.Region{w.Regions[h.rand.IntN(len(w.Regions))]}}
 	draft.Regions[0].ID = 1 // which means nothing
-	_, err := protocol.Ask[struct{}](h.Context(), h.node.Net, h.node.Net.Self(), protocol.KindPreload, draft)
+	_, err := protocol.PreloadMethod.Call(h.Context(), h.node.Net, h.node.Net.Self(), draft)
 	h.must(err)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -31,7 +30,7 @@ func (f *follower) parcel(ctx context.Context, delta view.Delta, regions []view.
 	f.mu.Unlock()
 	for _, courier := range couriers {
 		var share *segment.Share
-		body, err := f.call(ctx, courier, courierPatience, protocol.KindParcel, &protocol.AskParcel{Delta: delta, Regions: regions})
+		body, err := callWithin(ctx, f.node.Net, courier, courierPatience, protocol.ParcelMethod, protocol.AskParcel{Delta: delta, Regions: regions})
 		if err == nil {
 			share, err = segment.Unpack(body, delta)
 		}
@@ -53,12 +52,8 @@ func (f *follower) borrow(ctx context.Context, spec view.Region, v *view.View, m
 			continue
 		}
 		r, err := f.shelf.Borrow(ctx, &spec, v, metric, func(cursor uint64) (page protocol.Page, err error) {
-			ask := &protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: spec.ID, Cursor: cursor, Loan: true}
-			body, err := f.call(ctx, owner, pagePatience, protocol.KindPage, ask)
-			if err == nil {
-				err = codec.Unmarshal(body, &page)
-			}
-			return page, err
+			ask := protocol.AskPage{Collection: v.Collection, Stamp: v.Stamp, Region: spec.ID, Cursor: cursor, Loan: true}
+			return callWithin(ctx, f.node.Net, owner, pagePatience, protocol.PageMethod, ask)
 		})
 		if err == nil {
 			f.metrics.borrowed.Inc()
@@ -69,8 +64,8 @@ func (f *follower) borrow(ctx context.Context, spec view.Region, v *view.View, m
 	return nil, errs
 }
 
-func (f *follower) call(ctx context.Context, to transport.Addr, patience time.Duration, kind transport.Kind, ask codec.Encoder) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func callWithin[Request, Reply any](ctx context.Context, net *transport.Network, to transport.Addr, timeout time.Duration, method protocol.Method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return f.node.Net.Call(ctx, to, transport.Bulk, kind, codec.Marshal(ask))
+	return method.Call(ctx, net, to, request)
 }

@@ -61,14 +61,14 @@ func TestBorrowedRegionsAndParcelsAgreeWithTheModel(t *testing.T) {
 		for range 10 {
 			h.publish(advance(lender.compact).ownedBy(elsewhere))
 			h.publish(advance().ownedBy(elsewhere))
-			_, err := protocol.Ask[struct{}](t.Context(), h.node.Net, h.node.Net.Self(), protocol.KindPreload, lender.now.View)
+			_, err := protocol.PreloadMethod.Call(t.Context(), h.node.Net, h.node.Net.Self(), *lender.now.View)
 			h.must(err)
 			h.publish(advance(lender.merge).ownedBy(elsewhere))
 			for range 2 {
 				w := advance().ownedBy(h.node.Net.Self())
 				h.await("a view to be prepared", func() bool {
 					ask := protocol.Prepare{View: *w.Recent(), Couriers: []transport.Addr{lender.node.Net.Self()}}
-					prepared, err := protocol.Ask[protocol.Prepared](t.Context(), h.node.Net, h.node.Net.Self(), protocol.KindPrepare, ask)
+					prepared, err := protocol.PrepareMethod.Call(t.Context(), h.node.Net, h.node.Net.Self(), ask)
 					h.must(err)
 					return len(prepared.Regions) == len(w.Regions)
 				})

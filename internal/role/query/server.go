@@ -58,9 +58,9 @@ func New(node cluster.Node) *Server {
 	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.Net.Handle(protocol.KindKeepViews, s.keepViews)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
-	node.Net.Serve(protocol.KindKeys, maxKeyCalls, s.keys)
-	protocol.Answer(node.Net, protocol.KindPrepare, maxWaiters, s.prepare)
-	protocol.Answer(node.Net, protocol.KindPreload, maxWaiters, s.preload)
+	protocol.KeysMethod.Serve(node.Net, maxKeyCalls, s.keys)
+	protocol.PrepareMethod.Serve(node.Net, maxWaiters, s.prepare)
+	protocol.PreloadMethod.Serve(node.Net, maxWaiters, s.preload)
 	node.State.Subscribe(s.notice)
 	return s
 }

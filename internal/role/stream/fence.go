@@ -85,7 +85,7 @@ func (r *runner) recordDrop(ctx context.Context, unsealed *growing.Segment) erro
 		if m.Addr != r.server.Net.Self() {
 			pending++
 			go func() {
-				_, err := protocol.Ask[struct{}](ctx, r.server.Net, m.Addr, protocol.KindRecordDrop, request)
+				_, err := protocol.RecordDropMethod.Call(ctx, r.server.Net, m.Addr, request)
 				others <- err
 			}()
 		}
@@ -128,7 +128,7 @@ func (s *Server) forwardFence(ctx context.Context, fence protocol.Fence, leader 
 	if def == nil || leader == "" || leader == s.Net.Self() || slices.Contains(def.Shards[fence.Shard.Index].Members, leader) {
 		return none, failure.NotServed.Errorf("%s does not lead the shard", s.Name)
 	}
-	return protocol.Ask[struct{}](ctx, s.Net, leader, protocol.KindFence, fence)
+	return protocol.FenceMethod.Call(ctx, s.Net, leader, fence)
 }
 
 // recordLastDeletes stores the deletes and bans of a dropped shard that no seal has, so that a restore

@@ -53,7 +53,7 @@ func TestAFollowerRecordsTheLastDeletesOfADrop(t *testing.T) {
 			stores[r.leader()].fault.Store(&fault)
 
 			waittest.Until(t, "the drop to be confirmed", func() bool {
-				_, err := protocol.Ask[struct{}](t.Context(), r.net, r.members[r.leader()], protocol.KindFence, protocol.Fence{Shard: r.shard, Epoch: catalog.DropEpoch})
+				_, err := protocol.FenceMethod.Call(t.Context(), r.net, r.members[r.leader()], protocol.Fence{Shard: r.shard, Epoch: catalog.DropEpoch})
 				return err == nil
 			})
 			found := false

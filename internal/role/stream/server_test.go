@@ -138,7 +138,7 @@ func (r *rig) expect(n *node, want ...int64) {
 	r.check(err)
 	seal := protocol.Seal{Shard: r.shard, Through: at.Time, File: "expect/" + rand.Text()}
 	waittest.Until(r.T, "the node to seal", func() bool {
-		_, err = protocol.Ask[struct{}](r.Context(), r.net, n.Net.Self(), protocol.KindSeal, seal)
+		_, err = protocol.SealMethod.Call(r.Context(), r.net, n.Net.Self(), seal)
 		return err == nil
 	})
 	sealed, err := segment.ReadSeal(r.Context(), n.Store, seal.File)
@@ -162,12 +162,12 @@ func TestEveryReplicaReadsAndSeals(t *testing.T) {
 	for _, n := range r.nodes {
 		r.expect(n, 1, 3)
 		addr := n.Net.Self()
-		backlog, err := protocol.Ask[protocol.Backlog](t.Context(), r.net, addr, protocol.KindBacklog, protocol.AskBacklog{Shard: r.shard, Budget: 1})
+		backlog, err := protocol.BacklogMethod.Call(t.Context(), r.net, addr, protocol.AskBacklog{Shard: r.shard, Budget: 1})
 		if err != nil || backlog.Changes != 4 || backlog.Newest < last || backlog.Marks[protocol.MarksPerBudget-1] != first {
 			t.Fatalf("backlog %+v, %v", backlog, err)
 		}
 		file := "seal-" + string(addr)
-		_, err = protocol.Ask[struct{}](t.Context(), r.net, addr, protocol.KindSeal, protocol.Seal{Shard: r.shard, Through: last, File: file})
+		_, err = protocol.SealMethod.Call(t.Context(), r.net, addr, protocol.Seal{Shard: r.shard, Through: last, File: file})
 		r.check(err)
 		if seal, err := segment.ReadSeal(t.Context(), r.store, file); err != nil || seal.Rows.Len() != 2 {
 			t.Fatalf("seal %+v, %v", seal, err)
@@ -204,23 +204,23 @@ func TestLostMajorityRefusesUntilForced(t *testing.T) {
 	if _, err := r.insert(2); failure.CodeOf(err) != failure.Unavailable {
 		t.Fatalf("an insert got %v", err)
 	}
-	inspected, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, survivor.Net.Self(), protocol.KindInspect, r.shard)
+	inspected, err := protocol.InspectMethod.Call(t.Context(), r.net, survivor.Net.Self(), protocol.AskInspection{ShardID: r.shard})
 	r.check(err)
 	order := protocol.Force{Shard: r.shard, Inspected: inspected.Log, LogEpoch: 1}
 	order.Inspected.LastIndex--
-	if _, err := protocol.Ask[struct{}](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, order); err == nil {
+	if _, err := protocol.ForceMethod.Call(t.Context(), r.net, survivor.Net.Self(), order); err == nil {
 		t.Fatal("forced a log that is not the one inspected")
 	}
 	// The old log had issued timestamps that the survivor's clock has yet to reach.
 	order.Inspected, order.After = inspected.Log, inspected.Newest.Add(time.Hour)
-	_, err = protocol.Ask[struct{}](t.Context(), r.net, survivor.Net.Self(), protocol.KindForce, order)
+	_, err = protocol.ForceMethod.Call(t.Context(), r.net, survivor.Net.Self(), order)
 	r.check(err)
 	at, err := r.insert(3)
 	if err != nil || at <= order.After {
 		t.Fatalf("an insert got %v, %v; want a time after %v", at, err, order.After)
 	}
 	r.expect(survivor, 1, 3)
-	forced, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, survivor.Net.Self(), protocol.KindInspect, r.shard)
+	forced, err := protocol.InspectMethod.Call(t.Context(), r.net, survivor.Net.Self(), protocol.AskInspection{ShardID: r.shard})
 	r.check(err)
 	before, after := inspected.Log.Committed.Members, forced.Log.Committed.Members
 	fenced := slices.DeleteFunc(slices.Clone(before), func(m raftlog.Member) bool { return slices.Contains(after, m) })
@@ -246,7 +246,7 @@ func TestAReplicaThatCannotReadItsLogRefusesInspection(t *testing.T) {
 	}))
 	n = r.start(n.Net.Self(), n.Dir)
 	waittest.Until(t, "the replica to give its reason", func() bool {
-		inspected, err := protocol.Ask[protocol.Inspection](t.Context(), r.net, n.Net.Self(), protocol.KindInspect, r.shard)
+		inspected, err := protocol.InspectMethod.Call(t.Context(), r.net, n.Net.Self(), protocol.AskInspection{ShardID: r.shard})
 		if err == nil {
 			t.Fatalf("it reported %+v", inspected.Log)
 		}

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -75,11 +74,11 @@ func (f *follower) round(ctx context.Context, net *transport.Network, v *view.Vi
 }
 
 // fetch returns nothing if the node fails. Whatever the cause, the cure is to ask again.
-func fetch(ctx context.Context, net *transport.Network, e errand) (reply protocol.Keys) {
+func fetch(ctx context.Context, net *transport.Network, e errand) protocol.Keys {
 	ctx, cancel := context.WithTimeout(ctx, errandPatience)
 	defer cancel()
-	body, err := net.Call(ctx, e.to, transport.Bulk, protocol.KindKeys, codec.Marshal(&e.ask))
-	if err != nil || codec.Unmarshal(body, &reply) != nil {
+	reply, err := protocol.KeysMethod.Call(ctx, net, e.to, e.ask)
+	if err != nil {
 		return protocol.Keys{}
 	}
 	return reply

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -64,7 +63,7 @@ type kept struct {
 // NewKeeper returns a keeper that refuses every question until it runs.
 func NewKeeper(node cluster.Node) *Keeper {
 	k := &Keeper{node: node, wake: wait.NewSignal(), kept: map[catalog.ID]*kept{}}
-	node.Net.Serve(protocol.KindLocate, maxLocates, k.serve)
+	protocol.LocateMethod.Serve(node.Net, maxLocates, k.serve)
 	node.State.Subscribe(func(context.Context) { k.each(func(f *follower) { f.wake.Raise() }) })
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_directory_bytes", Help: "Memory held by this gateway's part of the directories of keys.",
@@ -115,13 +114,8 @@ func (k *Keeper) Locate(m *protocol.Locate) (protocol.Located, error) {
 	return protocol.Located{}, errCannotTell
 }
 
-func (k *Keeper) serve(_ context.Context, body []byte) ([]byte, error) {
-	var m protocol.Locate
-	if err := codec.Unmarshal(body, &m); err != nil {
-		return nil, failure.Invalid.Errorf("locating keys: %w", err)
-	}
-	located, err := k.Locate(&m)
-	return codec.Marshal(&located), err
+func (k *Keeper) serve(_ context.Context, m protocol.Locate) (protocol.Located, error) {
+	return k.Locate(&m)
 }
 
 func (k *Keeper) want(id catalog.ID) []*follower {
