@@ -1,5 +1,7 @@
 # Bug 210: a write with a retry ID applied twice across the upgrade from 624ed7e
 
+Superseded: the [upgrade](../../docs/operate/upgrades.md) from that build now stops every writer, so this fix and its tests were deleted.
+
 State: fixed
 
 Found by: an independent tester of the operators' commands.
@@ -16,7 +18,7 @@ The IDs that are made for the Node SDK's calls had changed too, since their hash
 
 ## Fix
 
-The gateway also sends [the ID that 624ed7e would have used](../../internal/api/milvus/former_id.go). If the shard has that ID, and one of the write's keys may have changed since,
+The gateway also sends the ID that 624ed7e would have used. If the shard has that ID, and one of the write's keys may have changed since,
 it applies nothing and the call's outcome is reported as unknown. Otherwise the write applies, which changes nothing if it is a repeat.
 
 We did not simply report success. A plain ID does not show which request bore it, so that would bring back bug 97, and acknowledge a takedown that had not applied.

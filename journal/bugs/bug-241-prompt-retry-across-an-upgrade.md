@@ -1,5 +1,7 @@
 # Bug 241: a pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing
 
+Superseded: the [upgrade](../../docs/operate/upgrades.md) from that build now stops every writer, so this fix and its tests were deleted.
+
 State: fixed
 
 Found by: an independent tester of the operators' commands.

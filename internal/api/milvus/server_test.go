@@ -79,10 +79,10 @@ func TestRetryMetadata(t *testing.T) {
 	mixed := [16]byte{255} // with the request's hash
 	items, _ := s.collection(t.Context(), "items")
 	binary.LittleEndian.PutUint64(mixed[8:], hashRows(items, &g.mutation.Rows))
-	if err := insert("tidewater-retry-id", id, "tidewater-retry-expiry", "6"); err != nil || g.mutation.Retry != (shardclient.Retry{ID: mixed, FormerID: [16]byte{255}, Expiry: 6 << 18, Fingerprint: max(g.mutation.Retry.Fingerprint, 1)}) {
+	if err := insert("tidewater-retry-id", id, "tidewater-retry-expiry", "6"); err != nil || g.mutation.Retry != (shardclient.Retry{ID: mixed, Expiry: 6 << 18, Fingerprint: max(g.mutation.Retry.Fingerprint, 1)}) {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
-	if err := insert("client-request-id", "tidewater-retry:"+id+":7"); err != nil || g.mutation.Retry != (shardclient.Retry{ID: mixed, FormerID: [16]byte{255}, Expiry: 7 << 18, Fingerprint: max(g.mutation.Retry.Fingerprint, 1)}) {
+	if err := insert("client-request-id", "tidewater-retry:"+id+":7"); err != nil || g.mutation.Retry != (shardclient.Retry{ID: mixed, Expiry: 7 << 18, Fingerprint: max(g.mutation.Retry.Fingerprint, 1)}) {
 		t.Errorf("got %+v, %v", g.mutation.Retry, err)
 	}
 	if err := insert("client-request-id", id); err != nil || g.mutation.Retry != (shardclient.Retry{Fingerprint: g.mutation.Retry.Fingerprint}) {

@@ -95,7 +95,6 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	var free hlc.Timestamp
 	if keyed {
-		call.setFormerID(c, rows.Keys, &rows)
 		call.identify(keyedWrite, hashRows(c, &rows))
 	} else {
 		call.identify(unkeyedWrite, hashRows(c, &rows))
@@ -209,7 +208,6 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		call.cannotAnswer()
 	}
 	if sufficient {
-		call.setFormerID(c, keys, nil)
 		call.identify(keyedWrite, hashKeys(c, keys))
 	} else {
 		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())

@@ -57,8 +57,6 @@ type Attempt struct {
 	// Of all the attempts with one ID, one at most applies, and none after Expiry.
 	ID     [16]byte
 	Expiry hlc.Timestamp
-	// FormerID, unless zero, is the ID that commit 624ed7e gave to the same call. No later build logs it. See MayRepeat.
-	FormerID [16]byte
 	// ClientExpiry says that a client chose Expiry, so that it is a time on the wall clock.
 	// Otherwise it is a time in the log, which may be ahead of the wall clock.
 	ClientExpiry bool
@@ -97,10 +95,6 @@ func (m *Request) Encode(w *codec.Writer) {
 		a := &m.Attempts[i]
 		w.Uint(a.Number)
 		w.Buf = append(w.Buf, a.ID[:]...)
-		w.Bool(a.FormerID != [16]byte{})
-		if a.FormerID != [16]byte{} {
-			w.Buf = append(w.Buf, a.FormerID[:]...)
-		}
 		w.Uint64(uint64(a.Expiry))
 		w.Uint(uint64(a.Sent))
 		w.Bool(a.Takedown)
@@ -125,9 +119,6 @@ func (m *Request) Decode(r *codec.Reader) {
 		a := &m.Attempts[i]
 		a.Number = r.Uint()
 		copy(a.ID[:], r.Take(len(a.ID)))
-		if r.Bool() {
-			copy(a.FormerID[:], r.Take(len(a.FormerID)))
-		}
 		a.Expiry, a.Sent, a.Takedown = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint()), r.Bool()
 		a.ClientExpiry = r.Bool()
 		a.Guard.Decode(r)
@@ -201,8 +192,6 @@ const (
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may
 	// resend it, before one of its keys was deleted. Several identical retries may be on their way.
 	SupersededTwins
-	// MayRepeat says that a write with the FormerID has applied, and that this one could undo a change made since.
-	MayRepeat
 )
 
 // Encode implements codec.Encoder.
@@ -240,7 +229,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	}
 	for i := range m.Outcomes {
 		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
-		if m.Outcomes[i].Verdict > MayRepeat {
+		if m.Outcomes[i].Verdict > SupersededTwins {
 			r.Fail("unknown verdict")
 		}
 	}

@@ -47,7 +47,7 @@ func fuzzMessage[M any, P interface {
 func FuzzRequest(f *testing.F) {
 	fuzzMessage(f, &Request{Attempts: []Attempt{{}, {}}}, &Request{
 		Holder: 1, Have: 2, Probe: 3, TickTo: 4, Leaving: true, Stranded: true,
-		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, FormerID: [16]byte{15}, Expiry: 7, Sent: 8, ClientExpiry: true, Guard: Guard{9, 11, 12, 10, GuardFlags{Strict: true, GapsSince: 13, Began: 14, New: true, DryRun: true}}, Takedown: true, Condition: Condition{UnchangedSince: 9, AutoIDs: true}, Write: sampleWrite}},
+		Attempts: []Attempt{{Number: 5, ID: [16]byte{6}, Expiry: 7, Sent: 8, ClientExpiry: true, Guard: Guard{9, 11, 12, 10, GuardFlags{Strict: true, GapsSince: 13, Began: 14, New: true, DryRun: true}}, Takedown: true, Condition: Condition{UnchangedSince: 9, AutoIDs: true}, Write: sampleWrite}},
 	})
 }
 

@@ -62,8 +62,6 @@ type Retry struct {
 	// Expiry, the ID is remembered for protocol.SendTimeLife.
 	ID     [16]byte
 	Expiry hlc.Timestamp
-	// FormerID is that of a protocol.Attempt.
-	FormerID [16]byte
 	// Name, unless zero, is the ID of a write that has none, in place of one that this gateway would choose. It is
 	// remembered only as briefly, which is long enough for the next attempt at the call to finish the other shards' parts.
 	Name [16]byte
@@ -160,7 +158,6 @@ func (m *Machine) newAttempt(write schema.Write, takedown bool, retry Retry) pro
 	m.numbered++
 	a := protocol.Attempt{Number: m.numbered, ID: cmp.Or(retry.ID, retry.Name), Expiry: retry.Expiry, Sent: retry.Sent, Takedown: takedown, Write: write}
 	a.ClientExpiry, a.Guard = retry.Expiry != 0, protocol.Guard{Fingerprint: retry.Fingerprint, GuardFlags: retry.GuardFlags}
-	a.FormerID = retry.FormerID
 	if a.ID == [16]byte{} {
 		binary.LittleEndian.PutUint64(a.ID[:], uint64(m.holder))
 		binary.LittleEndian.PutUint64(a.ID[8:], a.Number)
@@ -272,10 +269,6 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.end(p.link.errSuperseded(ErrSuperseded))
 	case protocol.SupersededTwins:
 		p.end(p.link.errSuperseded(ErrTwins))
-	case protocol.MayRepeat:
-		p.doubts++
-		p.end(failure.Invalid.Errorf("shard %s applied a write with this retry ID before it was upgraded, and one of "+
-			"these rows may have changed since; if the write is still wanted, make a new call", p.link.name))
 	case protocol.Banned:
 		p.end(p.call.noteBanned(outcome.Skipped))
 	case protocol.DiskFull:

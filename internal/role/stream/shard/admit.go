@@ -113,13 +113,6 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if overfull && a.Write.Rows.Len() > 0 || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
-	if former := l.ids[a.FormerID]; former != 0 && a.FormerID != [16]byte{} {
-		// That build's IDs do not show which request bore them, so this one cannot pass for applied. It may apply if that undoes nothing.
-		inserted, deleted := guardedKeys(a)
-		if late.supersedes(a, t) || late.changed(inserted, deleted, former) {
-			return protocol.MayRepeat
-		}
-	}
 	if isFilterStep(a) || !late.supersedes(a, t) {
 		return protocol.Applied
 	}

@@ -21,23 +21,18 @@ const (
 	firstFormat     = 1 // of entries and of snapshots
 	revokingFormat  = 2 // adds the revoked leases, ahead of the writes so that they can be read without those
 	positionsFormat = 3 // adds the positions of each write, at the end
-	upgradeFormat   = 4 // is positionsFormat, and sets entry.upgrades
+	upgradeFormat   = 4 // is the same as positionsFormat
 	entryFormat     = 5 // is revokingFormat, with extensions after each write and at the end
 )
 
 // The first byte of a snapshot gives its format. Only snapshotFormat is written.
 const (
-	callsFormat        = 2 // lists the fingerprints of calls apart from the tombstones
-	formerWritesFormat = 3 // adds formerWrites
-	snapshotFormat     = 4 // adds extensions
+	callsFormat       = 2 // lists the fingerprints of calls apart from the tombstones
+	upgradeMarkFormat = 3 // adds a time and a flag, which nothing needs now
+	snapshotFormat    = 4 // is callsFormat, with extensions
 )
 
-// The extensions of an entry. Replicas must agree, so any that changes what is applied is codec.Required.
-const (
-	entryUpgrades = codec.Tag(1)
-)
-
-// The extensions of a write.
+// The extensions of a write. Replicas must agree, so any that changes what is applied is codec.Required.
 const (
 	writeBans = codec.Tag(2) | codec.Required
 )
@@ -88,7 +83,6 @@ type entry struct {
 	revoked      []protocol.Holder // lose the leases granted so far, and stay registered
 	chunk        chunk             // of a write that a later entry may apply
 	epoch        catalog.Epoch     // raises the log's, if it is higher
-	upgrades     bool              // no earlier build wrote this entry or any later one; see formerWrites
 }
 
 // write is a change, with what later attempts are checked against.
@@ -131,9 +125,6 @@ func (e *entry) Encode(w *codec.Writer) {
 	encodeHolders(w, e.left)
 	e.chunk.Encode(w)
 	w.Uint(uint64(e.epoch))
-	if e.upgrades {
-		w.Extension(entryUpgrades, func() {})
-	}
 	w.EndExtensions()
 }
 
@@ -162,15 +153,7 @@ func (e *entry) Decode(r *codec.Reader) {
 		}
 		return
 	}
-	r.Extensions(func(tag codec.Tag) bool {
-		switch tag {
-		case entryUpgrades:
-			e.upgrades = true
-		default:
-			return false
-		}
-		return true
-	})
+	r.Extensions(nil)
 }
 
 func (x *write) encode(w *codec.Writer) {
@@ -219,7 +202,6 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 // decodeHead reads the entry's revocations and its time, and returns its format.
 func (e *entry) decodeHead(r *codec.Reader) byte {
 	version := decodeFormat(r, entryFormat)
-	e.upgrades = version == upgradeFormat
 	if version >= revokingFormat {
 		e.revoked = decodeHolders(r)
 	}

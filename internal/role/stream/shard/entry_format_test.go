@@ -18,7 +18,6 @@ func sampleEntry(format byte) *entry {
 	if format >= revokingFormat {
 		e.revoked = []protocol.Holder{13}
 	}
-	e.upgrades = format >= upgradeFormat
 	return e
 }
 

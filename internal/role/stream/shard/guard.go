@@ -329,9 +329,6 @@ func (c *lateCheck) lostGiven(which table, unrecorded hlc.Timestamp) hlc.Timesta
 	if c.past != nil {
 		lost = max(lost, min(c.past.InheritedLost, c.inheritedUpTo(which)))
 	}
-	if which == appliedCalls {
-		lost = max(lost, c.leader.former.last)
-	}
 	if c.flags.Restored {
 		lost = max(lost, c.leader.firstEntry())
 	}

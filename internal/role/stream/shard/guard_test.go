@@ -118,12 +118,13 @@ func TestTheGuardStopsExactlyWhatWouldUndoALaterWrite(t *testing.T) {
 // A snapshot of 624ed7e kept fingerprints among the tombstones, and had none for most calls.
 func TestAnOlderSnapshotHasForgottenItsCalls(t *testing.T) {
 	cut := replay(t, nil, sampleLog()).asOf(60, 60)
-	cut.former = formerWrites{} // That takes two bytes, and the extensions one.
 	encoded := codec.Marshal(cut)
-	encoded = encoded[:len(encoded)-3]
-	encoded[0] = callsFormat
-	if s := replay(t, encoded, nil); s.calls.forgotten != 0 || s.former != (formerWrites{ended: true}) {
-		t.Errorf("after a snapshot of aa893e9, calls are forgotten up to %v, and the former writes are %+v", s.calls.forgotten, s.former)
+	encoded = encoded[:len(encoded)-1] // That is the end of the extensions.
+	for format, rest := range map[byte][]byte{callsFormat: nil, upgradeMarkFormat: {50, 1}} {
+		encoded[0] = format
+		if s := replay(t, append(encoded, rest...), nil); s.calls.forgotten != 0 {
+			t.Errorf("after a snapshot in format %d, calls are forgotten up to %v", format, s.calls.forgotten)
+		}
 	}
 	encoded = encoded[:len(encoded)-len(codec.Marshal(&cut.calls))-8-len(codec.Marshal(&cut.gaps))]
 	encoded[0] = firstFormat

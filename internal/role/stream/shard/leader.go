@@ -190,7 +190,7 @@ func (l *leader) round(now Now) {
 // propose puts the next entry in the log. It returns the entry's size, and
 // whether the log took it.
 func (l *leader) propose(now Now) (size int, ok bool) {
-	e, p := entry{time: l.stamped, wall: hlc.At(l.clock.wall), upgrades: !l.former.ended}, proposal{}
+	e, p := entry{time: l.stamped, wall: hlc.At(l.clock.wall)}, proposal{}
 	l.admit(now, &e, &p)
 	if l.staging.attempt != nil {
 		l.slowness.stagedUntil = now.Elapsed + stagingEffect

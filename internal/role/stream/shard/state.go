@@ -60,22 +60,6 @@ type memory struct {
 	gaps     gaps
 	banMarks banMarks
 	epoch    catalog.Epoch
-	former   formerWrites
-}
-
-// formerWrites describes the writes that an earlier build may have logged. Commit 624ed7e gave them other
-// fingerprints or none, so neither the table of calls nor the durable record recognises their retries.
-type formerWrites struct {
-	last  hlc.Timestamp // the time of that build's last entry, or zero
-	ended bool          // the log has an entry that upgrades, so no more can follow
-}
-
-// note takes the next entry in the log.
-func (f *formerWrites) note(e *entry) {
-	f.ended = f.ended || e.upgrades
-	if !f.ended { // A tick counts too, since the retry of an insert with auto IDs may come to a shard that its first attempt did not.
-		f.last = max(f.last, e.time)
-	}
 }
 
 // retry says that the write with some ID has been applied.
@@ -129,7 +113,6 @@ func (s *state) applyEntry(e *entry) {
 		first = e.writes[0].Time
 	}
 	s.noteGap(first)
-	s.former.note(e)
 	if s.newest == 0 {
 		s.began = e.time
 	}
@@ -217,8 +200,6 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.calls.Encode(w)
 	w.Uint64(uint64(m.began))
 	m.gaps.Encode(w)
-	w.Uint(uint64(m.former.last))
-	w.Bool(m.former.ended)
 	if len(m.banMarks) > 0 {
 		w.Extension(snapshotBans, func() { m.banMarks.Encode(w) })
 	}
@@ -247,11 +228,10 @@ func (m *memory) Decode(r *codec.Reader) {
 	m.calls.Decode(r)
 	m.began = hlc.Timestamp(r.Uint64())
 	m.gaps.Decode(r)
-	if version < formerWritesFormat {
-		m.former.ended = true // The builds that wrote this version had the present fingerprints.
-		return
+	if version == upgradeMarkFormat {
+		r.Uint()
+		r.Bool()
 	}
-	m.former = formerWrites{hlc.Timestamp(r.Uint()), r.Bool()}
 	if version >= snapshotFormat {
 		r.Extensions(func(tag codec.Tag) bool {
 			if tag == snapshotBans {
