@@ -58,14 +58,14 @@ def slow_pymilvus(k, url, slow):
 
 class Swallower(CallProxy):
     """While `hold` is set, each write is given to it instead of a gateway, and then fails as UNAVAILABLE."""
-    hold = None
+    hold, failure = None, grpc.StatusCode.UNAVAILABLE
     def service(self, details):
         def handle(request, context):
             headers = [h for h in details.invocation_metadata if h[0] != "user-agent"]
             forward = lambda: self.channels[self.turn].unary_unary(details.method)(request, metadata=headers)
             if (hold := self.hold) and details.method.endswith(("Insert", "Upsert", "Delete")):
                 hold(forward)
-                context.abort(grpc.StatusCode.UNAVAILABLE, "upstream timed out")
+                context.abort(self.failure, "upstream timed out")
             try:
                 return forward()
             except grpc.RpcError as e:

@@ -70,8 +70,12 @@ func (c *writeCall) takeRecord(ctx context.Context) {
 	}
 	go func() { // The gateway bounds each wait.
 		ctx := context.WithoutCancel(ctx)
-		ask.Ago = time.Since(c.opened)
+		asked := time.Now()
+		ask.Ago = asked.Sub(c.opened)
 		found := c.server.gateway.Challenge(ctx, ask)
+		if found.SincePass > 0 {
+			c.server.clients.notePass(c.client.key, asked.Add(-found.SincePass))
+		}
 		c.record <- found
 		if ask.Op != protocol.NoteArrival || !found.Found {
 			return
@@ -162,6 +166,7 @@ func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
 		}
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.Ruling == protocol.Pass {
+			c.server.clients.notePass(c.client.key, time.Now())
 			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
 			c.challenge, c.absence = found.Challenge, found.Absence+c.arrived.Sub(c.opened)
 		}

@@ -35,8 +35,9 @@ type clientTable struct {
 }
 
 type clientState struct {
-	peer  net.Addr
-	clock clientClock
+	peer   net.Addr
+	clock  clientClock
+	passed time.Time // when one of its calls last showed by its backoff that it was new
 }
 
 // clientClock relates a client's wall clock to this process's monotonic clock.
@@ -62,6 +63,7 @@ type clientFacts struct {
 	slack         time.Duration // see clientClock
 	sentAgo       time.Duration // the best estimate of the delay, however short
 	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
+	passed        time.Time     // see clientState
 }
 
 // A client repeats its identifier to every gateway, so the identifier carries the offset of its
@@ -205,6 +207,9 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	if byAddress && state.peer != from { // Each connection has one address value.
 		state = clientState{peer: from} // A proxy may have given the port to another client.
 	}
+	if !byAddress { // Behind a proxy, many clients share an address.
+		facts.passed = state.passed
+	}
 	if sent != 0 {
 		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
 		facts.clockMeasured = state.clock.measured
@@ -223,6 +228,16 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	}
 	t.clients.put(facts.key, state)
 	return facts
+}
+
+// notePass records that one of a client's calls has passed a challenge.
+func (t *clientTable) notePass(client uint64, at time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if state, known := t.clients.take(client); known {
+		state.passed = later(state.passed, at)
+		t.clients.put(client, state)
+	}
 }
 
 // behindWallClock returns how far a send time is behind this process's wall clock, if that is more than clocks

@@ -292,6 +292,12 @@ func (c *writeCall) worstCase() shardclient.Retry {
 		retry.ResentSince, retry.AnyAge = c.resentSince, c.anyAge
 	}
 	retry.GapsSince = c.connected
+	passed := c.client.passed
+	if retry.AnyAge && !c.takedown && passed.After(retry.ResentSince) && passed.Before(c.arrived.Add(-c.client.possibleDelay)) {
+		// A thread's earlier calls had ended by the time it passed a challenge. So a delete from before then no longer
+		// counts once its key has been written again. Keys that are still down, repeats and gaps count as before.
+		retry.ResentSince, retry.GapsSince = passed, hlc.At(retry.ResentSince)
+	}
 	if !c.lateSince.IsZero() {
 		retry.Earliest, retry.Late = earlier(retry.Earliest, c.lateSince), true
 	}
