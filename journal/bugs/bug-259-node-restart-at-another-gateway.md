@@ -18,7 +18,7 @@ The new call has a new send time, and carries nothing of the first.
 A write whose rows fit the present schema is now applied, whichever schema its client had cached. So no SDK restarts it. Rows that would be stored differently do not fit:
 a value of another type, a missing field that has no default, or a dynamic field that has since been declared.
 
-Only such rows still get a mismatch. The first fix stays for them: a gateway [remembers](../../internal/api/milvus/restart.go) when the Node call was sent, and dates its restart from then.
+Only such rows still get a mismatch. The first fix stays for them: a gateway [remembers](../../internal/api/milvus/sdkretry/restart.go) when the Node call was sent, and dates its restart from then.
 If the schema really changed, and that one reply is held up, a restart by another SDK or at another gateway cannot be told from a new call. Never reporting a mismatch
 would close that, but would leave every client failing until it restarted. A ban covers it.
 

@@ -125,9 +125,9 @@ var bugs = []bug{
 		in("storage/raftlog/frame.go", "== codec.Checksum(body)", "== codec.Checksum(body) || true")},
 	{10, "trust an old disk", simulator, trustDisk},
 
-	{11, "ignore the Go SDK's retry header", "every-workload", in("api/milvus/retry.go", "if call.retries > 0 {", "if false {")},
-	{11, "take every pymilvus call for a new one", "every-workload", in("api/milvus/retry.go", "	case pythonSDK:", "	case sdks:")},
-	{11, "ignore how long a request was delayed", "every-workload", in("api/milvus/retry.go", "call.sendTime = cmp.Or(millis(sendTime), retryIDMade(ctx))", "")},
+	{11, "ignore the Go SDK's retry header", "every-workload", in("api/milvus/sdkretry/age.go", "if call.Retries > 0 {", "if false {")},
+	{11, "take every pymilvus call for a new one", "every-workload", in("api/milvus/sdkretry/age.go", "	case Python:", "	case sdks:")},
+	{11, "ignore how long a request was delayed", "every-workload", in("api/milvus/sdkretry/age.go", "cmp.Or(millis(sendTime), retryIDMade(ctx))", "cmp.Or(0, retryIDMade(ctx))")},
 	{11, "apply no delete made during a restore", "every-workload", in("api/backup/restore.go", "return deletes.add(ctx, r.key)", "return nil")},
 	{2, "delete by filter whatever has changed", "every-workload", in("role/stream/shard/condition.go", "if !state.changed {", "if true {")},
 	{7, "take a new snapshot for each page", "every-workload", in("role/gateway/iterator.go", "if q.pinned == 0 {", "if true {")},

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
@@ -40,32 +42,32 @@ var errSentBack = errors.New("outcome unknown: this write may be a retry, and is
 // of such a request before it tries the write, and for that of any other only if the write fails.
 type challengedRequests struct {
 	mu   sync.Mutex // guards last
-	last boundedMap[[2]uint64, time.Time]
+	last bounded.Map[[2]uint64, time.Time]
 }
 
 func (r *challengedRequests) add(client, request uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.last.put([2]uint64{client, request}, time.Now())
+	r.last.Put([2]uint64{client, request}, time.Now())
 }
 
 func (r *challengedRequests) has(client, request uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last, ok := r.last.get([2]uint64{client, request})
+	last, ok := r.last.Get([2]uint64{client, request})
 	return ok && time.Since(last) < protocol.ChallengeLife
 }
 
 // asking returns an operation on the records of this attempt's call.
 func (c *writeCall) asking(op protocol.ChallengeOp) protocol.AskChallenge {
-	return protocol.AskChallenge{Client: c.client.key, Request: c.request, Op: op, Attempt: c.attempt, Ago: time.Since(c.opened)}
+	return protocol.AskChallenge{Client: c.Client.Key, Request: c.Request, Op: op, Attempt: c.attempt, Ago: time.Since(c.opened)}
 }
 
 // takeRecord starts to fetch the record of the challenge that this attempt may answer. The attempt must end with leave.
 func (c *writeCall) takeRecord(ctx context.Context) {
 	c.record, c.ended = make(chan protocol.ChallengeFound, 1), make(chan struct{})
 	ask := c.asking(protocol.TakeChallenge)
-	if c.sdk.backsOff() {
+	if c.SDK.BacksOff() {
 		ask.Op = protocol.NoteArrival
 	}
 	go func() { // The gateway bounds each wait.
@@ -74,7 +76,7 @@ func (c *writeCall) takeRecord(ctx context.Context) {
 		ask.Ago = asked.Sub(c.opened)
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.SincePass > 0 {
-			c.server.clients.notePass(c.client.key, asked.Add(-found.SincePass))
+			c.server.callers.NotePass(c.Client.Key, asked.Add(-found.SincePass))
 		}
 		c.record <- found
 		if ask.Op != protocol.NoteArrival || !found.Found {
@@ -96,31 +98,31 @@ func (c *writeCall) leave() {
 
 // recall finds out, once, whether this attempt may answer a challenge.
 func (c *writeCall) recall(ctx context.Context) {
-	if c.recalled || c.sdk == goSDK && c.retries == 0 {
+	if c.recalled || c.SDK == sdkretry.Go && c.Retries == 0 {
 		return
 	}
 	if c.record == nil {
 		c.takeRecord(ctx)
 	}
 	found := <-c.record
-	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence+c.arrived.Sub(c.opened)
+	c.recalled, c.challenge, c.absence = true, found.Challenge, found.Absence+c.Arrived.Sub(c.opened)
 	// Only a ruling shows that a pymilvus call is new.
-	c.challenge.New = found.Found && (c.sdk == nodeSDK || c.sdk == goSDK && c.challenge.Answers == c.retries)
+	c.challenge.New = found.Found && (c.SDK == sdkretry.Node || c.SDK == sdkretry.Go && c.challenge.Answers == c.Retries)
 }
 
 // nextRecord returns the call's record as it would be if the attempt were sent back now.
 func (c *writeCall) nextRecord() protocol.Challenge {
 	next := c.challenge
-	if next.Answers == 0 || c.sdk.backsOff() && !next.New {
+	if next.Answers == 0 || c.SDK.BacksOff() && !next.New {
 		first := c.Earliest
 		next.FirstSent = 0
-		if c.sendTime != 0 {
-			next.FirstSent, first = c.sendTime.Time().UnixMilli(), c.arrived
+		if c.SendTime != 0 {
+			next.FirstSent, first = c.SendTime.Time().UnixMilli(), c.Arrived
 		}
 		next.FirstHeld = time.Since(first)
 		next.Elapsed = next.FirstHeld
 	} else {
-		next.Elapsed += c.absence + time.Since(c.arrived)
+		next.Elapsed += c.absence + time.Since(c.Arrived)
 	}
 	next.Answers++
 	return next
@@ -128,21 +130,21 @@ func (c *writeCall) nextRecord() protocol.Challenge {
 
 // challengeAgain returns the reply to a Go or Node call that has a conflict, and has not shown that it is new.
 func (c *writeCall) challengeAgain(ctx context.Context) error {
-	if ctx.Err() != nil || c.retries > 0 {
+	if ctx.Err() != nil || c.Retries > 0 {
 		return c.stop()
 	}
-	if c.sdk == nodeSDK && c.client.sentAgo+c.believedSlack() >= nodePatience {
+	if c.SDK == sdkretry.Node && c.Client.SentAgo+c.BelievedSlack() >= sdkretry.NodeRetrySpan {
 		// The call may have failed by now, and another of its attempts that was held up would pass for the answer.
-		c.challenge.Reason += fmt.Sprintf("; the request took over %v to arrive, or the client's clock was set back and it must connect again", nodePatience)
+		c.challenge.Reason += fmt.Sprintf("; the request took over %v to arrive, or the client's clock was set back and it must connect again", sdkretry.NodeRetrySpan)
 		return c.stop()
 	}
 	ask := c.asking(protocol.PutChallenge)
 	ask.Challenge = c.nextRecord()
-	ask.Challenge.Soonest = nodeBackoff // Another attempt that was held up beside this one is no answer.
-	if c.sdk == goSDK {
+	ask.Challenge.Soonest = sdkretry.NodeBackoff // Another attempt that was held up beside this one is no answer.
+	if c.SDK == sdkretry.Go {
 		ask.Challenge.Soonest = goBackoff
 	}
-	c.server.challenged.add(c.client.key, c.request)
+	c.server.challenged.add(c.Client.Key, c.Request)
 	c.server.gateway.Challenge(ctx, ask)
 	return errResend
 }
@@ -156,19 +158,19 @@ func (c *writeCall) stop() error {
 // awaitRuling holds a pymilvus attempt until it and the identical ones have been judged. It is Undecided if the caller leaves.
 func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
 	c.awaited = true
-	c.server.challenged.add(c.client.key, c.request)
+	c.server.challenged.add(c.Client.Key, c.Request)
 	for ctx.Err() == nil {
 		ask := c.asking(protocol.AwaitRuling)
 		ask.Challenge = c.nextRecord()
 		ask.MaxHold = protocol.ChallengeLife
 		if deadline, ok := ctx.Deadline(); ok {
-			ask.MaxHold = deadline.Sub(c.arrived) / 2
+			ask.MaxHold = deadline.Sub(c.Arrived) / 2
 		}
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.Ruling == protocol.Pass {
-			c.server.clients.notePass(c.client.key, time.Now())
+			c.server.callers.NotePass(c.Client.Key, time.Now())
 			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
-			c.challenge, c.absence = found.Challenge, found.Absence+c.arrived.Sub(c.opened)
+			c.challenge, c.absence = found.Challenge, found.Absence+c.Arrived.Sub(c.opened)
 		}
 		if found.Ruling != protocol.Undecided {
 			return found.Ruling
@@ -183,10 +185,10 @@ func (c *writeCall) testBackoff(ctx context.Context) error {
 	case protocol.Pass:
 		return nil
 	case protocol.SendBack:
-		if c.sdk == javaSDK {
+		if c.SDK == sdkretry.Java {
 			return fmt.Errorf("%w; a client whose retries are off needs a retry ID instead: %.1000s", errSentBack, c.challenge.Reason)
 		}
-		if c.takedown {
+		if c.Takedown {
 			return fmt.Errorf("%w; _async=True needs a retry ID, and so does AsyncMilvusClient unless a proxy passes on its user agent as user-agent or x-user-agent", errSentBack)
 		}
 		return fmt.Errorf("%w; a call with _async=True needs a retry ID instead: %.1000s", errSentBack, c.challenge.Reason)
@@ -210,11 +212,11 @@ func (c *writeCall) followOverload(ctx context.Context) {
 // send time and the first one's are by the same clock.
 func (c *writeCall) firstSent() (sent time.Time, late bool) {
 	first := &c.challenge
-	arrived := c.arrived.Add(-c.absence - first.Elapsed)
+	arrived := c.Arrived.Add(-c.absence - first.Elapsed)
 	sent = arrived
-	if first.FirstSent != 0 && c.sendTime != 0 {
-		transit := min(c.client.possibleDelay, max(c.absence-first.Soonest, 0))
-		sent = c.arrived.Add(-transit - c.sendTime.Time().Sub(time.UnixMilli(first.FirstSent)))
+	if first.FirstSent != 0 && c.SendTime != 0 {
+		transit := min(c.Client.PossibleDelay, max(c.absence-first.Soonest, 0))
+		sent = c.Arrived.Add(-transit - c.SendTime.Time().Sub(time.UnixMilli(first.FirstSent)))
 		sent = earlier(sent, arrived.Add(first.FirstHeld))
 	}
 	return sent, arrived.Add(first.FirstHeld).Sub(sent) > protocol.RaceWindow

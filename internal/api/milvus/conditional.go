@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -30,7 +31,7 @@ const conditionKey = "if_unchanged_since"
 // conditionOf returns the snapshot on which a call is conditional, or zero.
 func conditionOf(ctx context.Context) (hlc.Timestamp, error) {
 	values := metadata.ValueFromIncomingContext(ctx, conditionKey)
-	if text, ok := strings.CutPrefix(requestID(ctx), conditionKey+":"); ok {
+	if text, ok := strings.CutPrefix(sdkretry.RequestID(ctx), conditionKey+":"); ok {
 		values = append(values, text)
 	}
 	if len(values) == 0 {
@@ -114,7 +115,7 @@ func (c *writeCall) reportChanged(ctx context.Context, skipped []schema.Key, app
 // unguarded returns the Retry of a write that is safe however late it is. The call must have been identified.
 func (c *writeCall) unguarded() shardclient.Retry {
 	retry := shardclient.Retry{ID: c.ID, Expiry: c.Expiry}
-	if c.takedown {
+	if c.Takedown {
 		retry.Sent = c.Sent
 	}
 	return retry
@@ -122,7 +123,7 @@ func (c *writeCall) unguarded() shardclient.Retry {
 
 // writeIfUnchanged applies the part of m whose keys are unchanged since a snapshot. Content is a hash of m.
 func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writeCall, m gateway.Mutation, content uint64, since hlc.Timestamp) (hlc.Timestamp, error) {
-	call.identify(keyedWrite, codec.Mix(content+uint64(since)))
+	call.Identify(sdkretry.Keyed, codec.Mix(content+uint64(since)))
 	m.Retry = call.unguarded()
 	at, skipped, err := s.gateway.WriteIf(ctx, c.ID, m, protocol.Condition{UnchangedSince: since, FromClient: true})
 	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))

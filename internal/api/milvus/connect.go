@@ -49,8 +49,7 @@ func checkScope(namespace string, partitions ...string) error {
 }
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
-	s.clients.measureConnection(ctx, s.arrivalNow())
-	identifier := s.clients.connect(ctx, connectingSDK(ctx, r.GetClientInfo().GetSdkType()), millis(header(ctx, "client-request-unixmsec")), r.GetClientInfo().GetLocalTime(), s.arrivalNow())
+	identifier := s.callers.Connect(ctx, r.GetClientInfo().GetSdkType(), r.GetClientInfo().GetLocalTime())
 	return &milvuspb.ConnectResponse{
 		Status: success, Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -183,7 +184,7 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, s := newTwinShard(t)
 				c.play(g)
-				_ = g.delete(sdkCall(t, s, goSDK)(0), s) // Nobody reads the first attempt's reply.
+				_ = g.delete(sdkCall(t, s, sdkretry.Go)(0), s) // Nobody reads the first attempt's reply.
 				if g.ended.IsZero() {
 					t.Fatal("set-up: the retry did not run")
 				}
@@ -204,7 +205,7 @@ func TestANewDeleteByFilterSucceedsBesideIdenticalOnes(t *testing.T) {
 		g.owed = map[int64]bool{1: true}
 		g.onScan = func(int) { g.endTwin(time.Millisecond) }
 		g.onDeleting = func(int) { g.upsert(1) }
-		err := g.delete(sdkCall(t, s, goSDK)(0), s)
+		err := g.delete(sdkCall(t, s, sdkretry.Go)(0), s)
 		if err != nil || len(g.written) > 0 {
 			t.Errorf("%d rows are left, and the error is %v", len(g.written), err)
 		}
@@ -220,7 +221,7 @@ func TestANewDeleteByFilterOutlastsAnIdenticalOneThatEndsLater(t *testing.T) {
 				g.endTwin(time.Second)
 			}
 		}
-		err := g.delete(sdkCall(t, s, goSDK)(0), s)
+		err := g.delete(sdkCall(t, s, sdkretry.Go)(0), s)
 		if len(g.written) > 0 {
 			regression.Fatalf(t, 260, "%d rows are left, and the error is %v", len(g.written), err)
 		}

@@ -76,8 +76,8 @@ func (c *writeCall) banID() ban.ID {
 	switch {
 	case c.Expiry != 0:
 		return ban.ID(codec.Mix(xxhash.Sum64(c.ID[:]) + uint64(c.Expiry)))
-	case c.nodeCall != 0:
-		return ban.ID(c.nodeCall)
+	case c.NodeCall != 0:
+		return ban.ID(c.NodeCall)
 	}
 	return ban.NewID()
 }

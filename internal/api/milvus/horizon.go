@@ -3,26 +3,23 @@ package milvus
 import (
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
 // applyHorizon stops a write that is known to be older than the cluster's horizon, since the shards
 // may have forgotten the deletes that it would undo. It has every delete count against one that is younger.
 func (c *writeCall) applyHorizon(horizon time.Duration) error {
-	age := c.client.sentAgo
-	if !c.client.clockMeasured {
-		age = behindWallClock(c.client.sent, c.arrived)
-	}
-	age += max(c.idAge, 0)
+	age := c.StatedAge()
 	if age <= horizon {
 		if age > protocol.MaxSendAge { // A shard takes so old a send time for a wrong clock, perhaps its own.
-			c.Earliest = earlier(c.Earliest, c.arrived.Add(-age))
+			c.Earliest = earlier(c.Earliest, c.Arrived.Add(-age))
 		}
 		return nil
 	}
 	err := invalid("this call says that it was made %v ago, and the cluster's horizon for remembering deletes is %v; "+
 		"if the write is still wanted, make a new call, and if it was new, set the client's clock", age.Round(time.Second), horizon)
-	if c.sdk != otherSDK || c.Expiry != 0 {
+	if c.SDK != sdkretry.None || c.Expiry != 0 {
 		return errResent(err.Error())
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -111,7 +112,7 @@ func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionR
 }
 
 func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCollectionRequest) (*milvuspb.DescribeCollectionResponse, error) {
-	s.clients.measureConnection(ctx, s.arrivalNow())
+	s.callers.Measure(ctx)
 	c, err := s.collectionNamedOrNumbered(ctx, r.CollectionName, r.CollectionID)
 	if err != nil {
 		return nil, err
@@ -128,7 +129,7 @@ func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCol
 // is always Strong. Its queries send no level, which means Strong. Its searches send the level described here, and do
 // so for ConsistencyLevelEnum.Strong too, since they take that zero for no level.
 func (c *collection) describedLevel(ctx context.Context) commonpb.ConsistencyLevel {
-	if mayBeNodeCall(ctx) {
+	if sdkretry.MayBeNodeCall(ctx) {
 		return commonpb.ConsistencyLevel_Strong
 	}
 	return c.level

@@ -69,7 +69,7 @@ func (p *port) run() {
 func (p *port) dispatch(socket net.Conn) {
 	keep := context.AfterFunc(p.open, func() { socket.Close() }) // or a silent client would hold up shutdown
 	socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	conn, http2, err := p.identify(socket)
+	conn, http2, err := p.Identify(socket)
 	socket.SetDeadline(time.Time{})
 	keep()
 	to := p.rest
@@ -103,7 +103,7 @@ func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, e
 	return info.meter, info, nil
 }
 
-func (p *port) identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {
+func (p *port) Identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {
 	if p.tls != nil {
 		secured, err := p.listener.Handshake(socket, p.tls)
 		return secured, secured.ConnectionState().NegotiatedProtocol == "h2", err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -31,9 +32,9 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 	if err != nil {
 		return err
 	}
-	call.undatedBy = otherSDK // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
-	call.ofCatalog = true
-	call.identify(keyedWrite, xxhash.Sum64String(request))
+	call.UndatedBy = sdkretry.None // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
+	call.OfCatalog = true
+	call.Identify(sdkretry.Keyed, xxhash.Sum64String(request))
 	return call.submit(ctx, func(retry shardclient.Retry) error {
 		err := remove(removal{&call, retry})
 		if errors.Is(err, errAlreadyApplied) {
@@ -49,10 +50,10 @@ func (r removal) idempotencyKey() uint64 {
 	if r.Expiry != 0 {
 		return xxhash.Sum64(r.ID[:])
 	}
-	if r.nodeCall == 0 {
+	if r.NodeCall == 0 {
 		return 0
 	}
-	return r.request
+	return r.Request
 }
 
 // check returns an error if the call may be older than what it would remove. It is given the
@@ -78,12 +79,12 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 		// collection, so it is stopped only if that attempt may have applied.
 		return true
 	}
-	age := r.arrived.Sub(r.retry.Earliest)
+	age := r.Arrived.Sub(r.retry.Earliest)
 	if r.retry.Sent != 0 {
 		// A send time older than any retry shows a slow clock.
-		age = max(age, min(r.arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
+		age = max(age, min(r.Arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
 	}
-	return age > transitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.arrived.Add(-age))
+	return age > sdkretry.TransitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.Arrived.Add(-age))
 }
 
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.
@@ -107,8 +108,8 @@ func (s *server) guardAddition(ctx context.Context, request string, add func(add
 	if err != nil {
 		return err
 	}
-	call.ofCatalog = true
-	call.identify(keyedWrite, xxhash.Sum64String(request))
+	call.OfCatalog = true
+	call.Identify(sdkretry.Keyed, xxhash.Sum64String(request))
 	return call.submit(ctx, func(retry shardclient.Retry) error { return add(addition{&call, retry}) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -25,10 +26,10 @@ func TestAMarkedRetryDropsOnlyWhatIsOlderThanItsCall(t *testing.T) {
 		"a new call": {0, []string{"items"}, false, false},
 		"a new call, if drops have been forgotten": {0, manyNames(), false, false},
 		"a retry":                                      {time.Second, []string{"items"}, true, true},
-		"a retry, however old the drop":                {2 * unknownAge, []string{"items"}, true, true},
+		"a retry, however old the drop":                {2 * sdkretry.UnknownAge, []string{"items"}, true, true},
 		"a retry, if the name was never dropped":       {time.Second, []string{"other"}, true, false},
 		"a retry, if its drop may have been forgotten": {time.Second, manyNames(), true, true},
-		"a retry, however old the forgotten drops":     {2 * unknownAge, manyNames(), true, true},
+		"a retry, however old the forgotten drops":     {2 * sdkretry.UnknownAge, manyNames(), true, true},
 	} {
 		g, s := newStub(t)
 		ctx := t.Context()
@@ -64,11 +65,11 @@ func TestAPymilvusDropWithNoTimeoutMayBeOfAnyAge(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newStub(t)
-			g.seen = time.Now().Add(-2 * unknownAge)
+			g.seen = time.Now().Add(-2 * sdkretry.UnknownAge)
 			for _, name := range c.dropped {
 				g.catalog.RecordDrop(name, 0)
 			}
-			attempt := sdkCall(t, s, pythonSDK)
+			attempt := sdkCall(t, s, sdkretry.Python)
 			drop := func() error {
 				ctx := attempt(0)
 				if c.timeout > 0 {
@@ -103,7 +104,7 @@ func manyNames() []string {
 // Node gives the calls of one millisecond the same identifier and send time.
 func TestOneNodeCallIsNotTakenForAnother(t *testing.T) {
 	_, s := newStub(t)
-	ctx, def := sdkCall(t, s, nodeSDK)(0), &collection{Collection: &catalog.Collection{LastRemovals: map[catalog.Removal]catalog.Drop{}}}
+	ctx, def := sdkCall(t, s, sdkretry.Node)(0), &collection{Collection: &catalog.Collection{LastRemovals: map[catalog.Removal]catalog.Drop{}}}
 	for _, c := range []struct {
 		request  string
 		repeated bool

@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -152,7 +153,7 @@ func (s *server) serveREST(listener *port) {
 		Handler: connlimit.Throttling(s.restHandler()), ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: transferTime, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: connlimit.MaxHeaderBytes,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return withConn(listener.listener.ConnContext(ctx, conn), conn)
+			return sdkretry.WithConn(listener.listener.ConnContext(ctx, conn), conn)
 		},
 	}
 	defer web.Close()
@@ -211,7 +212,7 @@ func (restTransfer) Orphaned() bool { return false }
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
 	if e.changes {
-		r = withArrival(r, start)
+		r = sdkretry.WithArrival(r, start)
 	}
 	text, err := e.answer(w, r)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -22,10 +23,18 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
+const day = 24 * time.Hour
+
+// connectAt returns the identifier of an SDK whose clock has some reading.
+func connectAt(ctx context.Context, callers *sdkretry.Tracker, kind sdkretry.SDK, clock time.Time) int64 {
+	ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("client-request-unixmsec", strconv.FormatInt(clock.UnixMilli(), 10)))
+	return callers.Connect(ctx, map[sdkretry.SDK]string{sdkretry.Python: "Python", sdkretry.Node: "nodejs", sdkretry.Go: "GoMilvusClient"}[kind], "")
+}
+
 // sdkCall returns the context of an attempt by an SDK whose clock has been measured. It was sent some time ago.
-func sdkCall(t *testing.T, s *server, kind sdk) func(delay time.Duration, pairs ...string) context.Context {
+func sdkCall(t *testing.T, s *server, kind sdkretry.SDK) func(delay time.Duration, pairs ...string) context.Context {
 	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}})
-	identifier := strconv.FormatInt(s.clients.connect(ctx, kind, hlc.At(time.Now()), "", s.arrivalNow()), 10)
+	identifier := strconv.FormatInt(connectAt(ctx, &s.callers, kind, time.Now()), 10)
 	return func(delay time.Duration, pairs ...string) context.Context {
 		sent := strconv.FormatInt(time.Now().Add(-delay).UnixMilli(), 10)
 		return metadata.NewIncomingContext(ctx, metadata.Pairs(append(pairs, "identifier", identifier, "client-request-unixmsec", sent)...))
@@ -46,7 +55,7 @@ func pymilvusResends(err error) bool {
 
 // playPymilvus makes a call that has already lost some attempts, and sleeps for longer than it must.
 func playPymilvus(t *testing.T, s *server, lost int, delay time.Duration) error {
-	attempt := sdkCall(t, s, pythonSDK)
+	attempt := sdkCall(t, s, sdkretry.Python)
 	for failures := lost + 1; ; failures++ {
 		_, err := s.insert(attempt(0), validInsert(nil))
 		if !pymilvusResends(err) {
@@ -85,7 +94,7 @@ func TestTheUploadOfABatchDoesNotCountAsItsSleep(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newStub(t)
 			g.onWrite = conflicting
-			attempt, err := sdkCall(t, s, pythonSDK), errSentBack
+			attempt, err := sdkCall(t, s, sdkretry.Python), errSentBack
 			for failures := lost + 1; pymilvusResends(err); failures++ {
 				c := &call{opened: time.Now()}
 				c.init(attempt(0), maxCallTime, s.budgets)
@@ -109,7 +118,7 @@ func TestAGoRetryIsDatedByItsClientsConnect(t *testing.T) {
 			g, s := newStub(t)
 			var since hlc.Timestamp
 			g.onWrite = func(m gateway.Mutation) error { since = m.Retry.GapsSince; return nil }
-			attempt, connected := sdkCall(t, s, goSDK), time.Now()
+			attempt, connected := sdkCall(t, s, sdkretry.Go), time.Now()
 			time.Sleep(age)
 			_, err := s.insert(attempt(0, "x-retry-attempty", "1"), validInsert(nil))
 			if early := connected.Sub(since.Time()); err != nil || early <= 0 || early > day+time.Hour {
@@ -124,9 +133,6 @@ func TestAGoRetryIsDatedByItsClientsConnect(t *testing.T) {
 				t.Errorf("for a first attempt, gaps count from %v: %v", since, err)
 			}
 		})
-	}
-	if since := connectedSince(strconv.FormatInt((offsetTag+int64(goSDK))<<offsetTagShift, 10)); since != 1 {
-		t.Errorf("for an identifier of an earlier build, gaps count from %v", since)
 	}
 }
 
@@ -144,7 +150,7 @@ func TestARetryDoesNotPassForATwinThatIsAsleep(t *testing.T) {
 // resendTwice plays two retries of the same write, and fails if either applies.
 func resendTwice(t *testing.T, kind string, gap time.Duration) {
 	g, s := newStub(t)
-	attempt, limitEnds := sdkCall(t, s, pythonSDK), time.Now().Add(gap+time.Second)
+	attempt, limitEnds := sdkCall(t, s, sdkretry.Python), time.Now().Add(gap+time.Second)
 	g.onWrite = func(m gateway.Mutation) error {
 		if kind == "rate-limited insert" && time.Now().Before(limitEnds) {
 			return failure.Overloaded
@@ -205,11 +211,11 @@ func TestOnlyACallWithNoOtherAttemptIsRefused(t *testing.T) {
 		}{
 			"a new pymilvus call":      {playPymilvus(t, s, 0, 0), "refused"},
 			"a pymilvus retry":         {playPymilvus(t, s, 1, 0), "unknown"},
-			"a new Go call":            {insert(sdkCall(t, s, goSDK)(0)), "refused"},
-			"a Go retry":               {insert(sdkCall(t, s, goSDK)(0, "x-retry-attempty", "1")), "unknown"},
-			"a new Node call":          {insert(sdkCall(t, s, nodeSDK)(0)), "refused"},
-			"a Node retry":             {insert(sdkCall(t, s, nodeSDK)(20 * time.Millisecond)), "unknown"},
-			"an unread pymilvus write": {reportUnread(sdkCall(t, s, pythonSDK)(0), failure.Overloaded), "unknown"},
+			"a new Go call":            {insert(sdkCall(t, s, sdkretry.Go)(0)), "refused"},
+			"a Go retry":               {insert(sdkCall(t, s, sdkretry.Go)(0, "x-retry-attempty", "1")), "unknown"},
+			"a new Node call":          {insert(sdkCall(t, s, sdkretry.Node)(0)), "refused"},
+			"a Node retry":             {insert(sdkCall(t, s, sdkretry.Node)(20 * time.Millisecond)), "unknown"},
+			"an unread pymilvus write": {reportUnread(sdkCall(t, s, sdkretry.Python)(0), failure.Overloaded), "unknown"},
 			"any other client's":       {reportUnread(t.Context(), insert(t.Context())), "refused"},
 		} {
 			if got := statusOf(c.err, true).ExtraInfo["outcome"]; got != c.want {
@@ -224,10 +230,10 @@ func TestALateAttemptAppliesOnlyIfItsSDKSendsItAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 1500 * time.Millisecond
 		g, s := newStub(t)
-		attempt := sdkCall(t, s, goSDK)
+		attempt := sdkCall(t, s, sdkretry.Go)
 		for range 3 {
 			s.insert(attempt(delay), validInsert(nil))
-			time.Sleep(stepAfter)
+			time.Sleep(sdkretry.StepAfter)
 		}
 		g.onWrite = conflicting
 		if _, err := s.insert(attempt(delay), validInsert(nil)); !errors.Is(err, errResend) {
@@ -246,10 +252,10 @@ func TestALateNodeAttemptThatConflictsNeverApplies(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const delay = 1500 * time.Millisecond
 			g, s := newStub(t)
-			attempt := sdkCall(t, s, nodeSDK)
+			attempt := sdkCall(t, s, sdkretry.Node)
 			for range lateBefore {
 				s.insert(attempt(delay), validInsert(nil))
-				time.Sleep(stepAfter)
+				time.Sleep(sdkretry.StepAfter)
 			}
 			g.onWrite = conflicting
 			call := attempt(delay)
@@ -263,85 +269,13 @@ func TestALateNodeAttemptThatConflictsNeverApplies(t *testing.T) {
 	}
 }
 
-func TestDelayIsMeasuredByAWrongClock(t *testing.T) {
-	start := time.Now()
-	for _, skew := range []time.Duration{0, 7 * time.Second, -3 * time.Hour, 50 * 365 * 24 * time.Hour} {
-		// pymilvus connects with its local time, in a zone that it does not name.
-		clock := clientClock{sent: start.Add(skew + 5*time.Hour + 45*time.Minute), arrived: start}
-		delay := func(sent, arrived time.Duration) time.Duration {
-			return clock.observe(start.Add(skew+sent), start.Add(skew+sent), start.Add(arrived)).Round(100 * time.Millisecond)
-		}
-		for i, c := range []struct{ sent, arrived, want time.Duration }{
-			{1, 31, 30}, {2, 31, 29}, // Two requests were held up, and arrive together.
-			{40, 40, 0},
-			{-50, 50, 100}, {-49, 51, 100}, {-48, 52, 0}, // The clock has been set back.
-			{-47, 58, 5},
-		} {
-			if got := delay(c.sent*time.Second, c.arrived*time.Second); got != c.want*time.Second {
-				t.Errorf("skew %v, request %d: the delay is %v, want %d s", skew, i, got, c.want)
-			}
-		}
-
-		var table clientTable
-		identifier := table.connect(context.Background(), nodeSDK, hlc.At(start.Add(skew)), "", arrival{at: start})
-		got := correctSendTime(strconv.FormatInt(identifier, 10), hlc.At(start.Add(skew+time.Hour)), start.Add(time.Hour+time.Minute))
-		if want := hlc.At(start.Add(time.Hour)); got != want || identifier >= 1<<53 {
-			t.Errorf("skew %v: identifier %d corrects a send time to %v, want %v", skew, identifier, got, want)
-		}
-	}
-}
-
-func TestAPauseCountsUntilTheProcessHasRun(t *testing.T) {
-	var d pauseDetector
-	now := time.Now()
-	run := func(beats int) {
-		for range beats {
-			now = now.Add(beatEvery)
-			d.beat(now)
-		}
-	}
-	expect := func(when string, want time.Time) {
-		if began, _ := d.recent(now); !began.Equal(want) {
-			t.Errorf("%s, requests may date from %v, want %v", when, began, want)
-		}
-	}
-	run(3)
-	expect("with no pause", time.Time{})
-	first := now
-	now = now.Add(time.Hour)
-	expect("before the first beat", first)
-	run(2)
-	second := now
-	now = now.Add(time.Hour)
-	run(2)
-	expect("after a second pause", first)
-	run(drainBeats - 3)
-	expect("once the first has been drained", second)
-	run(2)
-	expect("once both have", time.Time{})
-}
-
 func TestARetryThatIsHeldUpMayBeOlderByAsMuch(t *testing.T) {
 	_, s := newStub(t)
-	ctx, cancel := context.WithTimeout(sdkCall(t, s, pythonSDK)(time.Minute), time.Minute)
+	ctx, cancel := context.WithTimeout(sdkCall(t, s, sdkretry.Python)(time.Minute), time.Minute)
 	defer cancel()
 	call, _ := s.beginWrite(ctx)
-	if age := time.Since(call.worstCase().ResentSince); age < 2*time.Minute {
+	if age := time.Since(call.WorstCase().ResentSince); age < 2*time.Minute {
 		t.Errorf("its call is taken to be at most %v old", age)
-	}
-}
-
-func TestAConnectThatWaitedForAPauseHidesNoDelay(t *testing.T) {
-	const delay = 600 * time.Millisecond
-	ctx, paused := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now()
-	woke := paused.Add(2 * time.Second)
-	for _, skew := range []time.Duration{0, -7 * time.Second, 7 * time.Second} {
-		var table clientTable
-		identifier := table.connect(ctx, nodeSDK, hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
-		got := table.observe(ctx, strconv.FormatInt(identifier, 10), hlc.At(woke.Add(skew)), woke.Add(delay)).delay
-		if got < delay-transitJitter || skew == 0 && got > delay+transitJitter {
-			t.Errorf("skew %v: a write that was delayed by %v seems delayed by %v", skew, delay, got)
-		}
 	}
 }
 
@@ -429,9 +363,9 @@ func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
 	for delay, counts := range map[time.Duration]bool{350 * time.Millisecond: true, time.Hour: true, 25 * time.Hour: false} {
 		synctest.Test(t, func(t *testing.T) {
 			g, s := newStub(t)
-			attempt := sdkCall(t, s, nodeSDK)
+			attempt := sdkCall(t, s, sdkretry.Node)
 			s.insert(attempt(delay), validInsert(nil))
-			time.Sleep(2 * stepAfter)
+			time.Sleep(2 * sdkretry.StepAfter)
 			var age time.Duration
 			g.onWrite = func(m gateway.Mutation) error {
 				age = time.Since(m.Retry.Earliest)
@@ -452,7 +386,7 @@ func TestANodeRequestThatIsAsLateAsTheLastIsStillLate(t *testing.T) {
 // Bug 133. The reply to this attempt can be lost too, and the next must find that the call has ended.
 func TestALateDeleteByFilterThatMatchesNothingIsRecorded(t *testing.T) {
 	g, s := newStub(t)
-	ctx := sdkCall(t, s, goSDK)(time.Second, "x-retry-attempty", "1")
+	ctx := sdkCall(t, s, sdkretry.Go)(time.Second, "x-retry-attempty", "1")
 	_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
 	if err != nil || g.mutation.Retry.Fingerprint == 0 {
 		t.Errorf("the delete ended with %v, and last wrote %+v", err, g.mutation)
@@ -481,7 +415,7 @@ func TestADeleteByFilterStopsOnceItsRetryHasEnded(t *testing.T) {
 				deleted = deleted || len(m.Deletes) > 0
 				return nil
 			}
-			_, err := s.delete(sdkCall(t, s, goSDK)(0), &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
+			_, err := s.delete(sdkCall(t, s, sdkretry.Go)(0), &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "n == 1"})
 			if deleted == retryEnded || (err != nil) != retryEnded {
 				t.Errorf("its retry had ended: %v; the row was deleted: %v; the error is %v", retryEnded, deleted, err)
 			}
@@ -494,9 +428,9 @@ func TestAGatewayThatHasNotSeenANodeClientKnowsTheAgeOfItsCall(t *testing.T) {
 	for _, skew := range []time.Duration{0, -time.Hour, time.Hour, -400 * day} {
 		for _, age := range []time.Duration{50 * time.Millisecond, time.Hour, 6 * day} {
 			synctest.Test(t, func(t *testing.T) {
-				var elsewhere clientTable
+				var elsewhere sdkretry.Tracker
 				ctx, sent := peer.NewContext(t.Context(), &peer.Peer{Addr: &net.TCPAddr{}}), time.Now().Add(skew)
-				identifier := elsewhere.connect(ctx, nodeSDK, hlc.At(sent), "", arrival{at: time.Now()})
+				identifier := connectAt(ctx, &elsewhere, sdkretry.Node, sent)
 				time.Sleep(age)
 				g, s := newStub(t)
 				_, err := s.insert(metadata.NewIncomingContext(ctx, metadata.Pairs(

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -30,7 +31,9 @@ func usesSDK(ctx context.Context) bool {
 }
 
 // mayOmitEmptyIDs reports whether a query with no filter may stand for an empty list of ids. The Go SDK writes "id in []".
-func mayOmitEmptyIDs(ctx context.Context) bool { return usesSDK(ctx) && sdkOf(ctx) != goSDK }
+func mayOmitEmptyIDs(ctx context.Context) bool {
+	return usesSDK(ctx) && sdkretry.Of(ctx) != sdkretry.Go
+}
 
 // checkIDs refuses a filter that may have been made from a list of ids, if one of those is live and the filter would miss it.
 // It reads the collection only if the filter has an escape or names a former key, so other takedowns need no query node.
@@ -47,7 +50,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return err
 	}
 	quote := `"`
-	if isPython(ctx) || strings.HasPrefix(list, `'`) {
+	if sdkretry.IsPython(ctx) || strings.HasPrefix(list, `'`) {
 		quote = `'`
 	}
 	listed, _, _ := which.Keys()
@@ -126,7 +129,7 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 	}
 	advice := "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead, or put a filter that was written by hand in parentheses"
 	refusal := invalid("the SDK's iterator does not escape its last key, %.80q, so it cannot go on; %s", cursor, advice)
-	if isPage && usesSDK(ctx) || quote == `'` && mayBeNodeSDK(ctx) {
+	if isPage && usesSDK(ctx) || quote == `'` && sdkretry.MayBeNode(ctx) {
 		return refusal
 	}
 	if !limited || c.key.Type != schema.String {

@@ -12,6 +12,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 )
 
 // queryStream makes a context that of a gRPC call.
@@ -25,7 +27,7 @@ func TestUnescapedCursor(t *testing.T) {
 	if err := s.checkCursor(plain, c, `id > "a\\b"`, true, true); err != nil {
 		t.Errorf("a page from a client that is no stock SDK: %v", err)
 	}
-	ctx := grpc.NewContextWithServerTransportStream(sdkCall(t, s, goSDK)(0), queryStream{})
+	ctx := grpc.NewContextWithServerTransportStream(sdkCall(t, s, sdkretry.Go)(0), queryStream{})
 	for source, refused := range map[string]bool{
 		`id > "a\b"`:                     true,
 		`id > "a\\%"`:                    true,

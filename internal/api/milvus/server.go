@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
@@ -79,10 +80,9 @@ type server struct {
 	params      memo[string, []param]
 
 	// These tell how long ago a write may have been sent. See retry.go.
-	clients    clientTable
+	callers    sdkretry.Tracker
 	challenged challengedRequests
-	restarts   restartedCalls
-	pauses     pauseDetector
+	restarts   sdkretry.Restarts
 
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec
@@ -143,7 +143,7 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	s, shared := a.s, newPort(running, listener, a.s.guard.Public())
 	shared.readPause = a.readPause
 	var detector sync.WaitGroup
-	detector.Go(func() { s.pauses.run(running) })
+	detector.Go(func() { s.callers.Run(running) })
 	defer detector.Wait()
 	defer stop()
 	var rest sync.WaitGroup

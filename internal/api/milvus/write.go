@@ -13,6 +13,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -58,7 +59,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	var mismatch error
 	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
 		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
-		call.allowForRecreation(c)
+		call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
 	}
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		mismatch = nil
 	}
 	if mismatch != nil {
-		if !call.mayRestart() && call.sdk != nodeSDK {
+		if !call.MayRestart() && call.SDK != sdkretry.Node {
 			return nil, mismatch
 		}
 		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
@@ -95,9 +96,9 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	var free hlc.Timestamp
 	if keyed {
-		call.identify(keyedWrite, hashRows(c, &rows))
+		call.Identify(sdkretry.Keyed, hashRows(c, &rows))
 	} else {
-		call.identify(unkeyedWrite, hashRows(c, &rows))
+		call.Identify(sdkretry.Unkeyed, hashRows(c, &rows))
 		free, err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
 	}
 	if err != nil {
@@ -107,17 +108,17 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		err := call.submit(ctx, func(retry shardclient.Retry) error {
 			return s.explainDrop(ctx, c, s.gateway.CheckInsert(ctx, c.ID, rows.Keys, retry))
 		})
-		if err == nil && keyed && call.sdk == nodeSDK {
-			s.restarts.expect(&call, hashKeys(c, rows.Keys))
+		if err == nil && keyed && call.SDK == sdkretry.Node {
+			s.restarts.Expect(&call.Age, hashKeys(c, rows.Keys))
 		}
 		return nil, cmp.Or(err, mismatch)
 	}
-	if keyed && call.sdk == nodeSDK {
+	if keyed && call.SDK == sdkretry.Node {
 		keys := hashKeys(c, rows.Keys)
-		s.restarts.date(&call, keys)
+		s.restarts.Date(&call.Age, keys)
 		defer func() {
 			if !errors.Is(err, errResend) {
-				s.restarts.forget(&call, keys)
+				s.restarts.Forget(&call.Age, keys)
 			}
 		}()
 	}
@@ -196,25 +197,25 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
 		return nil, s.explainDrop(ctx, c, err)
 	}
-	call.takedown, call.Stated = true, call.sendTime
+	call.Takedown, call.Stated = true, call.SendTime
 	keys, _, sufficient := which.Keys()
 	if sufficient && options != (deleteOptions{}) {
 		at, err := s.deleteUnguarded(ctx, c, &call, possibleKeys(keys), options)
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
 	}
-	pastedByJava := call.sdk == javaSDK && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
+	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
 	if pastedByJava {
 		// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
-		call.cannotAnswer()
+		call.CannotAnswer()
 	}
 	if sufficient {
-		call.identify(keyedWrite, hashKeys(c, keys))
+		call.Identify(sdkretry.Keyed, hashKeys(c, keys))
 	} else {
-		call.identify(unkeyedWrite, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())
+		call.Identify(sdkretry.Unkeyed, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())
 	}
 	var start *firstSnapshot
-	if !sufficient && (call.sdk != otherSDK || !call.ResentSince.IsZero()) {
-		start = s.takeFirstSnapshot(ctx, c, call.arrived)
+	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {
+		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
 		defer start.stop()
 	}
 	var result *milvuspb.MutationResult

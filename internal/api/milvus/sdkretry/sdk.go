@@ -1,4 +1,4 @@
-package milvus
+package sdkretry
 
 import (
 	"cmp"
@@ -11,129 +11,129 @@ import (
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
-// sdk is a kind of client, by how it resends calls.
-type sdk int
+// SDK is a kind of client, by how it resends calls.
+type SDK int
 
 // An identifier holds these numbers, so they must not change.
 const (
-	// otherSDK is a caller that is no SDK: a REST client, or a bare gRPC stub.
+	// None is a caller that is no SDK: a REST client, or a bare gRPC stub.
 	// In an identifier it stands for any SDK that is not listed here.
-	otherSDK sdk = iota
-	pythonSDK
-	// asyncPythonSDK is AsyncMilvusClient, which is pythonSDK except that it never resends a delete.
+	None SDK = iota
+	Python
+	// asyncPythonSDK is AsyncMilvusClient, which is Python except that it never resends a delete.
 	asyncPythonSDK
 	retiredSDK // was Node's, when its identifiers had another layout
-	goSDK
-	javaSDK
-	nodeSDK
-	// unknownSDK may resend any call, and has no known way to show that one is new.
-	unknownSDK
+	Go
+	Java
+	Node
+	// Unknown may resend any call, and has no known way to show that one is new.
+	Unknown
 	sdks // their number
 )
 
-// backsOff reports whether an SDK's retries show only in its backoff, which is protocol.Backoff.
-func (k sdk) backsOff() bool { return k == pythonSDK || k == javaSDK }
+// BacksOff reports whether an SDK's retries show only in its backoff, which is protocol.Backoff.
+func (k SDK) BacksOff() bool { return k == Python || k == Java }
 
-// answersChallenges reports whether an SDK can be made to send a call again.
-func (k sdk) answersChallenges() bool { return k != otherSDK && k != unknownSDK }
+// AnswersChallenges reports whether an SDK can be made to send a call again.
+func (k SDK) AnswersChallenges() bool { return k != None && k != Unknown }
 
 // connectingSDK names the SDK that makes a Connect call. Its identifier then says so to every
 // gateway, even through a proxy that replaces the user agent.
-func connectingSDK(ctx context.Context, sdkType string) sdk {
+func connectingSDK(ctx context.Context, sdkType string) SDK {
 	switch sdkType {
 	case "Python":
 		if sdkByAgent(ctx) == asyncPythonSDK {
 			return asyncPythonSDK
 		}
-		return pythonSDK
+		return Python
 	case "nodejs":
-		return nodeSDK
+		return Node
 	case "GoMilvusClient", "Golang":
-		return goSDK
+		return Go
 	case "Java":
-		return javaSDK
+		return Java
 	}
-	return otherSDK
+	return None
 }
 
 // sdkByAgent names the SDK by its user agent. A proxy that is itself a gRPC client cannot pass that on under its own name.
-func sdkByAgent(ctx context.Context) sdk {
+func sdkByAgent(ctx context.Context) SDK {
 	switch agent := cmp.Or(header(ctx, "x-user-agent"), header(ctx, "user-agent")); {
 	case strings.HasPrefix(agent, "grpc-python-asyncio"):
 		return asyncPythonSDK
 	case strings.HasPrefix(agent, "grpc-python"):
-		return pythonSDK
+		return Python
 	case strings.HasPrefix(agent, "grpc-node"):
-		return nodeSDK
+		return Node
 	case strings.HasPrefix(agent, "grpc-java"):
-		return javaSDK
+		return Java
 	}
-	return otherSDK
+	return None
 }
 
-// sdkOf returns the SDK that may resend a call, which is never asyncPythonSDK.
-func sdkOf(ctx context.Context) sdk {
-	if goRetries(ctx) > 0 {
-		return goSDK
+// Of returns the SDK that may resend a call, which is never asyncPythonSDK.
+func Of(ctx context.Context) SDK {
+	if GoRetries(ctx) > 0 {
+		return Go
 	}
 	identifier := header(ctx, "identifier")
 	_, kind, _ := parseIdentifier(identifier)
-	if kind == otherSDK {
+	if kind == None {
 		kind = sdkByAgent(ctx)
 	}
 	// Node does not wait for Connect, and older Java SDKs do not repeat the identifier that it gives.
-	known := kind != otherSDK && identifier != "" || kind == javaSDK
-	if kind == nodeSDK {
+	known := kind != None && identifier != "" || kind == Java
+	if kind == Node {
 		known = header(ctx, "client-request-unixmsec") != ""
 	}
 	switch method, _ := grpc.Method(ctx); {
 	case !known && identifier == "" && header(ctx, "grpc-previous-rpc-attempts") == "":
-		return otherSDK
+		return None
 	case !known: // It has called Connect, or a gRPC retry policy is resending it.
-		return unknownSDK
+		return Unknown
 	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"):
-		return otherSDK
+		return None
 	case kind == asyncPythonSDK:
-		return pythonSDK
+		return Python
 	}
 	return kind
 }
 
-// isUnmarkedStub reports whether a caller that is otherSDK uses gRPC, and does not say that this attempt is its call's first.
+// isUnmarkedStub reports whether a caller that is None uses gRPC, and does not say that this attempt is its call's first.
 // An SDK that never calls Connect looks the same. HTTP clients do not resend a POST.
 func isUnmarkedStub(ctx context.Context) bool {
 	_, isGRPC := grpc.Method(ctx)
 	return isGRPC && header(ctx, firstattempt.Header) != "true"
 }
 
-// isPython reports whether a call comes from either of pymilvus's clients.
-func isPython(ctx context.Context) bool {
+// IsPython reports whether a call comes from either of pymilvus's clients.
+func IsPython(ctx context.Context) bool {
 	_, kind, _ := parseIdentifier(header(ctx, "identifier"))
-	if kind == otherSDK {
+	if kind == None {
 		kind = sdkByAgent(ctx)
 	}
-	return kind == pythonSDK || kind == asyncPythonSDK
+	return kind == Python || kind == asyncPythonSDK
 }
 
-// mayBeNodeSDK reports whether a call may come from the Node SDK. That SDK carries on if Connect fails, and
+// MayBeNode reports whether a call may come from the Node SDK. That SDK carries on if Connect fails, and
 // behind a proxy that replaces the user agent it then shows only by a send time with no identifier.
-func mayBeNodeSDK(ctx context.Context) bool {
+func MayBeNode(ctx context.Context) bool {
 	identifier := header(ctx, "identifier")
 	_, kind, _ := parseIdentifier(identifier)
-	if kind == otherSDK {
+	if kind == None {
 		kind = sdkByAgent(ctx)
 	}
-	return kind == nodeSDK || kind == otherSDK && identifier == "" && header(ctx, "client-request-unixmsec") != ""
+	return kind == Node || kind == None && identifier == "" && header(ctx, "client-request-unixmsec") != ""
 }
 
-// mayBeNodeCall is mayBeNodeSDK for code that also serves REST, whose callers may give a send time too.
-func mayBeNodeCall(ctx context.Context) bool {
+// MayBeNodeCall is MayBeNode for code that also serves REST, whose callers may give a send time too.
+func MayBeNodeCall(ctx context.Context) bool {
 	_, isGRPC := grpc.Method(ctx)
-	return isGRPC && mayBeNodeSDK(ctx)
+	return isGRPC && MayBeNode(ctx)
 }
 
-// goRetries returns how many attempts at a call the Go SDK has made before this one.
-func goRetries(ctx context.Context) int {
+// GoRetries returns how many attempts at a call the Go SDK has made before this one.
+func GoRetries(ctx context.Context) int {
 	n, _ := strconv.Atoi(header(ctx, "x-retry-attempty")) // The SDK spells it so.
 	return n
 }

@@ -1,4 +1,4 @@
-package milvus
+package sdkretry
 
 import (
 	"context"
@@ -103,15 +103,15 @@ type (
 	restConnKey    struct{}
 )
 
-func withConn(ctx context.Context, conn net.Conn) context.Context {
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
 	return context.WithValue(ctx, restConnKey{}, &restConn{Conn: conn})
 }
 
-// withArrival records a REST request's arrival. It must be called before the body is read.
-func withArrival(r *http.Request, started time.Time) *http.Request {
+// WithArrival records a REST request's arrival. It must be called before the body is read.
+func WithArrival(r *http.Request, started time.Time) *http.Request {
 	arrival := restArrival{started: started}
 	if conn, ok := r.Context().Value(restConnKey{}).(*restConn); ok {
 		arrival.notBefore, arrival.first = lastSent(conn.Conn), !conn.written

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package milvus
+package sdkretry
 
 import (
 	"net"

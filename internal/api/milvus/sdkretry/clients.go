@@ -1,4 +1,4 @@
-package milvus
+package sdkretry
 
 import (
 	"context"
@@ -11,17 +11,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/peer"
 
+	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
 const (
-	// transitJitter is the variation in a request's transit time that is not counted as delay.
-	transitJitter = 20 * time.Millisecond
-	// Requests that are all late by the same time, to within stepTolerance, for stepAfter, show
+	// TransitJitter is the variation in a request's transit time that is not counted as delay.
+	TransitJitter = 20 * time.Millisecond
+	// Requests that are all late by the same time, to within stepTolerance, for StepAfter, show
 	// that the client's clock has been set back, or that its link has become slow. Either may be so
 	// from then on, so that lateness is no longer certain, and stays possible.
-	stepTolerance, stepAfter = 100 * time.Millisecond, 2 * time.Second
+	stepTolerance, StepAfter = 100 * time.Millisecond, 2 * time.Second
 	// Every time zone differs from UTC by a multiple of zoneUnit.
 	zoneUnit = 15 * time.Minute
 )
@@ -31,7 +32,7 @@ const (
 // A client that has been forgotten is treated as a new one, which is the cautious choice.
 type clientTable struct {
 	mu      sync.Mutex // guards clients
-	clients boundedMap[uint64, clientState]
+	clients bounded.Map[uint64, clientState]
 }
 
 type clientState struct {
@@ -53,16 +54,16 @@ type clientClock struct {
 	slack time.Duration
 }
 
-// clientFacts is what the table can say about one request.
-type clientFacts struct {
-	key           uint64
-	clockMeasured bool
-	delay         time.Duration // if clockMeasured
-	// possibleDelay is at least delay. It also has whatever could be due to a slow clock or to a slow link.
-	possibleDelay time.Duration
+// ClientFacts is what the table can say about one request.
+type ClientFacts struct {
+	Key           uint64
+	ClockMeasured bool
+	delay         time.Duration // if ClockMeasured
+	// PossibleDelay is at least delay. It also has whatever could be due to a slow clock or to a slow link.
+	PossibleDelay time.Duration
 	slack         time.Duration // see clientClock
-	sentAgo       time.Duration // the best estimate of the delay, however short
-	sent          hlc.Timestamp // the send time, corrected if possible; for use unless clockMeasured
+	SentAgo       time.Duration // the best estimate of the delay, however short
+	Sent          hlc.Timestamp // the send time, corrected if possible; for use unless ClockMeasured
 	passed        time.Time     // see clientState
 }
 
@@ -72,7 +73,7 @@ type clientFacts struct {
 // Only its send time dates a Node call, so that SDK's offset takes 30 of those bits, and is modulo nodeOffsetCycle.
 // The Go SDK holds 63 bits, and never changes its identifier. The top ten give the day of its Connect, modulo dayCycle and plus one.
 const (
-	offsetTag, offsetTagShift = 0x1d5, 44 // the tag of otherSDK, which the others follow
+	offsetTag, offsetTagShift = 0x1d5, 44 // the tag of None, which the others follow
 	nodeOffsetCycle           = 12 * day
 	dayShift, dayCycle        = 53, 1023
 	// maxClockLead is how far ahead of this gateway's clock a corrected send time may be.
@@ -83,9 +84,9 @@ const (
 // arrival is when a call arrived, and when any pause of this process that it may have waited for began.
 type arrival struct{ at, pausedSince time.Time }
 
-func (s *server) arrivalNow() arrival {
+func (t *Tracker) arrivalNow() arrival {
 	now := time.Now()
-	began, _ := s.pauses.recent(now)
+	began, _ := t.pauses.recent(now)
 	return arrival{now, began}
 }
 
@@ -102,24 +103,24 @@ func (a arrival) undelayed(sent time.Time) time.Time {
 
 // connect records a Connect call, and returns the client's identifier. Node, Java and Go give a
 // send time, and pymilvus its local time.
-func (t *clientTable) connect(ctx context.Context, kind sdk, sent hlc.Timestamp, localTime string, a arrival) int64 {
+func (t *clientTable) connect(ctx context.Context, kind SDK, sent hlc.Timestamp, localTime string, a arrival) int64 {
 	state, identifier := clientState{peer: peerOf(ctx)}, rand.Int64N(1<<offsetTagShift)
 	if sent != 0 {
 		state.clock = clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}
 	} else if local, err := time.Parse(time.DateTime, localTime); err == nil {
 		state.clock = clientClock{sent: local, arrived: a.undelayed(local)}
 	}
-	if kind != otherSDK || !state.clock.sent.IsZero() { // With no clock, the offset is zero.
+	if kind != None || !state.clock.sent.IsZero() { // With no clock, the offset is zero.
 		cycle, mask := offsetField(kind)
 		offset := modulo(state.clock.arrived.UnixMilli()-state.clock.sent.UnixMilli(), cycle)
 		identifier = (offsetTag+int64(kind))<<offsetTagShift | identifier&^mask | offset
 	}
-	if kind == goSDK {
+	if kind == Go {
 		identifier |= (dayOf(a.at)%dayCycle + 1) << dayShift
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.clients.put(xxhash.Sum64String(strconv.FormatInt(identifier, 10)), state)
+	t.clients.Put(xxhash.Sum64String(strconv.FormatInt(identifier, 10)), state)
 	return identifier
 }
 
@@ -134,20 +135,20 @@ func (t *clientTable) measureConnection(ctx context.Context, a arrival) {
 	key := xxhash.Sum64String(from.String())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	state, _ := t.clients.take(key)
+	state, _ := t.clients.Take(key)
 	if state.peer != from || !state.clock.measured {
 		state = clientState{peer: from, clock: clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}}
 	}
-	t.clients.put(key, state)
+	t.clients.Put(key, state)
 }
 
 // parseIdentifier returns an identifier's number, and its SDK if it has the tag.
-func parseIdentifier(identifier string) (n int64, kind sdk, tagged bool) {
+func parseIdentifier(identifier string) (n int64, kind SDK, tagged bool) {
 	n, _ = strconv.ParseInt(identifier, 10, 64)
-	if tag := n%(1<<dayShift)>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) && sdk(tag) != retiredSDK {
-		return n, sdk(tag), true
+	if tag := n%(1<<dayShift)>>offsetTagShift - offsetTag; tag >= 0 && tag < int64(sdks) && SDK(tag) != retiredSDK {
+		return n, SDK(tag), true
 	}
-	return n, otherSDK, false
+	return n, None, false
 }
 
 const day = 24 * time.Hour
@@ -162,7 +163,7 @@ func connectedSince(identifier string) hlc.Timestamp {
 	}
 	tomorrow := dayOf(time.Now()) + 1 // The gateway that issued it may have a clock that is ahead.
 	issued := tomorrow - (tomorrow-(n>>dayShift-1))%dayCycle
-	return hlc.At(time.Unix(0, 0).Add(time.Duration(issued)*day - unknownAge))
+	return hlc.At(time.Unix(0, 0).Add(time.Duration(issued)*day - UnknownAge))
 }
 
 // correctSendTime moves a send time onto the clock of the gateway that issued an identifier.
@@ -177,8 +178,8 @@ func correctSendTime(identifier string, sent hlc.Timestamp, now time.Time) hlc.T
 }
 
 // offsetField returns the modulus of the offset in an SDK's identifiers, and the bits that hold it.
-func offsetField(kind sdk) (cycle time.Duration, mask int64) {
-	if kind == nodeSDK {
+func offsetField(kind SDK) (cycle time.Duration, mask int64) {
+	if kind == Node {
 		return nodeOffsetCycle, 1<<30 - 1
 	}
 	return zoneUnit, 1<<20 - 1
@@ -191,19 +192,19 @@ func modulo(ms int64, cycle time.Duration) int64 {
 }
 
 // observe records a write. A client that has no identifier is known by its address.
-func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.Timestamp, now time.Time) clientFacts {
+func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.Timestamp, now time.Time) ClientFacts {
 	from := peerOf(ctx)
 	if from == nil || identifier == "" && sent == 0 {
-		return clientFacts{sent: sent, possibleDelay: min(behindWallClock(sent, now), unknownAge)}
+		return ClientFacts{Sent: sent, PossibleDelay: min(behindWallClock(sent, now), UnknownAge)}
 	}
 	byAddress := identifier == ""
 	if byAddress {
 		identifier = from.String()
 	}
-	facts := clientFacts{key: xxhash.Sum64String(identifier), sent: correctSendTime(identifier, sent, now)}
+	facts := ClientFacts{Key: xxhash.Sum64String(identifier), Sent: correctSendTime(identifier, sent, now)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	state, _ := t.clients.take(facts.key)
+	state, _ := t.clients.Take(facts.Key)
 	if byAddress && state.peer != from { // Each connection has one address value.
 		state = clientState{peer: from} // A proxy may have given the port to another client.
 	}
@@ -211,32 +212,31 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 		facts.passed = state.passed
 	}
 	if sent != 0 {
-		facts.delay = state.clock.observe(sent.Time(), facts.sent.Time(), now)
-		facts.clockMeasured = state.clock.measured
-		facts.sentAgo = now.Sub(facts.sent.Time())
-		if facts.clockMeasured {
-			facts.sentAgo = state.clock.delay(sent.Time(), now)
+		facts.delay = state.clock.observe(sent.Time(), facts.Sent.Time(), now)
+		facts.ClockMeasured = state.clock.measured
+		facts.SentAgo = now.Sub(facts.Sent.Time())
+		if facts.ClockMeasured {
+			facts.SentAgo = state.clock.delay(sent.Time(), now)
 		}
 		facts.slack = state.clock.slack
-		if possible := facts.sentAgo + state.clock.slack; possible > transitJitter {
-			facts.possibleDelay = possible
+		if possible := facts.SentAgo + state.clock.slack; possible > TransitJitter {
+			facts.PossibleDelay = possible
 		}
 		// No client waits so long for Connect, so a greater difference is its clock's and says nothing of its link.
-		if behind := behindWallClock(sent, now); behind-facts.sentAgo < protocol.SendTimeLife {
-			facts.possibleDelay = max(facts.possibleDelay, behind)
+		if behind := behindWallClock(sent, now); behind-facts.SentAgo < protocol.SendTimeLife {
+			facts.PossibleDelay = max(facts.PossibleDelay, behind)
 		}
 	}
-	t.clients.put(facts.key, state)
+	t.clients.Put(facts.Key, state)
 	return facts
 }
 
-// notePass records that one of a client's calls has passed a challenge.
 func (t *clientTable) notePass(client uint64, at time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if state, known := t.clients.take(client); known {
+	if state, known := t.clients.Take(client); known {
 		state.passed = later(state.passed, at)
-		t.clients.put(client, state)
+		t.clients.Put(client, state)
 	}
 }
 
@@ -267,14 +267,14 @@ func (c *clientClock) observe(sent, corrected, arrived time.Time) time.Duration 
 		delay = c.delay(sent, arrived)
 	}
 	switch {
-	case c.measured && delay <= 0, !c.measured && delay.Abs() <= transitJitter:
-	case c.measured && delay <= transitJitter:
+	case c.measured && delay <= 0, !c.measured && delay.Abs() <= TransitJitter:
+	case c.measured && delay <= TransitJitter:
 		c.lateSince = time.Time{}
 		return 0
 	case c.lateSince.IsZero() || (delay-c.lateBy).Abs() > stepTolerance:
 		c.lateSince, c.lateBy = arrived, delay
 		return c.known(delay)
-	case arrived.Sub(c.lateSince) < stepAfter:
+	case arrived.Sub(c.lateSince) < StepAfter:
 		return c.known(delay)
 	}
 	*c = clientClock{sent: sent, arrived: arrived, measured: true, slack: max(c.slack+delay, 0)}
@@ -291,32 +291,4 @@ func (c *clientClock) known(delay time.Duration) time.Duration {
 		return 0
 	}
 	return delay - 2*time.Millisecond
-}
-
-// boundedMap keeps at least the boundedMapSize entries that were put last, and at most twice as many.
-type boundedMap[K comparable, V any] struct{ newer, older map[K]V }
-
-const boundedMapSize = 1 << 14
-
-func (m *boundedMap[K, V]) put(key K, value V) {
-	if m.newer == nil || len(m.newer) == boundedMapSize {
-		m.newer, m.older = map[K]V{}, m.newer
-	}
-	m.newer[key] = value
-}
-
-func (m *boundedMap[K, V]) get(key K) (V, bool) {
-	value, ok := m.newer[key]
-	if !ok {
-		value, ok = m.older[key]
-	}
-	return value, ok
-}
-
-// take removes an entry and returns it.
-func (m *boundedMap[K, V]) take(key K) (V, bool) {
-	value, ok := m.get(key)
-	delete(m.newer, key)
-	delete(m.older, key)
-	return value, ok
 }
