@@ -131,6 +131,8 @@ type Reading struct {
 	Gaps []takedown.Interval
 	// Lost are the intervals whose deletes force-recover may have given up. Unlike a gap, one can never be closed.
 	Lost []takedown.Interval
+	// Horizon is how long the cluster keeps its record.
+	Horizon time.Duration
 }
 
 type takedownsRequest struct {
@@ -164,6 +166,7 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 	if err != nil {
 		return failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
 	}
+	reading.Horizon = s.State.Catalog().Horizon()
 	return out.answer(reading)
 }
 

@@ -46,8 +46,8 @@ func explainGap(reading admin.Reading, gap takedown.Interval, endless bool) stri
 	switch {
 	case reading.Through != hlc.Max && endless:
 		return "the collection is stalled, and those deletes are only in its logs; bring back its stream nodes"
-	case gap.After != 0 && gap.After < hlc.At(time.Now().Add(-takedown.Retention)):
-		return fmt.Sprintf("the cluster keeps its record for only %.0f days, and no backup in this place has a copy", takedown.Retention.Hours()/24)
+	case gap.After != 0 && gap.After < hlc.At(time.Now().Add(-reading.Horizon)):
+		return fmt.Sprintf("the cluster keeps its record for only its horizon of %v, and no backup in this place has a copy", reading.Horizon)
 	}
 	return "files under takedowns/ in the object store are missing or damaged, and no backup in this place has a copy"
 }

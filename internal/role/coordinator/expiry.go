@@ -35,13 +35,7 @@ func (s *Server) expireOnce(ctx context.Context, clock *horizon.Clock) error {
 		return err
 	}
 	c := s.node.State.Catalog()
-	mark := horizon.Mark{Wall: hlc.At(failpoint.Wall()), Catalog: c.Version, Frontiers: map[catalog.ID]hlc.Timestamp{}}
-	for _, def := range c.Collections {
-		mark.Frontiers[def.ID] = 0
-		if v := s.node.State.View(def.ID); v != nil {
-			mark.Frontiers[def.ID] = v.Frontier
-		}
-	}
+	mark := horizon.Mark{Wall: hlc.At(failpoint.Wall()), Catalog: c.Version, Frontiers: s.frontiers(c)}
 	unmarked := clock.Advance(ctx, mark, c.Horizon()) // What is already old can go without a new mark.
 	expired, err := horizon.OlderThan(ctx, s.node.Store, c.Horizon())
 	if err != nil || expired.Catalog == 0 {

@@ -115,6 +115,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 	running.Go(func() { s.watchFitness(ctx, resign) })
 	running.Go(func() { s.sweepDropped(ctx, sweep) })
 	running.Go(func() { s.expireRecords(ctx) })
+	running.Go(func() { s.mergeTakedowns(ctx) })
 	for version := uint64(0); ; {
 		failpoint.Panic("meta/run", "")
 		c := s.node.State.Catalog()

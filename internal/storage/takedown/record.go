@@ -9,24 +9,19 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 const (
-	// Retention bounds the record, at 17 bytes a delete. Each backup takes a copy,
-	// so it need only exceed the time between two backups.
-	Retention = 7 * 24 * time.Hour
-
 	root = "takedowns/"
 	// nameFormat lists the fields of a file, in order.
 	nameFormat = "%d-%d-%d-%d-%t-%x"
-	// readsAtOnce hides the store's latency, since there is a small file for each seal.
-	readsAtOnce = 32
+	// requestsAtOnce hides the store's latency, since there is a small file for each seal.
+	requestsAtOnce = 32
 	// A collection has a folder for each hour. An interval of up to hoursListedSingly is
-	// read by listing just its own folders, since a week has some 300,000 files for each shard.
+	// read by listing just its own folders.
 	hoursListedSingly = 24
 	// remainderTimeout keeps the listing of a large record from holding up a seal.
 	remainderTimeout = 2 * time.Second
@@ -66,6 +61,13 @@ func parseFile(object string) (f file, ok bool) {
 	_, err := fmt.Sscanf(path.Base(object), nameFormat, &f.shard, &f.After, &f.Through, &f.count, &f.tail, &f.checksum)
 	f.object = object
 	return f, err == nil
+}
+
+// parseObject is parseFile for an object of any record. It also returns the ID of that record's collection.
+func parseObject(object string) (collection uint64, f file, ok bool) {
+	_, err := fmt.Sscanf(object, root+"%d", &collection)
+	f, ok = parseFile(object)
+	return collection, f, ok && err == nil
 }
 
 func (f file) name() string {
@@ -116,14 +118,21 @@ func (r Record) AddTail(ctx context.Context, shard int, after hlc.Timestamp, ent
 }
 
 func (r Record) add(ctx context.Context, f file, entries []Entry) error {
+	_, err := r.put(ctx, f, entries)
+	return err
+}
+
+// put stores a file, and returns it with the fields that its entries decide.
+func (r Record) put(ctx context.Context, f file, entries []Entry) (file, error) {
 	data := Marshal(entries)
 	f.count = len(entries)
 	f.checksum = f.sum(data)
-	err := r.store.Put(ctx, r.hourFolder(hourOf(f.Through))+f.name(), data)
+	f.object = r.hourFolder(hourOf(f.Through)) + f.name()
+	err := r.store.Put(ctx, f.object, data)
 	if errors.Is(err, blob.ErrExists) {
-		return nil
+		return f, nil
 	}
-	return err
+	return f, err
 }
 
 // DiscardAfter deletes the files of one shard that reach beyond a time, which must be no earlier than the newest view's frontier.
@@ -140,88 +149,6 @@ func (r Record) DiscardAfter(ctx context.Context, shard int, t hlc.Timestamp) er
 		}
 	}
 	return blob.DeleteAll(ctx, r.store, objects)
-}
-
-// Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
-// It returns the parts of wanted in which some shard's deletes are missing or unreadable.
-//
-// The interval must end at the frontier of a published view or, for a dropped collection,
-// at hlc.Max.
-func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
-	files, err := r.list(ctx, wanted)
-	if err != nil {
-		return nil, err
-	}
-	covered := map[int][]Interval{} // by shard
-	for some := range slices.Chunk(files, readsAtOnce) {
-		batches, good := make([][]Entry, len(some)), make([]bool, len(some))
-		var reads errgroup.Group
-		for i, f := range some {
-			reads.Go(func() error {
-				batches[i], good[i], _ = r.read(ctx, f) // A file that cannot be read is a gap.
-				return ctx.Err()
-			})
-		}
-		if err := reads.Wait(); err != nil {
-			return nil, err
-		}
-		for i, f := range some {
-			if f.tail {
-				f.Through = hlc.Max
-			}
-			if good[i] {
-				covered[f.shard] = append(covered[f.shard], f.Interval)
-			}
-		}
-		entries := slices.DeleteFunc(slices.Concat(batches...), func(e Entry) bool { return e.Time <= wanted.After })
-		if len(entries) == 0 {
-			continue
-		}
-		if err := visit(entries); err != nil {
-			return nil, err
-		}
-	}
-	for shard := range shards {
-		gaps = append(gaps, wanted.Without(covered[shard])...)
-	}
-	// Taking the complement twice merges the gaps that several shards share.
-	return wanted.Without(wanted.Without(gaps)), nil
-}
-
-// ScanShard passes to visit, in batches, all that is left of one shard's deletes in an interval. Some may come twice.
-// Unlike Scan it fails if the store does, so whatever it leaves out has expired, or is lost or damaged.
-// It returns the parts of wanted in which that may be so, oldest first.
-func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) (gaps []Interval, err error) {
-	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
-	files, err := r.list(ctx, Interval{wanted.After, hlc.Max})
-	if err != nil {
-		return nil, err
-	}
-	files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.After >= wanted.Through })
-	var covered []Interval
-	for some := range slices.Chunk(files, readsAtOnce) {
-		batches, good := make([][]Entry, len(some)), make([]bool, len(some))
-		var reads errgroup.Group
-		for i, f := range some {
-			reads.Go(func() (err error) {
-				batches[i], good[i], err = r.read(ctx, f)
-				return err
-			})
-		}
-		if err := reads.Wait(); err != nil {
-			return nil, err
-		}
-		for i, f := range some {
-			if good[i] {
-				covered = append(covered, f.Interval)
-			}
-		}
-		outside := func(e Entry) bool { return e.Time <= wanted.After || e.Time > wanted.Through }
-		if err := visit(slices.DeleteFunc(slices.Concat(batches...), outside)); err != nil {
-			return nil, err
-		}
-	}
-	return wanted.Without(covered), nil
 }
 
 // ShardsWithDeletes returns one more than the index of the last shard that has a delete on record, or zero if none has.
@@ -285,12 +212,10 @@ func Prune(ctx context.Context, store blob.Store, expired func(collection uint64
 		return err
 	}
 	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects, func(object blob.Object) bool {
-		var collection uint64
-		_, err := fmt.Sscanf(object.Name, root+"%d", &collection)
-		f, ok := parseFile(object.Name)
+		collection, f, ok := parseObject(object.Name)
 		if f.tail {
 			f.Through = hlc.Max
 		}
-		return err != nil || !ok || f.Through > expired(collection)
+		return !ok || f.Through > expired(collection)
 	}))
 }
