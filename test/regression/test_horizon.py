@@ -1,10 +1,11 @@
 """How long the cluster remembers deletes, and what it forgets."""
 import json
+import signal
 import time
 
 import grpc
 
-from conftest import bug, create, eventually, ids, row
+from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import restart
 
 DAY = 86400
@@ -57,6 +58,39 @@ def test_a_takedown_is_kept_for_the_horizon_though_clocks_jump(up):
         time.sleep(1)
     assert eventually(lambda: not kept("last-writes") and not kept("takedowns"), 60), "the records did not expire"
     assert "horizon" in upsert_sent_at(k, sent, 1) and ids(client) == [0], "the late request was let in once the record had expired"
+
+
+def test_records_expire_without_a_gap_while_nodes_fail(up):
+    """A restart leaves a replica only its last 4,096 deletes, so the stored record decides. A gap in it would stop the new key."""
+    create(client := (k := up()).client())
+    k.cli("horizon", "16s")
+    takedowns, checked, end = [], 0, time.monotonic() + 50
+    while time.monotonic() < end:
+        key, sent = 10_000 * (len(takedowns) + 1), time.time()
+        time.sleep(0.3)
+        assert eventually(lambda: client.delete("c", ids=list(range(key, key + 5000)), timeout=8)), "set-up: the delete failed"
+        takedowns.append((key, sent))
+        match len(takedowns) % 4:
+            case 0:
+                restart(k, *k.streams)
+            case 1:
+                restart(k, k.replicas()[0])
+            case 2:
+                k.signal(leader := k.replicas()[0], signal.SIGSTOP)
+                time.sleep(2)
+                k.signal(leader, signal.SIGCONT)
+            case 3 if len(takedowns) < 8:
+                restart(k, "meta-1")
+        time.sleep(1.5)
+        for key, sent in takedowns:
+            said = attempt(upsert_sent_at, k, sent, key) or ""
+            checked += "must not undo" in said
+            if 4 < time.time() - sent < 11:
+                assert eventually(lambda: '"code":0' in upsert_sent_at(k, sent, -key - len(takedowns)), 4), "a late insert of a new key was stopped"
+    assert eventually(lambda: ids(client) is not None) and checked > 20, f"set-up: only {checked} requests reached a shard"
+    assert ids(client) == [], "a late request undid a takedown"
+    kept = sum(attempt(lambda: f.stat().st_size) or 0 for f in (k.dir / "store/last-writes").rglob("v1-*")) // 16
+    assert kept < 5000 * (len(takedowns) - 2), f"{kept} deletes are kept, of {len(takedowns)} calls"
 
 
 @bug(277)
