@@ -71,3 +71,34 @@ Readers poll too often for that, at a dozen reads' price on S3, and list once a 
 
 Three things still grow, with operators' actions and not with rows: the catalog's short entry for each dropped collection, from which restores warn; an empty object for each forced recovery that lost writes;
 and etcd's entry for each node name, until etcd is next rebuilt.
+
+## The soak
+
+    go test -v ./test/soak -timeout 0 -duration 24m -horizon 1m
+
+Eight processes shared four cores with other tests. One shard held 20,000 live rows while 7.2 million were written and deleted, and a second collection was created, filled and dropped every 2 s.
+This was one run. Each figure is a mean over four minutes, summed over a role's nodes, and heaps were read after a collection.
+
+| Minutes | 0 to 4 | to 8 | to 12 | to 16 | to 20 | to 24 |
+|---|--:|--:|--:|--:|--:|--:|
+| Deletes and calls in the store, KB | 5,658 | 6,972 | 6,975 | 6,978 | 6,972 | 6,949 |
+| Written keys and logs' records, KB | 5,418 | 6,555 | 6,568 | 6,577 | 6,553 | 6,557 |
+| Takedowns, KB | 5,144 | 6,098 | 6,095 | 6,098 | 6,096 | 6,095 |
+| Rows and views, KB | 5,075 | 5,573 | 5,551 | 5,524 | 5,579 | 5,492 |
+| Objects outside the catalog | 513 | 597 | 548 | 609 | 613 | 525 |
+| **The catalog, KB** | 334 | 735 | 1,169 | 1,563 | 1,962 | 2,050 |
+| **Its objects** | 119 | 137 | 156 | 168 | 186 | 198 |
+| etcd's keys | 22 | 22 | 22 | 22 | 22 | 22 |
+| Disk, MB: stream | 117.4 | 123.7 | 123.6 | 123.7 | 123.7 | 123.6 |
+| query | 6.0 | 6.2 | 6.1 | 6.2 | 6.1 | 6.1 |
+| meta | 16.9 | 17.1 | 17.1 | 17.1 | 17.2 | 17.2 |
+| Heap, MB: stream | 101.5 | 128.1 | 130.5 | 133.2 | 133.7 | 135.0 |
+| gateway | 146.4 | 148.1 | 148.4 | 148.0 | 149.0 | 149.0 |
+| query | 31.6 | 33.6 | 34.0 | 34.3 | 35.1 | 35.0 |
+| meta | 10.2 | 11.1 | 12.2 | 12.8 | 13.2 | 13.5 |
+| index | 5.3 | 5.7 | 6.2 | 6.2 | 6.3 | 7.1 |
+
+**The run failed on the catalog's bytes**, and passed on every other measure. Most of that rise ends near the seventeenth minute, which is when 256 names had been dropped, so it is probably the bounded list of drops in each kept version.
+The rest is the [summaries](../cluster/catalog-pruning.md), which stay for ever. So promise 17 holds for churn of rows, and not quite for churn of collections. The heaps also crept up by 1 to 7 MB after the eighth minute, which was not traced.
+
+The default run of 90 s passes. With `-horizon 168h` it fails, as it should: the three records each grow by about 1.7 times between its last two thirds. It is too short to judge the catalog or the stream nodes' heaps, and allows for both.
