@@ -1,5 +1,6 @@
 """How long the cluster remembers deletes, and what it forgets."""
 import json
+import os
 import signal
 import time
 
@@ -68,7 +69,7 @@ def test_records_expire_without_a_gap_while_nodes_fail(up):
     while time.monotonic() < end:
         key, sent = 10_000 * (len(takedowns) + 1), time.time()
         time.sleep(0.3)
-        assert eventually(lambda: client.delete("c", ids=list(range(key, key + 5000)), timeout=8)), "set-up: the delete failed"
+        assert eventually(lambda key=key: client.delete("c", ids=list(range(key, key + 5000)), timeout=8)), "set-up: the delete failed"
         takedowns.append((key, sent))
         match len(takedowns) % 4:
             case 0:
@@ -86,10 +87,10 @@ def test_records_expire_without_a_gap_while_nodes_fail(up):
             said = attempt(upsert_sent_at, k, sent, key) or ""
             checked += "must not undo" in said
             if 4 < time.time() - sent < 11:
-                assert eventually(lambda: '"code":0' in upsert_sent_at(k, sent, -key - len(takedowns)), 4), "a late insert of a new key was stopped"
+                assert eventually(lambda key=key, sent=sent: '"code":0' in upsert_sent_at(k, sent, -key - len(takedowns)), 4), "a late insert of a new key was stopped"
     assert eventually(lambda: ids(client) is not None) and checked > 20, f"set-up: only {checked} requests reached a shard"
     assert ids(client) == [], "a late request undid a takedown"
-    kept = sum(attempt(lambda: f.stat().st_size) or 0 for f in (k.dir / "store/last-writes").rglob("v1-*")) // 16
+    kept = sum(attempt(os.path.getsize, f) or 0 for f in (k.dir / "store/last-writes").rglob("v1-*")) // 16
     assert kept < 5000 * (len(takedowns) - 2), f"{kept} deletes are kept, of {len(takedowns)} calls"
 
 
