@@ -27,7 +27,7 @@ A question to the client would tell them apart only if stock clients answered it
 
 What can be told apart is closed. The write does not apply if the close follows within 25 ms ([bug 29](bug-029-rest-insert-in-a-balancer.md)), if the gateway itself was paused, or if it has a send time. Every stock SDK sends one.
 
-A REST client gets the full promise by setting `client-request-unixmsec`. [Compatibility](../../docs/compatibility.md#what-cannot-be-told-apart) says so, and lists the other such cases: see [bug 32](bug-032-identical-retries.md) and [bug 39](bug-039-async-takedown.md).
+A REST client gets the full promise by setting `client-request-unixmsec`. [Compatibility](../../docs/guide/retries.md#what-cannot-be-told-apart) says so, and lists the other such cases: see [bug 32](bug-032-identical-retries.md) and [bug 39](bug-039-async-takedown.md).
 
 ## Tests
 

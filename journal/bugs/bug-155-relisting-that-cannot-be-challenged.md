@@ -20,7 +20,7 @@ The call has the same bytes and headers as the retry of an insert from before th
 - **The time to send a batch no longer counts.** An absence now ends when the attempt's headers arrive, and not when its rows have been read and decoded.
 - **A first takedown passes in [the hour after an upgrade](#the-hour-after-an-upgrade).** Every pymilvus write used to be challenged then.
 
-No server can fix the other two cases, and we let the takedown win. A [retry ID](../../docs/compatibility.md#retry-ids) avoids the challenge, except with auto IDs.
+No server can fix the other two cases, and we let the takedown win. A [retry ID](../../docs/guide/retries.md#send-a-retry-id) avoids the challenge, except with auto IDs.
 
 ### `_async=True`
 

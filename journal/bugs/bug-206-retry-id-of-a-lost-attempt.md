@@ -23,7 +23,7 @@ An ID without that time still applies at most once, and its insert is challenged
 
 ## Cost
 
-An ID of the old form no longer spares such a relisting the challenge, so it takes about 130 ms, and fails with `_async=True`. A caller must add the time, as [the guide](../../docs/compatibility.md#retry-ids) now does. `test/sdk` does too.
+An ID of the old form no longer spares such a relisting the challenge, so it takes about 130 ms, and fails with `_async=True`. A caller must add the time, as [the guide](../../docs/guide/retries.md#send-a-retry-id) now does. `test/sdk` does too.
 
 ## Review
 

@@ -19,7 +19,7 @@ Retry IDs live only in a log's state. A new collection has none of them, and a f
 Such a call now leaves a fingerprint of its ID, its expiry and its request. An attempt that may be a retry is stopped, with an unknown outcome, if its ID is not known and that fingerprint is on record.
 An attempt may be a retry if its send time is over 17 ms old (200 ms over REST), or if it comes from pymilvus and its ID is over 10 ms old or undated, or if the Go SDK says so.
 
-A REST or plain gRPC caller that repeats an ID with no send time, or with a new one, shows none of those signs and is not checked. [The guide](../../docs/compatibility.md#retry-ids) says to repeat the first send time.
+A REST or plain gRPC caller that repeats an ID with no send time, or with a new one, shows none of those signs and is not checked. [The guide](../../docs/guide/retries.md#send-a-retry-id) says to repeat the first send time.
 Nor is a call stopped if the record cannot be read, or if the forced recovery gave up the call itself. Its send time still keeps it from undoing a takedown.
 So one of the tester's cases still fails: an application repeats a pymilvus call whose ID has no time, after a forced recovery has given up the first. Nothing in the request or the cluster shows that it is not new, and the test gives that case the time.
 

@@ -87,4 +87,4 @@ The rule compares log times, so those must keep moving, and not much faster than
 - We assumed that Node waits for Connect. Its first insert can bear no identifier, so the clock is also measured for each connection.
 - pymilvus 3.0.2 ignores the Status of an asynchronous delete, and so does not answer the rate limit. 3.0.5 does.
 
-What is still open is listed in [compatibility](../../docs/compatibility.md#what-cannot-be-told-apart).
+What is still open is listed in [compatibility](../../docs/guide/retries.md#what-cannot-be-told-apart).

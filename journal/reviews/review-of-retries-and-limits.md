@@ -58,7 +58,7 @@ Staged inserts were then given 3 s at that load, and all 150 seeds passed. **Tha
 - Four clients that deleted a million keys a call slowed other takedowns to 1.8 s, and caused 2 elections in 10 s. None failed. See [large deletes](#large-deletes).
 - A new leader took 4 to 6 ms to index 52,500 retry IDs, which is 7 s of calls at 7,500 a second on one shard. If all are Node's, which last 65 s, it takes 72 ms.
 - A suspected batch of 60,000 rows took 8 s to pass the backoff test. One that takes over 1.6 s to encode cannot pass.
-- A resent `drop_collection` was not guarded. [It is now](#resent-drops). [Compatibility](../../docs/compatibility.md#what-cannot-be-told-apart) lists what else is open.
+- A resent `drop_collection` was not guarded. [It is now](#resent-drops). [Compatibility](../../docs/guide/retries.md#what-cannot-be-told-apart) lists what else is open.
 
 ## Tests that the fixes had changed
 

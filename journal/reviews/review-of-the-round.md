@@ -42,7 +42,7 @@ Each scenario ran once, on two cores, or four for bug 90. The first four used ma
 | The simulator calls `machine.Check` | As strict. That is the code under test, which the real gateway calls too. It only adds time spent suspended, and is the same when there is none |
 | `canListen` binds without listening | As strict. On Linux the bind fails beside any listener, as `net.Listen` did, and `TestAPortWithAListenerIsNotTaken` shows it. It judges no promise |
 
-The checker allows a race of 200 ms, and 250 ms for Node. Those are the two times in [the documents](../../docs/compatibility.md#what-cannot-be-told-apart), and
+The checker allows a race of 200 ms, and 250 ms for Node. Those are the two times in [the documents](../../docs/guide/retries.md#what-cannot-be-told-apart), and
 `TestTheCheckerAllowsOnlyTheDocumentedRace` now pins them. The documents allow 250 ms only while no gateway has measured the client's clock. A client cannot see that, so
 the checker allows it for every Node call. It holds only the stock clients' inserts to these times. By hand, upserts were held for 240 ms and their keys deleted after 210 ms.
 None of 15 came back with pymilvus, and none of 15 with Node's headers.

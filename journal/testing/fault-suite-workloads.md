@@ -45,7 +45,7 @@ too was suspected from the code. The scenario missed it in one run, and found it
 0.6 s looked prompt, and undid a takedown. The gateway now allows for its pause when it measures a clock. We considered
 ignoring such a Connect, but then a client with a wrong clock would have no offset in its identifier at all.
 
-Two relatives of 1 and 4 remain, and are listed in [compatibility](../../docs/compatibility.md#what-cannot-be-told-apart). They
+Two relatives of 1 and 4 remain, and are listed in [compatibility](../../docs/guide/retries.md#what-cannot-be-told-apart). They
 were found by reading. A storm could meet the first, and would then fail.
 
 ## A bug in the test

@@ -136,7 +136,7 @@ Somebody who had written none of the code listed the promises again, and read th
 
 | Change | What could have gone wrong | Finding |
 |---|---|---|
-| An insert may race a delete across an election (755af0b) | A request undoes a takedown that was sent after it | **It could.** The delete might have been acknowledged by the previous leader, any time before. [Fixed](../reviews/review-of-retries-and-limits.md#writes-that-were-refused-wrongly) in 0dd0333, and what remains is [listed](../../docs/compatibility.md#what-cannot-be-told-apart) |
+| An insert may race a delete across an election (755af0b) | A request undoes a takedown that was sent after it | **It could.** The delete might have been acknowledged by the previous leader, any time before. [Fixed](../reviews/review-of-retries-and-limits.md#writes-that-were-refused-wrongly) in 0dd0333, and what remains is [listed](../../docs/guide/retries.md#what-cannot-be-told-apart) |
 | Vectors point into the log's entries (d904944) | A buffer is reused | No. A leader copies each entry that it proposes, each frame has a body of its own, and attributes were already shared in this way |
 | A node calls itself without a socket (a3ff06a) | Shared bodies, or a deadlock | No. Bodies are copied both ways, and the handlers and callbacks that now run on the sender's goroutine only put work in a bounded queue |
 | Byte codes rule out growing rows (2f0f71e) | A nearest row is dropped | No. The bound allows half a step in each dimension, and lengths that float32 cannot square turn it off. Exact mode does not use it |

@@ -61,13 +61,15 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		testRESTUnderLoad(t, gateways)
 	})
-	t.Run("readme", func(t *testing.T) {
-		t.Parallel()
-		example, want := documented(t, "README.md", "python", `(?m)^print\(.*# (.*\n)`)
-		if got := run(t, gateways, python, "-c", strings.ReplaceAll(example, "127.0.0.1:19530", gateways[0])); got != want {
-			t.Errorf("the example prints\n%s\nbut its comments say\n%s", got, want)
-		}
-	})
+	for name, document := range map[string]string{"readme": "README.md", "guide to retries": "docs/guide/retries.md"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			example, want := documented(t, document, "python", `(?m)^print\(.*# (.*\n)`)
+			if got := run(t, gateways, python, "-c", strings.ReplaceAll(example, "127.0.0.1:19530", gateways[0])); got != want {
+				t.Errorf("the example prints\n%s\nbut its comments say\n%s", got, want)
+			}
+		})
+	}
 }
 
 func TestStockClientsWithTLSAndTokens(t *testing.T) {
