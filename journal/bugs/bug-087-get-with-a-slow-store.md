@@ -18,7 +18,7 @@ the store from one that had stopped. The query node also gave each request to th
 
 While a read waits for the store, its query node [tells the gateway so](../../internal/role/query/slow.go) every 100 ms, and the gateway goes on waiting.
 A node that stops is given up as quickly as before. The client's deadline now decides how long the store may take, up to a minute for each request.
-Just before that deadline the gateway [fails the call](../../internal/role/gateway/hedge.go) with an error that names the store. The node still reports `vector_reads_failing` after 5 s.
+Just before that deadline the gateway [fails the call](../../internal/cluster/fanout/hedge.go) with an error that names the store. The node still reports `vector_reads_failing` after 5 s.
 
 ## Tests
 

@@ -16,7 +16,7 @@ A count or a scan is hedged only after 250 ms, since it may rightly be long, so 
 
 ## Fix
 
-After a late reply or a lost hedge, the gateway pings that node (`gateway/slowlink.go`). While the mean ping takes over half the hedge delay,
+After a late reply or a lost hedge, the gateway pings that node (`fanout/slowlink.go`). While the mean ping takes over half the hedge delay,
 usually 10 ms, the node is asked only about regions that have no better copy. Pings, and not reads, find out when it has recovered.
 The hedge delay rises when most calls are slow, so a gateway that is itself slow blames nobody.
 

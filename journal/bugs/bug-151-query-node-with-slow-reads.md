@@ -13,13 +13,13 @@ though every region had another copy. Some counts and a delete by filter did too
 
 ## Cause
 
-After a late reply the gateway [pings the node](../../internal/role/gateway/slowlink.go), and passes over it while the pings are slow. This node answers pings at once, so it is
+After a late reply the gateway [pings the node](../../internal/cluster/fanout/slowlink.go), and passes over it while the pings are slow. This node answers pings at once, so it is
 passed over only briefly, as before that fix. Real reads then try it again, and a count or a scan is hedged only after 250 ms.
 
 ## Fix
 
 A late reply cannot tell a slow node from a costly read, but a hedge can, because it gives other nodes the same work. A node whose stand-ins have together taken less than half its time
-is [put on probation](../../internal/role/gateway/hedge.go). Its counts and scans are then hedged after 20 ms, as searches are. Probation does not make the gateway pass over the node, so the node can show that it
+is [put on probation](../../internal/cluster/fanout/hedge.go). Its counts and scans are then hedged after 20 ms, as searches are. Probation does not make the gateway pass over the node, so the node can show that it
 has recovered: it ends when the node answers such a read within 20 ms or ahead of its stand-ins, or 30 s after the last evidence. Reads that may wait for the object store count for nothing.
 
 A small read as a probe was not built, since it would miss a slow disk.

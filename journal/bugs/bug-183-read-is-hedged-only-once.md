@@ -19,7 +19,7 @@ The tests show this. That the run failed in the same way is probable and not pro
 
 ## Fix
 
-While a slow read's remaining attempt depends on a suspected node, the gateway [repeats](../../internal/role/gateway/hedge.go) the failed attempt at each look, which is every 250 ms. It does so if the node was unreachable or lacked the view,
+While a slow read's remaining attempt depends on a suspected node, the gateway [repeats](../../internal/cluster/fanout/hedge.go) the failed attempt at each look, which is every 250 ms. It does so if the node was unreachable or lacked the view,
 but not if it was overloaded or its object store failed. A leg still has at most two attempts out, and is answered by exactly one of them.
 A quick read is unchanged, because it gives up on a silent node after 400 ms and starts again.
 

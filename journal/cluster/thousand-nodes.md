@@ -152,7 +152,7 @@ free. The harness replaces the transport's sockets, and is not in the repo. Each
 | A suspect is spared its farther cells too | 23 | 36 | 24 | 26 | 23 | 25 |
 
 Before, the hottest node fell behind, its hedges swamped its partners, and the waiting searches filled every gate. What we
-kept is all in the gateways ([strain.go](../../internal/role/gateway/strain.go)), needs no time to move rows, and applies only to nodes of one core:
+kept is all in the gateways ([strain.go](../../internal/cluster/fanout/load.go)), needs no time to move rows, and applies only to nodes of one core:
 
 - **Price.** The cover takes the node that offers the most worth for its price, which rises with the square of the work lately
   asked of it. Going by worth and not by regions also saves 5% of the visits.
@@ -172,7 +172,7 @@ would also have drawn a megabyte of vectors from 150 nodes at once. It now takes
 
 **A storm that the model could not show.** One real gateway with those 206 nodes, at 2,000 queries a second on a starved machine, answered 31.
 It made 1.5 million hedges. A reply that lies unread looks like a node that has stopped, and those were hedged outside the budget. The delay before a
-hedge now [follows](../../internal/role/gateway/peers.go) the quickest third of the calls. The same run then met its latency limits, though on a quieter machine. Overloaded on
+hedge now [follows](../../internal/cluster/fanout/health.go) the quickest third of the calls. The same run then met its latency limits, though on a quieter machine. Overloaded on
 two cores, twice each, the gateway made 25,000 hedges where it had made 160,000 to 175,000, and its effort stayed at 400 where the lost recall had driven it to 815 and 1,338.
 The machine's load swung from 66 to 194, so those runs say nothing of throughput.
 

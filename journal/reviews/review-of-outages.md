@@ -9,7 +9,7 @@ An independent review attacked the fixes of bugs [85](../bugs/bug-085-large-coll
 Each had waited over 6 s, and its deadline fell within 1.2 s after the store came back. The gateway named the store only if a notice had come in the last 0.4 s,
 and the read's current round of calls was over a second old. So it never did for a timeout of a second or less, either.
 
-A read now remembers that it has waited, and [ends with that error](../../internal/role/gateway/hedge.go) whatever it is doing when a tenth of its timeout, or at most 0.5 s, is left.
+A read now remembers that it has waited, and [ends with that error](../../internal/cluster/fanout/hedge.go) whatever it is doing when a tenth of its timeout, or at most 0.5 s, is left.
 `TestAReadWaitsForANodeThatAwaitsTheStore` shows it. On real processes with a hung store, 280 gets with timeouts from 0.5 to 8 s all got the error.
 The cost is that last part of the timeout, and two contexts for each read that has a deadline, which was not measured. A notice names no read, so a slow read may be ended in this way because of another one on the same node.
 

@@ -115,7 +115,7 @@ var bugs = []bug{
 	{8, "trust the tag of a rewritten region", "handoff-races", in("cluster/readreplica/views.go", "if found ||", "if found || true ||")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("storage/raftlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},
-	{9, "hedge a search after 2 s", "one-of-each", in("role/gateway/scatter.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
+	{9, "hedge a search after 2 s", "one-of-each", in("cluster/fanout/call.go", "transport.Fast, 20 *", "transport.Fast, 2000 *")},
 	{9, "wait 2 s for a silent leader", simulator, in("cluster/shardclient/link.go", "patience = 200 *", "patience = 2000 *")},
 
 	{10, "trust an old disk", "old-disk-majority", trustDisk},

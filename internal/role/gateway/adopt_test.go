@@ -20,20 +20,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-func TestPartsFollowAChangeOfOwner(t *testing.T) {
-	var ps peers
-	region := func(id view.RegionID, owners ...transport.Addr) view.Region {
-		return view.Region{ID: id, Owners: owners}
-	}
-	last := ps.parts([]view.Region{region(1, "a", "b"), region(2, "a", "b"), region(3, "c"), region(5, "c")}, nil)
-	next := []view.Region{region(2, "a", "c"), region(3, "c"), region(4, "c"), region(5, "c", "a"), region(6, "b")}
-	for i, p := range ps.parts(next, last) {
-		if p.id != next[i].ID || !slices.Equal(p.owners, ps.resolve(next[i].Owners)) {
-			t.Errorf("region %d has the wrong part", next[i].ID)
-		}
-	}
-}
-
 // largeGateway follows a collection of 8,000 regions on 1,000 nodes.
 type largeGateway struct {
 	*collection

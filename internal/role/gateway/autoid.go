@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -181,7 +182,7 @@ func (c *collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
 		block = a.swapSpare(block)
 		return nil
 	}
-	if passing(err) || patient.Err() != nil {
+	if fanout.Retryable(err) || patient.Err() != nil {
 		return c.checkBlockInStore(ctx, &block)
 	}
 	return err

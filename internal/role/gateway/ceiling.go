@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 )
@@ -25,39 +26,30 @@ func wantsCeiling(q *read.Request) bool {
 	return q.Filter == nil && !q.MaxDistance.Set && q.Limit*vector.Breadth(len(q.Vector)) >= ceilingFrom
 }
 
-// askLikeliestFirst is like ask, but it asks one node before the others. The scatter must have
-// been made for request, by a search.
-func (s *scatter) askLikeliestFirst(ctx context.Context, request read.Request, parts []part) ([]read.Result, error) {
-	shares, ok := cover(parts, nil, s.thrifty)
+// askLikeliestFirst is like call.Read, but it asks one node before the others. The call must have been made for request.
+func (s *search) askLikeliestFirst(ctx context.Context, call *fanout.Call, request read.Request, parts []fanout.Part) ([]read.Result, error) {
+	assignments, ok := fanout.Assign(parts, nil, call.Prune)
 	if !ok {
-		return nil, errNoOwner
+		return nil, fanout.ErrNoOwner
 	}
-	s.shares = shares
-	if len(shares) < 2 {
-		return decodeResults(s.call(ctx, shares, nil))
+	call.Assigned = assignments
+	if len(assignments) < 2 {
+		return fanout.DecodeResults(call.AskAssigned(ctx, assignments, nil))
 	}
-	likeliest := slices.MaxFunc(shares, func(a, b share) int { return cmp.Compare(a.worth(), b.worth()) })
-	at := slices.IndexFunc(shares, func(other share) bool { return other.peer == likeliest.peer })
-	shares[0], shares[at] = shares[at], shares[0]
-	first, err := decodeResults(s.call(ctx, shares[:1], nil))
+	likeliest := slices.MaxFunc(assignments, func(a, b fanout.Assignment) int { return cmp.Compare(a.Benefit(), b.Benefit()) })
+	at := slices.IndexFunc(assignments, func(other fanout.Assignment) bool { return other.Peer == likeliest.Peer })
+	assignments[0], assignments[at] = assignments[at], assignments[0]
+	first, err := fanout.DecodeResults(call.AskAssigned(ctx, assignments[:1], nil))
 	if err != nil {
 		return nil, err
 	}
 
-	// A hedge of the first call may still be encoding its request, so the others get a scatter of their own.
+	// A hedge of the first call may still be encoding its request, so the others get a call of their own.
 	request.MaxDistance = ceilingOf(first, request.Limit)
-	rest := s.asker.scatter(request, s.pace)
-	rest.thrifty = s.thrifty
-	others, err := decodeResults(rest.call(ctx, shares[1:], nil))
+	rest := s.call(request, call.Class)
+	rest.Prune = call.Prune
+	others, err := fanout.DecodeResults(rest.AskAssigned(ctx, assignments[1:], nil))
 	return append(first, others...), err
-}
-
-// worth returns the sum of cellWorth over the cells of a share.
-func (s share) worth() (sum float32) {
-	for i := range s.parts {
-		sum += s.parts[i].worth
-	}
-	return sum
 }
 
 // ceilingOf returns a distance within which some results have limit rows, if one of them does.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -15,14 +15,14 @@ import (
 func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 	const limit, likeliest = 8, 1
 	for _, rowsOfLikeliest := range []int{limit, limit - 1} {
-		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
-		var parts []part
+		c := newCollection(t, nil)
+		var parts []fanout.Part
 		ceilings := make([]chan read.Bound, 3)
 		for i := range ceilings {
 			ceilings[i] = make(chan read.Bound, 1)
-			node, rows, worth := listen(t), 1, float32(certain)
+			node, rows, worth := listen(t), 1, float32(fanout.Required)
 			if i == likeliest {
-				rows, worth = rowsOfLikeliest, 2*certain
+				rows, worth = rowsOfLikeliest, 2*fanout.Required
 			}
 			node.Handle(protocol.KindReadSealed, func(r transport.Request) {
 				var m protocol.ReadSealed
@@ -37,13 +37,13 @@ func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 				}
 				r.Reply(codec.Marshal(&result))
 			})
-			owners := g.peers.resolve([]transport.Addr{node.Self()})
-			parts = append(parts, part{id: view.RegionID(i + 1), owners: owners, cells: []uint32{0}, worth: worth})
+			owners := c.g.fanout.QueryNodes.Resolve([]transport.Addr{node.Self()})
+			parts = append(parts, fanout.Part{ID: view.RegionID(i + 1), Owners: owners, Cells: []uint32{0}, Benefit: worth})
 		}
 
 		request := read.Nearest(vector.L2, make([]float32, 1024), limit)
-		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}}, request: request, patience: slow.patience}
-		results, err := s.scatter(request, quick).askLikeliestFirst(t.Context(), request, parts)
+		s := &search{collection: c, view: &heldView{View: &view.View{}}, request: request, patience: fanout.Scan.Timeout}
+		results, err := s.askLikeliestFirst(t.Context(), s.call(request, fanout.Interactive), request, parts)
 		must(t, err)
 		if !wantsCeiling(&request) || len(results) != len(parts) {
 			t.Fatalf("%d results from %d nodes", len(results), len(parts))

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/recall"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -67,7 +68,7 @@ type heldView struct {
 	usesStore bool
 	// regions holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
-	regions, routed, strays []part
+	regions, routed, strays []fanout.Part
 	growing                 *readreplica.View // the replica's index of the rows above it
 	readers                 atomic.Int32
 	adopted                 int64        // when
@@ -128,7 +129,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	}
 	next, held := c.hold(v, def, cells), c.views()
 	if len(held) > 0 {
-		held[0].replaced.Store(elapsed())
+		held[0].replaced.Store(wait.Elapsed())
 	}
 	c.changing.Lock()
 	defer c.changing.Unlock()
@@ -138,18 +139,18 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: elapsed()}
+	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: wait.Elapsed()}
 	h.growing = c.replica.AddView(h.id(), cells, len(def.Shards))
 	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
-	var last []part
+	var last []fanout.Part
 	if held := c.views(); len(held) > 0 {
 		last = held[0].regions
 	}
-	h.regions = c.g.peers.parts(v.Regions, last)
+	h.regions = c.g.fanout.QueryNodes.Parts(v.Regions, last)
 	if h.routed = h.regions; len(cells.Strays) > 0 {
 		h.routed = nil
 		for _, whole := range h.regions {
-			if _, stray := slices.BinarySearch(cells.Strays, whole.id); stray {
+			if _, stray := slices.BinarySearch(cells.Strays, whole.ID); stray {
 				h.strays = append(h.strays, whole)
 			} else {
 				h.routed = append(h.routed, whole)
@@ -157,24 +158,6 @@ func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.
 		}
 	}
 	return h
-}
-
-// parts returns a part for the whole of each region. Most have the owners that they
-// had in last, an earlier result, and those are not looked up again.
-func (ps *peers) parts(regions []view.Region, last []part) []part {
-	parts, is := make([]part, len(regions)), func(p *peer, addr transport.Addr) bool { return p.addr == addr }
-	for i := range regions {
-		r := &regions[i]
-		for len(last) > 0 && last[0].id < r.ID {
-			last = last[1:]
-		}
-		if len(last) > 0 && slices.EqualFunc(last[0].owners, r.Owners, is) {
-			parts[i] = part{id: r.ID, owners: last[0].owners}
-		} else {
-			parts[i] = part{id: r.ID, owners: ps.resolve(r.Owners)}
-		}
-	}
-	return parts
 }
 
 // release lets go of the views that no read is using or could fall back on, and

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -29,7 +30,7 @@ func TestABoundFromAnApproximateSearchChangesNoExactAnswer(t *testing.T) {
 			}
 			newSearch := func() *search {
 				shards := []*growing.Segment{growing.New(v.Frontier)}
-				return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shards...), patience: slow.patience}
+				return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shards...), patience: fanout.Scan.Timeout}
 			}
 			want, err := newSearch().answer(t.Context(), recall.Default)
 			must(t, err)
@@ -56,7 +57,7 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 	}
 	newSearch := func() *search {
 		s := newGatewayFor(t, store, v, vector.L2)
-		return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shard), patience: slow.patience}
+		return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shard), patience: fanout.Scan.Timeout}
 	}
 	nearest, err := newSearch().answer(t.Context(), recall.Default)
 	must(t, err)

@@ -25,6 +25,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -52,11 +53,9 @@ type Gateway struct {
 	pins        pinTable
 	versions    versionHistory
 	challenges  ChallengeTable
-	peers       peers // query nodes
-	holders     peers // other gateways
+	fanout      *fanout.Client
+	holders     fanout.Tracker // other gateways
 	keeper      *keydir.Keeper
-	hedges      hedgeBudget
-	linkChecks  chan *peer // those whose links are to be measured
 	metrics     *metrics
 	readiness   readiness
 	following   sync.Mutex // serialises follow
@@ -76,11 +75,10 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 		keeper:     keydir.NewKeeper(node),
 		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
 	}
-	g.linkChecks = make(chan *peer, maxLinkChecks)
+	g.fanout = fanout.NewClient(node.Net, node.Panics, node.Metrics)
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	g.newCollections, g.newSpares = wait.NewSignal(), wait.NewSignal()
-	g.peers.self = node.Net.Self()
 	g.atlases.Spread = atlasSpread
 	exportRestores(node)
 	g.open.Store(&map[catalog.ID]*collection{})
@@ -92,7 +90,6 @@ func New(node cluster.Node, logReplicas int) *Gateway {
 	protocol.UpToDateMethod.Serve(node.Net, maxAvailableCalls, g.serveUpToDate)
 	protocol.ProveReadMethod.Serve(node.Net, maxAvailableCalls, g.serveProveRead)
 	node.Net.Handle(protocol.KindRenewSnapshot, g.serveRenewal)
-	node.Net.Handle(protocol.KindAwaitingStore, g.peers.noteStoreWait)
 	node.State.Subscribe(g.follow)
 	return g
 }
@@ -103,8 +100,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer panics.WaitOrExit(&helpers)
 	helpers.Go(func() { g.keepSampling(ctx) })
 	helpers.Go(func() { g.WarmLinks(ctx, transport.Fast) })
-	helpers.Go(func() { g.spareSmallNodes(ctx, g.Meta.Members) })
-	helpers.Go(func() { g.keepCheckingLinks(ctx) })
+	helpers.Go(func() { g.fanout.Run(ctx, g.Meta.Members) })
 	helpers.Go(func() { g.keeper.Run(ctx) })
 	helpers.Go(func() { g.keepViews(ctx) })
 	helpers.Go(func() { g.keepSpareAutoIDs(ctx) })

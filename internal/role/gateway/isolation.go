@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
@@ -49,9 +50,9 @@ func (g *Gateway) unreachableCollections() (cutOff []*collection) {
 	if len(unreachable) == 0 {
 		return nil
 	}
-	reachable := func(p *peer) bool { return !slices.Contains(unreachable, p.addr) }
-	lost := func(region part) bool {
-		return len(region.owners) > 0 && !slices.ContainsFunc(region.owners, reachable)
+	reachable := func(p *fanout.Peer) bool { return !slices.Contains(unreachable, p.Addr) }
+	lost := func(region fanout.Part) bool {
+		return len(region.Owners) > 0 && !slices.ContainsFunc(region.Owners, reachable)
 	}
 	for _, c := range *g.open.Load() {
 		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].regions, lost) {

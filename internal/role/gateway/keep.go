@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -40,7 +41,7 @@ func (v *heldView) replacedFor() time.Duration {
 	if replaced == 0 {
 		return 0
 	}
-	return time.Duration(elapsed() - replaced)
+	return time.Duration(wait.Elapsed() - replaced)
 }
 
 // limitLongReads drops views from the end of held, though reads are using them, while those reads

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -46,8 +48,8 @@ func (q Query) keys() (keys []schema.Key, limited bool) {
 
 // locate returns a view, and those of its regions that may hold any of the keys. The
 // view is nil if the directory cannot tell.
-func (c *collection) locate(ctx context.Context, keys []schema.Key) (*heldView, []part) {
-	c.lastKeyed.Store(elapsed())
+func (c *collection) locate(ctx context.Context, keys []schema.Key) (*heldView, []fanout.Part) {
+	c.lastKeyed.Store(wait.Elapsed())
 	hashes := make([]uint64, len(keys))
 	for i, key := range keys {
 		hashes[i] = key.Hash()
@@ -81,10 +83,10 @@ func (g *Gateway) locate(ctx context.Context, m protocol.Locate) ([]view.RegionI
 			others |= own
 		}
 	}
-	var parts []part
+	var parts []fanout.Part
 	for p := range holders {
 		if others.Holds(uint64(p)) {
-			parts = append(parts, part{id: view.RegionID(p), owners: g.holders.resolve(holders[p])})
+			parts = append(parts, fanout.Part{ID: view.RegionID(p), Owners: g.holders.Resolve(holders[p])})
 		}
 	}
 	more, err := g.askHolders(ctx, m, parts)
@@ -92,15 +94,15 @@ func (g *Gateway) locate(ctx context.Context, m protocol.Locate) ([]view.RegionI
 }
 
 // askHolders asks other gateways about some partitions, each of which is a part.
-func (g *Gateway) askHolders(ctx context.Context, m protocol.Locate, parts []part) (ids []view.RegionID, err error) {
-	s := scatter{g: g, kind: protocol.KindLocate, pace: quick, keyed: g.metrics.keyedToGateways, encode: func(w *codec.Writer, parts []part) {
+func (g *Gateway) askHolders(ctx context.Context, m protocol.Locate, parts []fanout.Part) (ids []view.RegionID, err error) {
+	s := fanout.Call{Client: g.fanout, Kind: protocol.KindLocate, Class: fanout.Interactive, Keyed: g.metrics.keyedToGateways, Encode: func(w *codec.Writer, parts []fanout.Part) {
 		var asked protocol.Partitions
 		for _, p := range parts {
-			asked |= 1 << p.id
+			asked |= 1 << p.ID
 		}
 		within(m, asked).Encode(w)
 	}}
-	replies, err := s.collect(ctx, parts, g.holders.resolve([]transport.Addr{g.Net.Self()}))
+	replies, err := s.Ask(ctx, parts, g.holders.Resolve([]transport.Addr{g.Net.Self()}))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		var found protocol.Located
 		err = codec.Unmarshal(replies[i], &found)
@@ -116,11 +118,11 @@ func within(m protocol.Locate, partitions protocol.Partitions) *protocol.Locate 
 }
 
 // among returns, once each, the view's regions that have those IDs. It is never nil.
-func (v *heldView) among(ids []view.RegionID) []part {
+func (v *heldView) among(ids []view.RegionID) []fanout.Part {
 	slices.Sort(ids)
-	parts := make([]part, 0, len(ids))
+	parts := make([]fanout.Part, 0, len(ids))
 	for _, id := range slices.Compact(ids) {
-		if i, ok := slices.BinarySearchFunc(v.regions, id, func(p part, id view.RegionID) int { return cmp.Compare(p.id, id) }); ok {
+		if i, ok := slices.BinarySearchFunc(v.regions, id, func(p fanout.Part, id view.RegionID) int { return cmp.Compare(p.ID, id) }); ok {
 			parts = append(parts, v.regions[i])
 		}
 	}
@@ -129,7 +131,7 @@ func (v *heldView) among(ids []view.RegionID) []part {
 
 // oldestLocatable returns the oldest of the views, newest first, that locate may need.
 func (c *collection) oldestLocatable(held []*heldView) view.Number {
-	i, now, keyed := 0, elapsed(), c.lastKeyed.Load()
+	i, now, keyed := 0, wait.Elapsed(), c.lastKeyed.Load()
 	if keyed != 0 && now-keyed < int64(keyedLately) {
 		for i+1 < min(len(held), locatableViews) && now-held[i].adopted < int64(locatableFor) {
 			i++

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -29,7 +30,7 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 		change.Rows.Append(schema.Row{Key: schema.Key{Int: replaced}, Vector: shopData.Row(0), Attrs: []byte{1}})
 		mirror.Append(change)
 		scan := search{
-			collection: s.collection, view: iterator.view, patience: slow.patience,
+			collection: s.collection, view: iterator.view, patience: fanout.Scan.Timeout,
 			request: read.Request{
 				Source:     read.Source{From: read.AllRows},
 				Collector:  read.Collector{Limit: 10},

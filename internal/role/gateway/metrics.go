@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	calls, hedges, reasks, restarts, duplicates       prometheus.Counter
+	reasks, restarts, duplicates                      prometheus.Counter
 	rounds                                            prometheus.Counter
 	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
 	pins, pinnedBytes                                 prometheus.Gauge
@@ -35,8 +35,6 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		pinnedBytes:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_iterator_pinned_bytes", Help: "Memory that those pins hold, roughly."}),
 		evictedViews: counter("tidewater_read_evicted_views_total", "Views taken from long reads or from iterators in progress, to stay within the limits."),
 
-		calls:      counter("tidewater_read_calls_total", "Calls made to other nodes to answer reads."),
-		hedges:     counter("tidewater_read_hedges_total", "Calls repeated to other replicas because the first was slow or failed."),
 		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
 		rounds:     counter("tidewater_search_extra_rounds_total", "Rounds of probing that searches needed after their first."),
 		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -75,13 +76,13 @@ func TestLongReadsAreBounded(t *testing.T) {
 	mirror.Advance(30)
 	size := mirror.Size() / 2
 	held := []*heldView{heldAt(3, 30), heldAt(2, 20), heldAt(1, 10)}
-	held[1].replaced.Store(elapsed() - int64(time.Minute))
+	held[1].replaced.Store(wait.Elapsed() - int64(time.Minute))
 	for _, c := range []struct {
 		budget int
 		age    time.Duration // of the oldest view
 		left   int
 	}{{2 * size, time.Minute, 3}, {size, time.Minute, 2}, {0, time.Minute, 1}, {2 * size, 2 * maxLongRead, 2}} {
-		held[2].replaced.Store(elapsed() - int64(c.age))
+		held[2].replaced.Store(wait.Elapsed() - int64(c.age))
 		left, bytes := limitLongReads(held, 3, []*growing.Segment{mirror}, c.budget)
 		if len(left) != c.left || bytes != (c.left-1)*size {
 			t.Errorf("%+v: %d views and %d bytes are kept", c, len(left), bytes)

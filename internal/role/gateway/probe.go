@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -61,7 +62,7 @@ type prober struct {
 	// searched has an entry for each of cells, which says whether a node has been asked for it. Most
 	// searches end after one round, so it is made only for a second, and then catches up with asked.
 	searched map[schema.Tag]bool
-	asked    []share
+	asked    []fanout.Assignment
 
 	complete      []bool // the regions that have been searched whole, by position in the table
 	completeCells int    // how many cells they have
@@ -148,31 +149,31 @@ func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
 
 // round asks for some parts, which are those of a ring of cells that no earlier round asked for.
 // If mayPrune is set, nodes that hold only a few unlikely cells can be left out.
-func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []part, mayPrune bool) error {
-	pace := p.pace()
+func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []fanout.Part, mayPrune bool) error {
+	class := p.class()
 	if p.view.cellsIn(parts) > quickCells {
-		pace = slow
+		class = fanout.Scan
 	}
 	if len(p.distances) > 0 && p.asking.Filter != nil && len(p.hits) < p.asking.Limit {
-		pace.patience = max(pace.patience, unindexedTimeout)
+		class.Timeout = max(class.Timeout, unindexedTimeout)
 	}
 	if len(p.distances) > 0 {
 		p.g.metrics.rounds.Inc()
 	}
-	scatter := p.scatter(p.asking, pace)
+	call := p.call(p.asking, class)
 	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
-	scatter.thrifty = mayPrune && p.asking.Filter == nil
+	call.Prune = mayPrune && p.asking.Filter == nil
 	var results []read.Result
 	var err error
 	if wantsCeiling(&p.asking) {
-		results, err = scatter.askLikeliestFirst(ctx, p.asking, parts)
+		results, err = p.askLikeliestFirst(ctx, call, p.asking, parts)
 	} else {
-		results, err = scatter.ask(ctx, parts)
+		results, err = call.Read(ctx, parts)
 	}
 	if err != nil {
 		return err
 	}
-	p.asked = append(p.asked, scatter.shares...)
+	p.asked = append(p.asked, call.Assigned...)
 	p.noteRing(ring)
 	for _, result := range results {
 		for _, id := range result.Complete {
@@ -365,7 +366,7 @@ func (p *prober) sweep(ctx context.Context, cells int) error {
 	p.swept = true
 	parts, ring := p.remainingRegions(), p.lastRing
 	for i := range parts {
-		parts[i].ifCheap = uint32(1 + cells/len(parts))
+		parts[i].IfCheap = uint32(1 + cells/len(parts))
 	}
 	err := p.round(ctx, nil, parts, false)
 	p.lastRing = ring
@@ -373,8 +374,8 @@ func (p *prober) sweep(ctx context.Context, cells int) error {
 }
 
 // remainingRegions returns a part for the whole of each routed region that is not complete.
-func (p *prober) remainingRegions() []part {
-	var parts []part
+func (p *prober) remainingRegions() []fanout.Part {
+	var parts []fanout.Part
 	for position, whole := range p.view.routed {
 		if !p.isComplete(position) {
 			parts = append(parts, whole)
@@ -385,7 +386,7 @@ func (p *prober) remainingRegions() []part {
 
 // withoutSearched removes from parts the cells that a node has already been asked for. Those
 // that an earlier round left out, to save a visit or to spare a busy node, stay in.
-func (p *prober) withoutSearched(parts []part) []part {
+func (p *prober) withoutSearched(parts []fanout.Part) []fanout.Part {
 	if p.searched == nil {
 		p.searched = make(map[schema.Tag]bool, 2*len(p.cells))
 		for _, cell := range p.cells {
@@ -393,9 +394,9 @@ func (p *prober) withoutSearched(parts []part) []part {
 		}
 	}
 	for _, share := range p.asked {
-		for _, part := range share.parts {
-			for _, cell := range part.cells {
-				p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}] = true
+		for _, part := range share.Parts {
+			for _, cell := range part.Cells {
+				p.searched[schema.Tag{Region: uint32(part.ID), Cell: cell}] = true
 			}
 		}
 	}
@@ -403,15 +404,15 @@ func (p *prober) withoutSearched(parts []part) []part {
 
 	kept := parts[:0]
 	for _, part := range parts {
-		named := len(part.cells)
-		part.cells = slices.DeleteFunc(part.cells, func(cell uint32) bool {
-			return p.searched[schema.Tag{Region: uint32(part.id), Cell: cell}]
+		named := len(part.Cells)
+		part.Cells = slices.DeleteFunc(part.Cells, func(cell uint32) bool {
+			return p.searched[schema.Tag{Region: uint32(part.ID), Cell: cell}]
 		})
-		if len(part.cells) < named {
+		if len(part.Cells) < named {
 			// Its worth included the cells that are done. Those that are new are of the last ranks.
-			part.worth = min(part.worth, float32(len(part.cells))*visitCost/recall.MinNProbe)
+			part.Benefit = min(part.Benefit, float32(len(part.Cells))*fanout.VisitCost/recall.MinNProbe)
 		}
-		if len(part.cells) > 0 {
+		if len(part.Cells) > 0 {
 			kept = append(kept, part)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -165,7 +166,7 @@ func (s *shopper) keys(request read.Request, target float64) []int64 {
 func (s *shopper) search(request read.Request, target float64) []int64 {
 	frontier := s.view.Frontier
 	search := search{
-		collection: s.collection, view: s.view, request: request, patience: slow.patience,
+		collection: s.collection, view: s.view, request: request, patience: fanout.Scan.Timeout,
 		snapshot: snapshotAt(frontier, growing.New(frontier)),
 	}
 	result, err := search.answer(s.t.Context(), target)

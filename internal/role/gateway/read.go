@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -33,7 +34,7 @@ type Query struct {
 	Reserve func(total int64) error
 
 	patience time.Duration // the least with a silent node, which grows as attempts fail
-	located  []part        // the only regions that can have an answer, or nil if any may
+	located  []fanout.Part // the only regions that can have an answer, or nil if any may
 	pinned   hlc.Timestamp // the snapshot of a Page, once it is known
 }
 
@@ -73,10 +74,10 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	}
 	defer c.recoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
-	ctx, stop := withStoreDeadline(ctx)
+	ctx, stop := fanout.WithStoreDeadline(ctx)
 	defer func() {
-		if errors.Is(context.Cause(ctx), errStoreTooSlow) {
-			err = errStoreTooSlow
+		if errors.Is(context.Cause(ctx), fanout.ErrStoreTooSlow) {
+			err = fanout.ErrStoreTooSlow
 		}
 		stop()
 	}()
@@ -107,7 +108,7 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
-		retry := passing(err) && time.Since(began) <= readPatience
+		retry := fanout.Retryable(err) && time.Since(began) <= readPatience
 		if retry {
 			g.State.Poll()
 			succeeded, retry = c.awaitRetry(ctx, pause, began.Add(readPatience))
@@ -141,11 +142,6 @@ func (c *collection) awaitRetry(ctx context.Context, pause time.Duration, deadli
 	return succeeded, err == nil
 }
 
-// passing reports whether another view or a later try could do better.
-func passing(err error) bool {
-	return errors.Is(err, failure.NotServed) || errors.Is(err, failure.Unavailable)
-}
-
 // failure explains why a query's last attempt failed, after the query had run for some time.
 func (q Query) failure(err error, took time.Duration) error {
 	switch {
@@ -177,7 +173,7 @@ func (c *collection) answer(ctx context.Context, at *snapshot, q Query) (answer 
 		narrowed := q
 		var v *heldView
 		if v, narrowed.located = c.locate(ctx, keys); v != nil {
-			if answer, err = c.answerFrom(ctx, v, at, narrowed); !passing(err) {
+			if answer, err = c.answerFrom(ctx, v, at, narrowed); !fanout.Retryable(err) {
 				c.g.metrics.located.Inc()
 				return answer, err
 			}
@@ -197,10 +193,10 @@ func (c *collection) answer(ctx context.Context, at *snapshot, q Query) (answer 
 			v, triedNewer = held[0], true
 		}
 		answer, err = c.answerFrom(ctx, v, at, q)
-		if !passing(err) {
+		if !fanout.Retryable(err) {
 			return answer, err
 		}
-		if isStoreFailure(err) {
+		if fanout.IsStoreFailure(err) {
 			storeFailure = err
 		}
 	}
@@ -269,9 +265,9 @@ func (r *resultSize) report() error {
 	return r.reserve(r.filters + r.results.Load() + r.replies.Load())
 }
 
-// receive accounts for replies that a search keeps while it waits for the other nodes.
+// Receive implements fanout.Caller. It accounts for replies that a search keeps while it waits for the other nodes.
 // Each node sends up to the whole limit, so together they can far exceed the result.
-func (s *search) receive(replies [][]byte) error {
+func (s *search) Receive(replies [][]byte) error {
 	const uncounted = 64 << 10
 	var bytes int64
 	for _, reply := range replies {
@@ -300,12 +296,12 @@ func (s *search) answer(ctx context.Context, target float64) (read.Result, error
 // planAndRun runs the search once it has a slot.
 func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
 	s.plan(target)
-	if s.pace() == quick {
+	if s.class() == fanout.Interactive {
 		if err := s.g.searches.Acquire(ctx); err != nil {
 			return read.Result{}, err
 		}
 		s.hasSlot = true
-		defer s.releaseSlot()
+		defer s.ReleaseSlot()
 	}
 	return s.run(ctx)
 }

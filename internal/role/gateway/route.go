@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -38,13 +39,13 @@ func (s *search) plan(target float64) {
 }
 
 // cellsIn returns about how many cells a query node must search for some parts.
-func (v *heldView) cellsIn(parts []part) (cells int) {
+func (v *heldView) cellsIn(parts []fanout.Part) (cells int) {
 	for i := range parts {
-		if p := &parts[i]; p.cells == nil && p.ifCheap == 0 {
-			_, whole := v.atlas.Locate(p.id)
+		if p := &parts[i]; p.Cells == nil && p.IfCheap == 0 {
+			_, whole := v.atlas.Locate(p.ID)
 			cells += whole
 		} else {
-			cells += len(p.cells)
+			cells += len(p.Cells)
 		}
 	}
 	return cells
@@ -65,7 +66,7 @@ func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
 }
 
 // parts groups probes by region.
-func (v *heldView) parts(probes []ivf.Probe) []part {
+func (v *heldView) parts(probes []ivf.Probe) []fanout.Part {
 	type group struct{ region, cells int32 }
 	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
 	var hints [1024]uint16 // where a region's group may be, plus one
@@ -83,14 +84,14 @@ func (v *heldView) parts(probes []ivf.Probe) []part {
 		groups[i].cells++
 		which = append(which, int32(i))
 	}
-	parts, cells := make([]part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
+	parts, cells := make([]fanout.Part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
 	for i, g := range groups {
 		parts[i] = v.routed[g.region]
-		parts[i].cells, cells = cells[:0:g.cells], cells[g.cells:]
+		parts[i].Cells, cells = cells[:0:g.cells], cells[g.cells:]
 	}
 	for i, probe := range probes {
 		p := &parts[which[i]]
-		p.cells, p.worth = append(p.cells, probe.Cell), p.worth+cellWorth(i, len(probes))
+		p.Cells, p.Benefit = append(p.Cells, probe.Cell), p.Benefit+cellBenefit(i, len(probes))
 	}
 	return parts
 }

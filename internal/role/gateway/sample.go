@@ -35,7 +35,7 @@ const (
 // finish tells the calibrator about an approximate search that gave some hits, and hands it to
 // the sampler if it is due and there is room.
 func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
-	now := time.Duration(elapsed())
+	now := time.Duration(wait.Elapsed())
 	due := s.calibration.Finish(sealed.nprobe, sealed.reprobed, now)
 	if !due {
 		return

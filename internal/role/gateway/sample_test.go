@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -27,7 +28,7 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	frontier := s.view.Frontier
 	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
 		search := search{
-			collection: s.collection, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: slow.patience,
+			collection: s.collection, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: fanout.Scan.Timeout,
 			snapshot: snapshotAt(frontier, growing.New(frontier)),
 		}
 		_, err := search.answer(t.Context(), recall.Default)

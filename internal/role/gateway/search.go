@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -26,7 +27,7 @@ type search struct {
 	bulky    bool          // its replies may be of any length
 	patience time.Duration // as in Query
 	deadline time.Time     // the caller's, or zero
-	located  []part        // as in Query
+	located  []fanout.Part // as in Query
 	hasSlot  bool          // it holds a slot in Gateway.searches
 	size     *resultSize   // of its Query, or nil
 	received int64         // the bytes that it has added to size.replies
@@ -43,7 +44,7 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 	if !errors.Is(err, failure.TooLarge) {
 		return result, err
 	}
-	s.releaseSlot()
+	s.ReleaseSlot()
 	if err := s.g.bulkyReads.Acquire(ctx, 0); err != nil {
 		return read.Result{}, err
 	}
@@ -99,7 +100,7 @@ func (s *search) ask(ctx context.Context, ask read.Collector, wholeMask bool) (s
 		return sealed, read.Merged{}, err
 	}
 	merged, err := s.askReplica(ctx, readreplica.Read{
-		Request: s.request, Sealed: sealed.results, Asked: ask, Through: hidden.Through, Slow: s.pace() == slow,
+		Request: s.request, Sealed: sealed.results, Asked: ask, Through: hidden.Through, Slow: s.class() == fanout.Scan,
 		ByCell: sealed.cells != nil || s.approximate() && request.Filter != nil, Cells: sealed.cells,
 	})
 	return sealed, merged, err
@@ -107,7 +108,7 @@ func (s *search) ask(ctx context.Context, ask read.Collector, wholeMask bool) (s
 
 // askReplica has the replica mask what the sealed side found, and merge in the growing rows.
 func (s *search) askReplica(ctx context.Context, q readreplica.Read) (read.Merged, error) {
-	s.releaseSlot() // It is for the query nodes' work, and a barrier or a slow read's turn may take long.
+	s.ReleaseSlot() // It is for the query nodes' work, and a barrier or a slow read's turn may take long.
 	at := s.snapshot
 	if at.await(ctx) != nil {
 		return read.Merged{}, errNoSnapshot
@@ -146,55 +147,56 @@ func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAns
 	if s.located != nil {
 		parts = s.located
 	}
-	results, err := s.scatter(request, s.pace()).ask(ctx, parts)
+	results, err := s.call(request, s.class()).Read(ctx, parts)
 	return sealedAnswer{results: results}, err
 }
 
 // approximate reports whether the search probes cells, and not every region.
 func (s *search) approximate() bool { return s.nprobe > 0 }
 
-func (s *search) scatter(request read.Request, pace pace) *scatter {
+func (s *search) call(request read.Request, class fanout.Class) *fanout.Call {
 	if s.bulky {
-		pace = bulky
+		class = fanout.LargeReply
 	}
-	pace.patience = max(pace.patience, s.patience)
-	if pace.lane != quick.lane {
-		s.releaseSlot()
+	class.Timeout = max(class.Timeout, s.patience)
+	if class.Lane != fanout.Interactive.Lane {
+		s.ReleaseSlot()
 	}
-	scatter := s.g.scatter(s.view, request, pace)
-	scatter.asker, scatter.deadline = s, s.deadline
-	scatter.canRestart = s.patience == 0
-	return scatter
+	call := s.g.sealedCall(s.view, request, class, s.deadline)
+	call.Caller = s
+	call.CanRestart = s.patience == 0
+	return call
 }
 
-// scatter returns the means to put a request to the regions of a view.
-func (g *Gateway) scatter(v *heldView, request read.Request, pace pace) *scatter {
-	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace}
-	s.encode = func(w *codec.Writer, parts []part) {
-		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: pace.room}
-		if !s.deadline.IsZero() {
-			m.Timeout = max(time.Until(s.deadline), 1)
+// sealedCall returns the means to put a request to the regions of a view. The deadline is the client's, or
+// zero. A node sheds a read that the object store would make miss it.
+func (g *Gateway) sealedCall(v *heldView, request read.Request, class fanout.Class, deadline time.Time) *fanout.Call {
+	s := &fanout.Call{Client: g.fanout, Kind: protocol.KindReadSealed, Class: class}
+	s.Encode = func(w *codec.Writer, parts []fanout.Part) {
+		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: class.MaxReply}
+		if !deadline.IsZero() {
+			m.Timeout = max(time.Until(deadline), 1)
 		}
 		m.Regions = make([]protocol.RegionCells, len(parts))
 		for i, p := range parts {
-			m.Regions[i] = protocol.RegionCells{ID: p.id, Cells: p.cells, IfCheap: p.ifCheap}
+			m.Regions[i] = protocol.RegionCells{ID: p.ID, Cells: p.Cells, IfCheap: p.IfCheap}
 		}
 		m.Encode(w)
 	}
-	s.mayUseStore = request.WantVector && v.usesStore
+	s.MayUseStore = request.WantVector && v.usesStore
 	if byKey(request.Filter) {
-		s.keyed = g.metrics.keyedToQuery
+		s.Keyed = g.metrics.keyedToQuery
 	}
 	return s
 }
 
-// pace says whether the search reads a few rows or all of them.
-func (s *search) pace() pace {
+// class says whether the search reads a few rows or all of them.
+func (s *search) class() fanout.Class {
 	few := s.approximate() || s.request.Approximate() && s.view.atlas.Table.Cells() <= smallCollection
 	if !s.request.Filter.Costly() && !s.wantsManyVectors() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
-		return quick
+		return fanout.Interactive
 	}
-	return slow
+	return fanout.Scan
 }
 
 // quickVectors is the most vectors that a quick read returns. Each may take a request to the object
@@ -210,9 +212,9 @@ func (s *search) wantsManyVectors() bool {
 	return !limited || len(keys) > quickVectors
 }
 
-// releaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
+// ReleaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
 // slow does so early, or a few hundred of them would keep every quick search waiting.
-func (s *search) releaseSlot() {
+func (s *search) ReleaseSlot() {
 	if s.hasSlot {
 		s.hasSlot = false
 		s.g.searches.Release()

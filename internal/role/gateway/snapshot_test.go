@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -66,6 +67,7 @@ func (*fakeLogs) Epoch() catalog.Epoch { return 7 }
 // newCollection returns a collection with no views, on a gateway of its own.
 func newCollection(t testing.TB, logs readreplica.Logs) *collection {
 	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}
+	g.fanout = fanout.NewClient(g.Net, nil, nil)
 	return &collection{g: g, replica: readreplica.NewHost(g.Net).Attach(logs)}
 }
 
@@ -86,7 +88,7 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	must(t, err)
 	s := &earlyShop{
 		def:   &catalog.Collection{Schema: *shopSchema, Shards: make([]catalog.Shard, 1)},
-		query: Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: slow.patience},
+		query: Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: fanout.Scan.Timeout},
 	}
 	s.collection = newCollection(t, &s.logs)
 	s.view = s.hold(v, s.def, cells)
@@ -190,7 +192,7 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 		}}
 		at := &snapshot{}
 		got, err := s.answer(t.Context(), at, s.query)
-		if passing(err) { // as Read does
+		if fanout.Retryable(err) { // as Read does
 			got, err = s.answer(t.Context(), at, s.query)
 		}
 		must(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -156,7 +157,7 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 			// A node that refuses a view has dropped it or restarted. One that does not answer may be
 			// down for every gateway, and then is no reason to turn clients away from this one.
 			err := open[ids[i]].testRead(ctx)
-			views[i].unserved.Store(errors.Is(err, failure.NotServed) || passing(err) && views[i].dispensable.Load())
+			views[i].unserved.Store(errors.Is(err, failure.NotServed) || fanout.Retryable(err) && views[i].dispensable.Load())
 			return nil
 		})
 	}
@@ -170,7 +171,7 @@ func (c *collection) testRead(ctx context.Context) (err error) {
 	for _, v := range c.views() {
 		request := read.Scan(nil, 1)
 		request.Filter = request.Filter.Among(v.schema, []schema.Key{{}})
-		if _, err = c.g.scatter(v, request, quick).ask(ctx, v.regions); !passing(err) {
+		if _, err = c.g.sealedCall(v, request, fanout.Interactive, time.Time{}).Read(ctx, v.regions); !fanout.Retryable(err) {
 			break
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -109,7 +110,7 @@ func jitter(random *rand.Rand, vec []float32, spread float64) {
 // searchBothSides returns the hits of a search of the shop and of some growing rows.
 func (s *shopper) searchBothSides(mirror *growing.Segment, request read.Request) []read.Hit {
 	search := search{
-		collection: s.collection, view: s.view, request: request, patience: slow.patience,
+		collection: s.collection, view: s.view, request: request, patience: fanout.Scan.Timeout,
 		snapshot: snapshotAt(2, mirror),
 	}
 	result, err := search.answerAbove(s.t.Context(), recall.Default)

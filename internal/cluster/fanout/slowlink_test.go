@@ -1,4 +1,4 @@
-package gateway
+package fanout
 
 import (
 	"context"
@@ -7,19 +7,18 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
-	"github.com/parcelbright/tidewater/internal/cluster"
 )
 
 func TestANodeIsPassedOverForAsLongAsItsLinkIsSlow(t *testing.T) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, linkChecks: make(chan *peer, 1)}
-	far, near := g.peers.of(listen(t).Self()), &peer{}
+	client := NewClient(listen(t), nil, nil)
+	far, near := client.QueryNodes.of(listen(t).Self()), &Peer{}
 	ctx, stop := context.WithCancel(t.Context())
 	var checking sync.WaitGroup
-	checking.Go(func() { g.keepCheckingLinks(ctx) })
+	checking.Go(func() { client.keepCheckingLinks(ctx) })
 	defer checking.Wait()
 	defer stop()
 	setDelay := func(action string) {
-		if err := failpoint.Set("link/to/"+string(far.addr), action); err != nil {
+		if err := failpoint.Set("link/to/"+string(far.Addr), action); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -29,14 +28,14 @@ func TestANodeIsPassedOverForAsLongAsItsLinkIsSlow(t *testing.T) {
 			if time.Since(start) > time.Minute {
 				t.Fatalf("the link was never found to be slow: %v", slow)
 			}
-			g.checkLink(far)
+			client.checkLink(far)
 		}
 	}
 	setDelay("sleep 100ms")
 	await(true)
-	if shares, _ := cover([]part{{owners: []*peer{far, near}}}, nil, false); shares[0].peer != near {
+	if assignments, _ := Assign([]Part{{Owners: []*Peer{far, near}}}, nil, false); assignments[0].Peer != near {
 		t.Error("the slow node was asked")
 	}
-	g.peers.leeway.Store(int64(time.Hour)) // Now the gateway is as slow itself.
+	client.QueryNodes.extraDelay.Store(int64(time.Hour)) // Now the gateway is as slow itself.
 	await(false)
 }

@@ -1,4 +1,4 @@
-package gateway
+package fanout
 
 import (
 	"context"
@@ -9,27 +9,27 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
-// twoOwners returns a slow read's scatter, and a share that is first asked of the first of two nodes.
+// twoOwners returns a slow read's scatter, and an assignment that is first asked of the first of two nodes.
 // Its usual hedge would come only after an hour.
-func twoOwners(t *testing.T, first, second func(transport.Request)) (*scatter, share) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+func twoOwners(t *testing.T, first, second func(transport.Request)) (*Call, Assignment) {
+	client := NewClient(listen(t), nil, nil)
 	a, b := listen(t), listen(t)
 	a.Handle(protocol.KindReadSealed, first)
 	b.Handle(protocol.KindReadSealed, second)
-	owners := g.peers.resolve([]transport.Addr{a.Self(), b.Self()})
-	s := &scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Bulk, time.Hour, time.Hour, 0}, encode: func(*codec.Writer, []part) {}}
-	return s, share{owners[0], []part{{owners: owners}}}
+	owners := client.QueryNodes.Resolve([]transport.Addr{a.Self(), b.Self()})
+	s := &Call{Client: client, Kind: protocol.KindReadSealed, Class: Class{transport.Bulk, time.Hour, time.Hour, 0}, Encode: func(*codec.Writer, []Part) {}}
+	return s, Assignment{owners[0], []Part{{Owners: owners}}}
 }
 
 func TestOnlyAHedgeThatIsFarQuickerPutsANodeOnProbation(t *testing.T) {
 	for name, c := range map[string]struct {
 		headStart, hedgeTook time.Duration
-		standIns             int
+		backups              int
 		mayUseStore, want    bool
 	}{
 		"a slow node":                   {time.Hour, time.Minute, 2, false, true},
@@ -37,21 +37,21 @@ func TestOnlyAHedgeThatIsFarQuickerPutsANodeOnProbation(t *testing.T) {
 		"a costly read, split six ways": {time.Hour, 20 * time.Minute, 6, false, false},
 		"a wait for the store":          {time.Hour, time.Minute, 1, true, false},
 	} {
-		l := &leg{share: share{peer: &peer{}}, hedgedAt: elapsed() - int64(c.hedgeTook)}
-		f := flight{scatter: &scatter{g: &Gateway{}, mayUseStore: c.mayUseStore}, start: l.hedgedAt - int64(c.headStart)}
-		f.noteOvertaken(l, c.standIns)
-		if l.peer.onProbation(0) != c.want || l.peer.suspected(elapsed()) {
-			t.Errorf("after %s, on probation: %t, and passed over: %t", name, l.peer.onProbation(0), l.peer.suspected(elapsed()))
+		sub := &subRequest{Assignment: Assignment{Peer: &Peer{}}, hedgedAt: wait.Elapsed() - int64(c.hedgeTook)}
+		f := fanOut{Call: &Call{Client: &Client{}, MayUseStore: c.mayUseStore}, start: sub.hedgedAt - int64(c.headStart)}
+		f.noteOvertaken(sub, c.backups)
+		if sub.Peer.onProbation(0) != c.want || sub.Peer.suspected(wait.Elapsed()) {
+			t.Errorf("after %s, on probation: %t, and passed over: %t", name, sub.Peer.onProbation(0), sub.Peer.suspected(wait.Elapsed()))
 		}
 	}
 }
 
 func TestASlowReadOfANodeOnProbationIsHedgedEarly(t *testing.T) {
 	s, first := twoOwners(t, silent, honest)
-	first.peer.probationEnd.Store(elapsed() + int64(time.Hour))
-	_, err := s.call(t.Context(), []share{first}, nil)
+	first.Peer.probationEnd.Store(wait.Elapsed() + int64(time.Hour))
+	_, err := s.AskAssigned(t.Context(), []Assignment{first}, nil)
 	must(t, err)
-	if first.peer.probationEnd.Load() == 0 {
+	if first.Peer.probationEnd.Load() == 0 {
 		t.Error("the probation ended although the node never answered")
 	}
 }
@@ -61,10 +61,10 @@ func TestProbationEndsWhenANodeAnswersAheadOfItsStandIn(t *testing.T) {
 	s, first := twoOwners(t, func(r transport.Request) { asked <- r }, func(transport.Request) {
 		go func() { (<-asked).Reply(nil) }()
 	})
-	first.peer.probationEnd.Store(elapsed() + int64(time.Hour))
-	_, err := s.call(t.Context(), []share{first}, nil)
+	first.Peer.probationEnd.Store(wait.Elapsed() + int64(time.Hour))
+	_, err := s.AskAssigned(t.Context(), []Assignment{first}, nil)
 	must(t, err)
-	if first.peer.onProbation(elapsed()) {
+	if first.Peer.onProbation(wait.Elapsed()) {
 		t.Error("the node is still on probation")
 	}
 }
@@ -72,26 +72,26 @@ func TestProbationEndsWhenANodeAnswersAheadOfItsStandIn(t *testing.T) {
 func TestASilentNodeIsNotHedgedOntoTheSameSlowStore(t *testing.T) {
 	for awaiting := range 4 {
 		s, first := twoOwners(t, silent, silent)
-		s.pace = quick
-		s.pace.patience = time.Hour
-		for i, owner := range first.parts[0].owners {
+		s.Class = Interactive
+		s.Class.Timeout = time.Hour
+		for i, owner := range first.Parts[0].Owners {
 			if awaiting>>i&1 == 1 {
-				owner.storeNotice.Store(elapsed() + int64(time.Hour))
+				owner.storeNotice.Store(wait.Elapsed() + int64(time.Hour))
 			}
 		}
-		f := flight{scatter: s, start: elapsed() - int64(time.Minute), inbox: newInbox(1), legs: []leg{{share: first, waiting: 1}}}
-		first.peer.lastReply.Store(f.start)
-		must(t, f.chase(t.Context(), 1))
-		if both := awaiting == 3; f.legs[0].hedged == both {
-			t.Errorf("with the nodes %02b waiting for the store, the read was hedged: %t", awaiting, f.legs[0].hedged)
+		f := fanOut{Call: s, start: wait.Elapsed() - int64(time.Minute), inbox: newInbox(1), subs: []subRequest{{Assignment: first, waiting: 1}}}
+		first.Peer.lastReply.Store(f.start)
+		must(t, f.checkLate(t.Context(), 1))
+		if both := awaiting == 3; f.subs[0].hedged == both {
+			t.Errorf("with the nodes %02b waiting for the store, the read was hedged: %t", awaiting, f.subs[0].hedged)
 		}
 	}
 }
 
 func TestAFailureOfTheStoreIsNotHiddenByAStandInThatLacksTheView(t *testing.T) {
 	s, first := twoOwners(t, func(r transport.Request) { r.Fail(failure.Unavailable.Errorf("%w", failure.VectorsUnreadable)) }, refusing)
-	_, err := s.call(t.Context(), []share{first}, nil)
-	if !isStoreFailure(err) || errors.Is(err, failure.NotServed) {
+	_, err := s.AskAssigned(t.Context(), []Assignment{first}, nil)
+	if !IsStoreFailure(err) || errors.Is(err, failure.NotServed) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -111,9 +111,9 @@ func TestASlowReadTurnsToAnOwnerThatHasComeBack(t *testing.T) {
 			handlers = []func(transport.Request){returning, silent}
 		}
 		s, first := twoOwners(t, handlers[0], handlers[1])
-		s.pace.hedge = time.Millisecond
+		s.Class.HedgeAfter = time.Millisecond
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		replies, err := s.call(ctx, []share{first}, nil)
+		replies, err := s.AskAssigned(ctx, []Assignment{first}, nil)
 		cancel()
 		if err != nil || len(replies) != 1 {
 			t.Errorf("the returning owner was asked first: %t; got %d replies after %d calls, and the error %v", askedFirst, len(replies), calls.Load(), err)
@@ -124,11 +124,11 @@ func TestASlowReadTurnsToAnOwnerThatHasComeBack(t *testing.T) {
 func TestRetriesDoNotKeepASlowReadFromGivingUp(t *testing.T) {
 	for _, handlers := range [][]func(transport.Request){{silent, refusing}, {refusing, silent}} {
 		s, first := twoOwners(t, handlers[0], handlers[1])
-		s.pace.hedge, s.pace.patience = time.Millisecond, 50*time.Millisecond
+		s.Class.HedgeAfter, s.Class.Timeout = time.Millisecond, 50*time.Millisecond
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		_, err := s.call(ctx, []share{first}, nil)
+		_, err := s.AskAssigned(ctx, []Assignment{first}, nil)
 		cancel()
-		if !passing(err) {
+		if !Retryable(err) {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -140,10 +140,10 @@ func TestASlowReadEndsOnceBothOwnersHaveFailed(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, func() { r.Fail(failure.Unavailable) })
 	}
 	s, first := twoOwners(t, failingSlowly, failingSlowly)
-	s.pace.hedge = 10 * time.Millisecond
+	s.Class.HedgeAfter = 10 * time.Millisecond
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := s.call(ctx, []share{first}, nil); !passing(err) {
+	if _, err := s.AskAssigned(ctx, []Assignment{first}, nil); !Retryable(err) {
 		t.Errorf("got %v", err)
 	}
 }

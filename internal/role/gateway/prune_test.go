@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -12,18 +13,18 @@ import (
 )
 
 // leftOut reports whether a thrifty search passes over a node that has only p.
-func leftOut(p part) bool {
-	p.owners = []*peer{{}}
-	shares, _ := cover([]part{p}, nil, true)
+func leftOut(p fanout.Part) bool {
+	p.Owners = []*fanout.Peer{{}}
+	shares, _ := fanout.Assign([]fanout.Part{p}, nil, true)
 	return len(shares) == 0
 }
 
 func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 	const probed = 300
 	weak := func(ranks ...int) bool {
-		var p part
+		var p fanout.Part
 		for _, rank := range ranks {
-			p.cells, p.worth = append(p.cells, uint32(rank)), p.worth+cellWorth(rank, probed)
+			p.Cells, p.Benefit = append(p.Cells, uint32(rank)), p.Benefit+cellBenefit(rank, probed)
 		}
 		return leftOut(p)
 	}
@@ -47,15 +48,15 @@ func TestTheOwnerOfARowIsNeverLeftOutOfASearchForIt(t *testing.T) {
 		for n := range cells {
 			centres = shopData.AppendRow(centres, uint64(rows+r*cells+n))
 		}
-		held.routed, pieces[r] = append(held.routed, part{id: view.RegionID(r)}), ivf.NewRegionCentroids(shopDim, centres)
+		held.routed, pieces[r] = append(held.routed, fanout.Part{ID: view.RegionID(r)}), ivf.NewRegionCentroids(shopDim, centres)
 	}
 	for _, metric := range []vector.Metric{vector.L2, vector.IP} {
 		table, missed := ivf.NewTable(metric, pieces), 0
 		for n := range uint64(rows) {
 			row := shopData.AppendRow(nil, n)
 			home := table.Nearest(row)
-			if !slices.ContainsFunc(held.parts(table.Route(row, 32, nil)), func(p part) bool {
-				return int(p.id) == home.Region && slices.Contains(p.cells, home.Cell) && !leftOut(p)
+			if !slices.ContainsFunc(held.parts(table.Route(row, 32, nil)), func(p fanout.Part) bool {
+				return int(p.ID) == home.Region && slices.Contains(p.Cells, home.Cell) && !leftOut(p)
 			}) {
 				missed++
 			}

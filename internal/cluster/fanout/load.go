@@ -1,4 +1,4 @@
-package gateway
+package fanout
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 // Popular queries ask five times the usual of a few nodes. One of several cores bears
 // that, and gains by the batching. One of a single core pays 220 to 370 µs for each
 // packet, and cannot. So gateways bound the packets that they send it, and make it
-// dearer to cover as its work grows. journal/cluster/thousand-nodes.md has the trials.
+// less likely to be chosen as its work grows. journal/cluster/thousand-nodes.md has the trials.
 
 const (
 	// packetGap is the time between packets, from all gateways together, that leaves a
@@ -21,23 +21,23 @@ const (
 	// Both are half as long again for one with twice easyWork, which has little to spare.
 	packetGap, longestGap = 800 * time.Microsecond, 10 * time.Millisecond
 	// callWork is what a call costs a small node, counted in cells searched, and
-	// easyWork is how many of those a second double its price: about a third of a core.
+	// easyWork is how many of those a second double its load score: about a third of a core.
 	callWork, easyWork = 150, 200_000
 	// A node's work is weighed this often, and each weighing counts for one part in
 	// weighings. At a few dozen calls a second, a shorter memory would be mostly noise.
 	weighEvery, weighings = 200 * time.Millisecond, 4
-	// So many calls in flight double the price of a large node, and of a small one.
+	// So many calls in flight double the load score of a large node, and of a small one.
 	longQueue, smallQueue = 128, 8
-	// localPrice is that of the query node in this process, which is asked without a message.
-	localPrice = 0.5
+	// localScore is that of the query node in this process, which is asked without a message.
+	localScore = 0.5
 )
 
-// price returns what it costs to ask p, as a multiple of an idle node. A little
+// loadScore returns what it costs to ask p, as a multiple of an idle node. A little
 // chance spreads the reads among equals.
-func (p *peer) price() float64 {
+func (p *Peer) loadScore() float64 {
 	queue := float64(p.inFlight.Load()) + rand.Float64()
 	if p.local {
-		return localPrice + queue/longQueue
+		return localScore + queue/longQueue
 	}
 	if !p.small.Load() {
 		return 1 + queue/longQueue
@@ -47,27 +47,27 @@ func (p *peer) price() float64 {
 }
 
 // asked notes a call to p.
-func (p *peer) asked(parts []part) {
+func (p *Peer) asked(parts []Part) {
 	if p.inFlight.Add(1); p.small.Load() {
 		work := callWork
 		for i := range parts {
-			work += len(parts[i].cells)
+			work += len(parts[i].Cells)
 		}
 		p.work.Add(int64(work))
 	}
 }
 
-// spareSmallNodes keeps the prices of small nodes, and the spacing of their links, up to date.
-func (g *Gateway) spareSmallNodes(ctx context.Context, members func() []meta.Member) {
+// spareSmallNodes keeps the load scores of small nodes, and the spacing of their links, up to date.
+func (c *Client) spareSmallNodes(ctx context.Context, members func() []meta.Member) {
 	for last := time.Now(); wait.Sleep(ctx, weighEvery) == nil; {
 		now := time.Now()
-		g.weigh(members(), now.Sub(last))
+		c.weigh(members(), now.Sub(last))
 		last = now
 	}
 }
 
 // weigh takes in the work of a period. It supposes that the other gateways ask much the same.
-func (g *Gateway) weigh(members []meta.Member, period time.Duration) {
+func (c *Client) weigh(members []meta.Member, period time.Duration) {
 	gateways := 0
 	for _, m := range members {
 		if m.Serves(meta.GatewayRole) {
@@ -78,7 +78,7 @@ func (g *Gateway) weigh(members []meta.Member, period time.Duration) {
 		if !m.Serves(meta.QueryRole) {
 			continue
 		}
-		p, small, gap := g.peers.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
+		p, small, gap := c.QueryNodes.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
 		if p.small.Store(small); small {
 			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
 			rate = old + (rate-old)/weighings
@@ -89,7 +89,7 @@ func (g *Gateway) weigh(members []meta.Member, period time.Duration) {
 		}
 		if gap != p.gap {
 			p.gap = gap
-			g.Net.Space(m.Addr, transport.Fast, gap)
+			c.net.Space(m.Addr, transport.Fast, gap)
 		}
 	}
 }

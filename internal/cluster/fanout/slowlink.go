@@ -1,4 +1,4 @@
-package gateway
+package fanout
 
 import (
 	"context"
@@ -21,27 +21,27 @@ const (
 )
 
 // checkLink has the link to p measured, unless it is being measured already, or too many others are waiting.
-func (g *Gateway) checkLink(p *peer) {
+func (c *Client) checkLink(p *Peer) {
 	if p.local || !p.measuring.CompareAndSwap(false, true) {
 		return
 	}
 	select {
-	case g.linkChecks <- p:
+	case c.linkChecks <- p:
 	default:
 		p.measuring.Store(false)
 	}
 }
 
 // keepCheckingLinks measures the links that checkLink asks for, until ctx ends.
-func (g *Gateway) keepCheckingLinks(ctx context.Context) {
+func (c *Client) keepCheckingLinks(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range maxLinkChecks {
 		workers.Go(func() {
 			for {
 				select {
-				case p := <-g.linkChecks:
-					g.measureLink(ctx, p)
+				case p := <-c.linkChecks:
+					c.measureLink(ctx, p)
 				case <-ctx.Done():
 					return
 				}
@@ -50,17 +50,17 @@ func (g *Gateway) keepCheckingLinks(ctx context.Context) {
 	}
 }
 
-func (g *Gateway) measureLink(ctx context.Context, p *peer) {
+func (c *Client) measureLink(ctx context.Context, p *Peer) {
 	defer p.measuring.Store(false)
 	defer p.slowLink.Store(false)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	timer := time.AfterFunc(linkCheckTime, stop)
 	defer timer.Stop()
-	g.Net.MeasureLink(ctx, p.addr, func(link transport.Link) {
+	c.net.MeasureLink(ctx, p.Addr, func(link transport.Link) {
 		// The limit rises with the hedge delay, so a gateway that is itself slow blames nobody. Once a
 		// link is slow the limit is halved, because the delay of a lossy one comes and goes.
-		limit := g.peers.hedgeDelay(quick.hedge) / 2
+		limit := c.QueryNodes.hedgeDelay(Interactive.HedgeAfter) / 2
 		if p.slowLink.Load() {
 			limit /= 2
 		}

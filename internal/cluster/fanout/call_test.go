@@ -1,4 +1,4 @@
-package gateway
+package fanout
 
 import (
 	"context"
@@ -10,11 +10,9 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -45,24 +43,24 @@ func tardy(r transport.Request) {
 
 // askThree asks about three parts, each of which two of the three nodes own.
 func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(transport.Request)) error {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	client := NewClient(listen(t), nil, nil)
 	var addrs []transport.Addr
 	for _, handler := range handlers {
 		network := listen(t)
 		network.Handle(protocol.KindReadSealed, handler)
 		addrs = append(addrs, network.Self())
 	}
-	var parts []part
+	var parts []Part
 	for i := range addrs {
-		parts = append(parts, part{id: view.RegionID(i), owners: g.peers.resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
+		parts = append(parts, Part{ID: view.RegionID(i), Owners: client.QueryNodes.Resolve([]transport.Addr{addrs[i], addrs[(i+1)%3]})})
 	}
-	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, patience, 0}, encode: func(w *codec.Writer, parts []part) {
+	s := Call{Client: client, Kind: protocol.KindReadSealed, Class: Class{transport.Fast, time.Millisecond, patience, 0}, Encode: func(w *codec.Writer, parts []Part) {
 		for _, p := range parts {
-			w.Byte(byte(p.id))
+			w.Byte(byte(p.ID))
 		}
 	}}
 	for range times {
-		results, err := s.ask(t.Context(), parts)
+		results, err := s.Read(t.Context(), parts)
 		if err != nil {
 			return err
 		}
@@ -96,16 +94,16 @@ func TestAPartWithNoOwnerLeftFailsTheRead(t *testing.T) {
 }
 
 func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *testing.T) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	client := NewClient(listen(t), nil, nil)
 	behind, slow := listen(t), listen(t)
 	behind.Handle(protocol.KindReadSealed, refusing)
 	slow.Handle(protocol.KindReadSealed, honest)
-	parts := []part{{owners: g.peers.resolve([]transport.Addr{behind.Self(), slow.Self()})}}
+	parts := []Part{{Owners: client.QueryNodes.Resolve([]transport.Addr{behind.Self(), slow.Self()})}}
 	for _, canRestart := range []bool{true, false} {
-		parts[0].owners[0].suspectUntil.Store(0)
-		parts[0].owners[1].suspectUntil.Store(elapsed() + int64(time.Hour))
-		s := scatter{g: g, kind: protocol.KindReadSealed, pace: bulky, canRestart: canRestart, encode: func(*codec.Writer, []part) {}}
-		_, err := s.ask(t.Context(), parts)
+		parts[0].Owners[0].suspectUntil.Store(0)
+		parts[0].Owners[1].suspectUntil.Store(wait.Elapsed() + int64(time.Hour))
+		s := Call{Client: client, Kind: protocol.KindReadSealed, Class: LargeReply, CanRestart: canRestart, Encode: func(*codec.Writer, []Part) {}}
+		_, err := s.Read(t.Context(), parts)
 		if canRestart != errors.Is(err, failure.NotServed) {
 			t.Errorf("with canRestart %v, got %v", canRestart, err)
 		}
@@ -115,7 +113,7 @@ func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *test
 func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
 	in := newInbox(3)
 	if in.put(outcome{}); len(in.wake) != 0 {
-		t.Error("woken with two legs still out")
+		t.Error("woken with two subs still out")
 	}
 	if in.put(outcome{err: failure.NotServed}); len(in.wake) == 0 {
 		t.Fatal("not woken by a failure")
@@ -127,96 +125,70 @@ func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
 }
 
 func TestHedgesWaitLongerOnlyWhenMostCallsAreSlow(t *testing.T) {
-	var ps peers
+	var ps Tracker
 	delayAfter := func(pattern ...time.Duration) time.Duration {
 		for i := range 1000 {
 			ps.timed(pattern[i%len(pattern)] * time.Millisecond)
 		}
-		return ps.hedgeDelay(quick.hedge)
+		return ps.hedgeDelay(Interactive.HedgeAfter)
 	}
-	if got := delayAfter(3, 100); got != quick.hedge {
+	if got := delayAfter(3, 100); got != Interactive.HedgeAfter {
 		t.Errorf("with one slow node of two, the delay is %v", got)
 	}
-	if got := delayAfter(25, 35, 50); got < 80*time.Millisecond || got > quick.patience/2 {
+	if got := delayAfter(25, 35, 50); got < 80*time.Millisecond || got > Interactive.Timeout/2 {
 		t.Errorf("with every reply late, the delay is %v", got)
 	}
-	if got := delayAfter(3); got != quick.hedge {
+	if got := delayAfter(3); got != Interactive.HedgeAfter {
 		t.Errorf("afterwards the delay is %v", got)
 	}
 }
 
 func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
-	g.peers.lastReply.Store(-int64(time.Hour))
-	parts := make([]part, 2*fewNodes)
+	client := NewClient(listen(t), nil, nil)
+	client.QueryNodes.lastReply.Store(-int64(time.Hour))
+	parts := make([]Part, 2*fewNodes)
 	for i := range parts {
 		network := listen(t)
 		network.Handle(protocol.KindReadSealed, silent)
-		parts[i].owners = g.peers.resolve([]transport.Addr{network.Self()})
+		parts[i].Owners = client.QueryNodes.Resolve([]transport.Addr{network.Self()})
 	}
-	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, 20 * time.Millisecond, 0}, encode: func(*codec.Writer, []part) {}}
-	if _, err := s.ask(t.Context(), parts); !errors.Is(err, failure.Unavailable) {
+	s := Call{Client: client, Kind: protocol.KindReadSealed, Class: Class{transport.Fast, time.Millisecond, 20 * time.Millisecond, 0}, Encode: func(*codec.Writer, []Part) {}}
+	if _, err := s.Read(t.Context(), parts); !errors.Is(err, failure.Unavailable) {
 		t.Errorf("got %v", err)
 	}
 	for _, p := range parts {
-		if p.owners[0].suspectUntil.Load() != 0 {
-			t.Errorf("%s is suspected", p.owners[0].addr)
-		}
-	}
-}
-
-func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
-	get := (*filter.Expr)(nil).Among(shopSchema, []schema.Key{{Int: 1}})
-	for _, usesStore := range []bool{false, true} {
-		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
-		network := listen(t)
-		network.Handle(protocol.KindReadSealed, func(r transport.Request) {
-			time.AfterFunc(10*quick.hedge, func() { r.Reply(codec.Marshal(&read.Result{})) })
-		})
-		// The node answers other reads all the while, so it is never silent.
-		parts := []part{{owners: g.peers.resolve([]transport.Addr{network.Self()})}}
-		owner := parts[0].owners[0]
-		owner.lastReply.Store(elapsed() + int64(time.Hour))
-		must(t, g.searches.Acquire(t.Context()))
-		s := &search{collection: &collection{g: g}, view: &heldView{View: &view.View{}, usesStore: usesStore}, hasSlot: true}
-		_, err := s.scatter(read.Request{Filter: get, Projection: read.Projection{WantVector: true}}, quick).ask(t.Context(), parts)
-		must(t, err)
-		if usesStore && s.hasSlot {
-			t.Error("the read kept its slot while it waited")
-		}
-		blamed := owner.suspectUntil.Load() != 0 || g.peers.leeway.Load() != 0
-		if blamed == usesStore {
-			t.Errorf("the vectors are in the store: %t; the node was blamed: %t", usesStore, blamed)
+		if p.Owners[0].suspectUntil.Load() != 0 {
+			t.Errorf("%s is suspected", p.Owners[0].Addr)
 		}
 	}
 }
 
 func TestAnIdleGatewayHedgesWhenEveryNodeAskedIsInAZoneThatHasStopped(t *testing.T) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
-	g.peers.lastReply.Store(-int64(time.Hour))
-	shares := make([]share, 2*fewNodes)
-	for i := range shares {
+	client := NewClient(listen(t), nil, nil)
+	client.QueryNodes.lastReply.Store(-int64(time.Hour))
+	assignments := make([]Assignment, 2*fewNodes)
+	for i := range assignments {
 		stopped, working := listen(t), listen(t)
 		stopped.Handle(protocol.KindReadSealed, silent)
 		working.Handle(protocol.KindReadSealed, honest)
-		owners := g.peers.resolve([]transport.Addr{stopped.Self(), working.Self()})
-		shares[i] = share{owners[0], []part{{owners: owners}}}
+		owners := client.QueryNodes.Resolve([]transport.Addr{stopped.Self(), working.Self()})
+		assignments[i] = Assignment{owners[0], []Part{{Owners: owners}}}
 	}
-	s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Fast, time.Millisecond, 3 * time.Second, 0}, encode: func(*codec.Writer, []part) {}}
-	if replies, err := s.call(t.Context(), shares, nil); err != nil || len(replies) != len(shares) {
+	s := Call{Client: client, Kind: protocol.KindReadSealed, Class: Class{transport.Fast, time.Millisecond, 3 * time.Second, 0}, Encode: func(*codec.Writer, []Part) {}}
+	if replies, err := s.AskAssigned(t.Context(), assignments, nil); err != nil || len(replies) != len(assignments) {
 		t.Errorf("got %d replies, and the error %v", len(replies), err)
 	}
 }
 
 func TestASlowReadGivesUpAViewWhoseOnlyLoadedCopyHasStopped(t *testing.T) {
 	for first := range 2 {
-		g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+		client := NewClient(listen(t), nil, nil)
 		behind, stopped := listen(t), listen(t)
 		behind.Handle(protocol.KindReadSealed, refusing)
 		stopped.Handle(protocol.KindReadSealed, silent)
-		owners := g.peers.resolve([]transport.Addr{behind.Self(), stopped.Self()})
-		s := scatter{g: g, kind: protocol.KindReadSealed, pace: pace{transport.Bulk, time.Millisecond, 5 * time.Second, 0}, canRestart: true, encode: func(*codec.Writer, []part) {}}
-		if _, err := s.call(t.Context(), []share{{owners[first], []part{{owners: owners}}}}, nil); !errors.Is(err, failure.NotServed) {
+		owners := client.QueryNodes.Resolve([]transport.Addr{behind.Self(), stopped.Self()})
+		s := Call{Client: client, Kind: protocol.KindReadSealed, Class: Class{transport.Bulk, time.Millisecond, 5 * time.Second, 0}, CanRestart: true, Encode: func(*codec.Writer, []Part) {}}
+		if _, err := s.AskAssigned(t.Context(), []Assignment{{owners[first], []Part{{Owners: owners}}}}, nil); !errors.Is(err, failure.NotServed) {
 			t.Errorf("asking owner %d first gave %v", first, err)
 		}
 	}
@@ -231,29 +203,29 @@ type deadlineOnly struct {
 func (c deadlineOnly) Deadline() (time.Time, bool) { return c.at, true }
 
 func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	client := NewClient(listen(t), nil, nil)
 	network := listen(t)
 	network.Handle(protocol.KindReadSealed, func(transport.Request) {})
-	parts := []part{{owners: g.peers.resolve([]transport.Addr{network.Self()})}}
-	parts[0].owners[0].storeNotice.Store(elapsed() + int64(time.Hour))
-	f := flight{scatter: g.scatter(&heldView{View: &view.View{}}, read.Request{}, quick), start: elapsed() - int64(time.Minute)}
-	f.legs = []leg{{share: share{peer: parts[0].owners[0], parts: parts}, waiting: 1, hedged: true}}
-	f.legs[0].peer.lastReply.Store(f.start)
-	must(t, f.chase(t.Context(), 1))
+	parts := []Part{{Owners: client.QueryNodes.Resolve([]transport.Addr{network.Self()})}}
+	parts[0].Owners[0].storeNotice.Store(wait.Elapsed() + int64(time.Hour))
+	f := fanOut{Call: &Call{Client: client, Class: Interactive}, start: wait.Elapsed() - int64(time.Minute)}
+	f.subs = []subRequest{{Assignment: Assignment{Peer: parts[0].Owners[0], Parts: parts}, waiting: 1, hedged: true}}
+	f.subs[0].Peer.lastReply.Store(f.start)
+	must(t, f.checkLate(t.Context(), 1))
 
-	ending, stop := withStoreDeadline(deadlineOnly{t.Context(), time.Now()})
+	ending, stop := WithStoreDeadline(deadlineOnly{t.Context(), time.Now()})
 	defer stop()
-	must(t, f.chase(ending, 1))
+	must(t, f.checkLate(ending, 1))
 	// The node sends no more notices, as when the store has answered too late.
-	f.legs[0].peer.storeNotice.Store(f.start)
+	f.subs[0].Peer.storeNotice.Store(f.start)
 	select {
 	case <-ending.Done():
 	case <-time.After(time.Minute):
 	}
-	if err := context.Cause(ending); !errors.Is(err, errStoreTooSlow) {
+	if err := context.Cause(ending); !errors.Is(err, ErrStoreTooSlow) {
 		t.Errorf("just before its deadline, the read got %v", err)
 	}
-	if err := f.chase(t.Context(), 1); !passing(err) {
+	if err := f.checkLate(t.Context(), 1); !Retryable(err) {
 		t.Errorf("a minute after the node's last notice, the read got %v", err)
 	}
 }
@@ -262,16 +234,56 @@ func TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, timeout := range []time.Duration{3 * time.Second, time.Minute} {
 			caller, cancel := context.WithTimeout(t.Context(), timeout)
-			ctx, stop := withStoreDeadline(caller)
+			ctx, stop := WithStoreDeadline(caller)
 			noteReadAwaitsStore(ctx)
 			<-ctx.Done()
 			deadline, _ := caller.Deadline()
 			left := time.Until(deadline)
-			if !errors.Is(context.Cause(ctx), errStoreTooSlow) || left < 100*time.Millisecond || left > maxReplyTime {
+			if !errors.Is(context.Cause(ctx), ErrStoreTooSlow) || left < 100*time.Millisecond || left > maxReplyTime {
 				t.Errorf("with %v left of %v, the read got %v", left, timeout, context.Cause(ctx))
 			}
 			stop()
 			cancel()
 		}
 	})
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// slotHolder is a Caller that notes when it is told to give up its slot.
+type slotHolder struct{ released bool }
+
+func (*slotHolder) Receive([][]byte) error { return nil }
+
+func (h *slotHolder) ReleaseSlot() { h.released = true }
+
+func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
+	for _, usesStore := range []bool{false, true} {
+		client, network, caller := NewClient(listen(t), nil, nil), listen(t), &slotHolder{}
+		network.Handle(protocol.KindReadSealed, func(r transport.Request) {
+			time.AfterFunc(10*Interactive.HedgeAfter, func() { r.Reply(codec.Marshal(&read.Result{})) })
+		})
+		// The node answers other reads all the while, so it is never silent.
+		parts := []Part{{Owners: client.QueryNodes.Resolve([]transport.Addr{network.Self()})}}
+		owner := parts[0].Owners[0]
+		owner.lastReply.Store(wait.Elapsed() + int64(time.Hour))
+		get := Call{
+			Client: client, Kind: protocol.KindReadSealed, Class: Interactive, Encode: func(*codec.Writer, []Part) {},
+			Keyed: client.metrics.calls, Caller: caller, MayUseStore: usesStore,
+		}
+		_, err := get.Read(t.Context(), parts)
+		must(t, err)
+		if usesStore && !caller.released {
+			t.Error("the read kept its slot while it waited")
+		}
+		blamed := owner.suspectUntil.Load() != 0 || client.QueryNodes.extraDelay.Load() != 0
+		if blamed == usesStore {
+			t.Errorf("the vectors are in the store: %t; the node was blamed: %t", usesStore, blamed)
+		}
+	}
 }

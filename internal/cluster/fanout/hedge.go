@@ -1,0 +1,235 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+)
+
+// fewNodes may stop at the same time. More than that are not to blame.
+const fewNodes = 4
+
+// stalledChecks is how many looks at a fan-out must find no new reply for the gateway to stop blaming itself.
+const stalledChecks = 3
+
+// checkLate hedges the sub-requests that are late, of those left. A node that has answered nobody
+// since this fan-out began may be paused or cut off, and is hedged whatever the budget.
+// But if the others are silent too, it is more likely this gateway that is behind,
+// and hedging every sub-request would set it back further. A gateway that is merely behind soon reads
+// some reply, so if none comes the sub-requests are hedged after all: a whole zone may have stopped.
+func (f *fanOut) checkLate(ctx context.Context, left int) error {
+	now, delay := wait.Elapsed(), f.Client.QueryNodes.hedgeDelay(f.Class.HedgeAfter)
+	age, hearing := time.Duration(now-f.start), time.Duration(now-f.Client.QueryNodes.lastReply.Load()) < f.Class.HedgeAfter/4
+	deaf := !hearing && left > max(fewNodes, len(f.subs)/2)
+	if left != f.lastLeft {
+		f.lastLeft, f.stalls = left, 0
+	} else {
+		f.stalls++
+	}
+	// A slow read that no node has finished may just have much to do.
+	stalled := f.stalls >= stalledChecks && (f.Class.Lane == Interactive.Lane || left < len(f.subs))
+	for i := range f.subs {
+		sub := &f.subs[i]
+		if sub.done {
+			continue
+		}
+		silence := time.Duration(now - max(f.start, sub.Peer.lastReply.Load()))
+		if age >= delay && (!deaf || stalled) {
+			silent := hearing && silence >= delay || silence >= delay+2*f.Class.HedgeAfter
+			if f.admitHedge(sub, silent, now) {
+				f.hedge(ctx, i)
+			}
+			// A quick read that is late shows a long queue. A slow one may just have much to do.
+			if !deaf && (silent || age >= 2*delay && f.Class.Lane == Interactive.Lane && !f.MayUseStore) {
+				sub.Peer.suspect()
+			}
+		}
+		if f.stranded(sub, now) {
+			return sub.refusal
+		}
+		// A node sends no notice for a shorter wait, so an earlier one is about some other read.
+		if age >= protocol.StoreNoticeEvery && sub.Peer.awaitsStore(now, age-protocol.StoreNoticeEvery) {
+			noteReadAwaitsStore(ctx)
+		}
+		if sub.waiting == 1 && silence > f.Class.Timeout && !sub.Peer.awaitsStore(now, f.Class.Timeout) {
+			return failure.Unavailable.Errorf("%s has not answered for %v", sub.Peer.Addr, silence.Round(time.Millisecond))
+		}
+		f.retryFailedAttempt(ctx, i, now)
+	}
+	return nil
+}
+
+// admitHedge decides whether a late sub-request is also sent to its backups. It may spend from
+// the hedge budget, even if no backup then proves healthy.
+func (f *fanOut) admitHedge(sub *subRequest, silent bool, now int64) bool {
+	if sub.hedged {
+		return false
+	}
+	// A node that may have stopped is hedged for free.
+	if silent && !f.sharesSlowStore(sub, now) {
+		return true
+	}
+	return f.Client.hedges.spend() && f.hasHealthyBackups(sub, now)
+}
+
+// retryFailedAttempt repeats the attempt at a sub-request that has failed, if the other attempt seems to be waiting for a
+// node that has stopped. The owner that failed may be back long before that node's link breaks.
+// A quick read needs no such rule, because it soon runs out of timeout and starts again.
+func (f *fanOut) retryFailedAttempt(ctx context.Context, i int, now int64) {
+	sub := &f.subs[i]
+	if !sub.retriable || f.Class.Lane == Interactive.Lane || !f.otherAttemptIsStuck(sub, sub.failedDirect, now) {
+		return
+	}
+	sub.retriable = false
+	if sub.failedDirect {
+		f.Client.metrics.hedges.Inc()
+		f.sendSub(new(codec.Writer), i)
+	} else {
+		f.hedge(ctx, i)
+	}
+}
+
+// otherAttemptIsStuck reports whether a sub-request's remaining attempt depends on a suspected node. That attempt
+// is the hedge if the direct call has failed, and otherwise the direct call.
+func (f *fanOut) otherAttemptIsStuck(sub *subRequest, failedDirect bool, now int64) bool {
+	if failedDirect {
+		return !f.hasHealthyBackups(sub, now)
+	}
+	return sub.Peer.suspected(now)
+}
+
+// sharesSlowStore reports whether a sub-request's node and one of its backups are both waiting for the object
+// store. The node is then silent because of the store, and a hedge would only add to the store's load.
+// It applies to quick reads alone, which are hedged so early that any queue at the store would double them all.
+func (f *fanOut) sharesSlowStore(sub *subRequest, now int64) bool {
+	const lately = 3 * protocol.StoreNoticeEvery
+	if f.Class.Lane != Interactive.Lane || !sub.Peer.awaitsStore(now, lately) {
+		return false
+	}
+	assignments, _ := Assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune)
+	return slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.awaitsStore(now, lately) })
+}
+
+// A node may answer pings at once and still be slow to read, as when its disk is failing. Only a comparison
+// on the same work tells that from a costly read, and a hedge is one. So a node whose backups have answered
+// in less than half its time is put on probation: its slow reads are hedged as early as quick ones, until it
+// answers one in time or ahead of its backups. It is still asked, which is how it shows that it has recovered.
+
+// probationTime bounds the duplicate work, should a healthy node keep losing to backups that split its assignment.
+const probationTime = 30 * time.Second
+
+// noteOvertaken is told that some backups have answered a sub-request before the node first asked. They
+// shared its work, so their time counts once for each of them.
+func (f *fanOut) noteOvertaken(sub *subRequest, backups int) {
+	f.Client.checkLink(sub.Peer)
+	now := wait.Elapsed()
+	if !f.MayUseStore && int64(backups)*(now-sub.hedgedAt) < sub.hedgedAt-f.start {
+		sub.Peer.probationEnd.Store(now + int64(probationTime))
+	}
+}
+
+// noteAnswered is told that the node first asked has answered a sub-request.
+func (f *fanOut) noteAnswered(sub *subRequest) {
+	if f.Class.Lane == Interactive.Lane || sub.Peer.probationEnd.Load() == 0 {
+		return
+	}
+	if sub.waiting > 0 || time.Duration(wait.Elapsed()-f.start) < f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter) {
+		sub.Peer.probationEnd.Store(0)
+	}
+}
+
+// earlyHedgeTimer says when to call hedgeEarly. It is nil if there is no need.
+func (f *fanOut) earlyHedgeTimer() <-chan time.Time {
+	if f.Class.Lane == Interactive.Lane || f.MayUseStore {
+		return nil
+	}
+	for i := range f.subs {
+		if f.subs[i].Peer.onProbation(f.start) {
+			return time.After(f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter))
+		}
+	}
+	return nil
+}
+
+// hedgeEarly hedges the unanswered sub-requests of the nodes that are on probation, whatever the budget.
+func (f *fanOut) hedgeEarly(ctx context.Context) {
+	for i := range f.subs {
+		sub := &f.subs[i]
+		if !sub.done && !sub.hedged && sub.Peer.onProbation(f.start) {
+			f.hedge(ctx, i)
+		}
+	}
+}
+
+// restartWithin is how long a slow read may have run and still be given up for an older view.
+const restartWithin = 2 * time.Second
+
+// stranded reports whether one owner has refused a sub-request of a slow read, and the other seems to have stopped. The
+// newest view may have had its only loaded copy there. An older view is then a quicker way to an answer than
+// waiting for the link to break. A quick read needs no such rule, because its own timeout is short.
+func (f *fanOut) stranded(sub *subRequest, now int64) bool {
+	if sub.refusal == nil || !f.CanRestart || f.Class.Lane == Interactive.Lane || time.Duration(now-f.start) > restartWithin {
+		return false
+	}
+	return f.otherAttemptIsStuck(sub, sub.refusedDirect, now)
+}
+
+// hasHealthyBackups reports whether a sub-request's backups are likely to be quicker than it is. When
+// both owners of a popular region are behind, hedges would only give each the other's work.
+func (f *fanOut) hasHealthyBackups(sub *subRequest, now int64) bool {
+	assignments, ok := Assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune)
+	return ok && !slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.suspected(now) })
+}
+
+// hedge asks the other owners of a sub-request's parts, and reports whether there are any.
+func (f *fanOut) hedge(ctx context.Context, i int) bool {
+	sub := &f.subs[i]
+	sub.hedged, sub.hedgedAt = true, wait.Elapsed()
+	s, parts, inbox, avoid := f.Call, sub.Parts, f.inbox, append(slices.Clip(f.avoid), sub.Peer)
+	if _, ok := Assign(parts, avoid, s.Prune); !ok {
+		return false
+	}
+	f.Client.metrics.hedges.Inc()
+	if sub.stopHedge != nil {
+		sub.stopHedge() // That hedge has failed.
+	}
+	ctx, sub.stopHedge = context.WithCancel(ctx)
+	sub.waiting++
+	go func() {
+		result := outcome{sub: i}
+		defer func() { inbox.put(result) }()
+		defer s.Client.panics.Recover("", "a hedged read", &result.err)
+		result.replies, result.err = s.Ask(ctx, parts, avoid)
+	}()
+	return true
+}
+
+// hedgeBudget lets one call in callsPerHedge be sent twice merely for being
+// slow. Without it, hedges would double the load just when all nodes are busy.
+type hedgeBudget struct{ calls atomic.Int64 }
+
+const (
+	callsPerHedge = 20
+	// hedgeBurst may be saved up: about one for each search that can be under way.
+	hedgeBurst = 200
+)
+
+func (b *hedgeBudget) earn(calls int) {
+	if b.calls.Load() < callsPerHedge*hedgeBurst {
+		b.calls.Add(int64(calls))
+	}
+}
+
+func (b *hedgeBudget) spend() bool {
+	if b.calls.Load() < callsPerHedge {
+		return false
+	}
+	b.calls.Add(-callsPerHedge)
+	return true
+}
