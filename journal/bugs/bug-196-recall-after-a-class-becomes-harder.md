@@ -49,7 +49,10 @@ a second, as the mean of 16 seeds with the worst in brackets.
 | The same for 20 s | The same | all; all; 1,383 | 854; 231; 134 |
 
 **Some lag remains in any design that samples.** A settled class sees its first sample of a change up to 800 searches or 2 s later. A doubling of the misses takes about
-40 samples to tell from chance. The recall is owed as an average, and the smaller budget repays it afterwards. The limit on the correction was not measured on an overloaded cluster.
+40 samples to tell from chance. The recall is owed as an average, and the smaller budget repays it afterwards.
+
+One run looked for a feedback under overload. Three cores were offered 1,500 searches a second, then 9,000 for 15 s, then 1,500 again. The cells probed were 80, 101 and 102, while the collection
+grew from about 400,000 rows to 650,000, and the last window passed. The measured recall stayed above 0.96, so that run did not exercise the limit on the correction.
 
 Two things that were tried on the way:
 
