@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -37,7 +38,15 @@ func buildCatalogue(d *data) *catalogue {
 	parallel(len(regions), func(r int) { regions[r].findCentres(d) })
 
 	c := &catalogue{data: d, table: d.tableOf(regions), indexes: make([]*rabitq.Index, len(regions))}
-	spent := parallel(len(regions), func(r int) { c.indexes[r] = regions[r].encode(d) })
+	// The rows are encoded once to train the axes, as a node that has run for a while has done.
+	trainer := new(rabitq.Trainer)
+	if !*plain {
+		parallel(len(regions), func(r int) { regions[r].encode(d, trainer).Close() })
+		start := time.Now()
+		trainer.Train(context.Background())
+		fmt.Printf("the axes take %.2f s to train\n", time.Since(start).Seconds())
+	}
+	spent := parallel(len(regions), func(r int) { c.indexes[r] = regions[r].encode(d, trainer) })
 	var bytes int64
 	for _, x := range c.indexes {
 		bytes += x.Bytes()
@@ -117,8 +126,9 @@ func (r *region) findCentres(d *data) {
 	}
 }
 
-func (r *region) encode(d *data) *rabitq.Index {
+func (r *region) encode(d *data, trainer *rabitq.Trainer) *rabitq.Index {
 	x := rabitq.New(d.metric, *dim, r.centroids)
+	x.SetTrainer(trainer)
 	for c, members := range r.members() {
 		for _, row := range members {
 			x.Add(c, row, d.row(int(row)))

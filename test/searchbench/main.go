@@ -37,8 +37,11 @@ var (
 	hard = flag.Bool("hard", false, "use the harder catalogue")
 	// -text and -file show what wide vectors really cost, which the standard data understates. They are off for the same
 	// reason as -hard. Use them to judge any change to the codes. See journal/search/real-spectrum.md.
-	text        = flag.Bool("text", false, "use the catalogue that has the spectrum of text embeddings")
-	file        = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
+	text = flag.Bool("text", false, "use the catalogue that has the spectrum of text embeddings")
+	file = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
+	// -plain shows what the principal axes gain, by doing without them as a small collection does. It is off because a
+	// node trains them from 20,000 rows. See journal/search/principal-axes.md.
+	plain       = flag.Bool("plain", false, "do not train principal axes")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
 	queries     = flag.Int("queries", 2000, "held-out queries")

@@ -34,6 +34,7 @@ func main() {
 	}
 	mix()
 	signs()
+	addSigns()
 	buildTables()
 	setMagnitudes()
 	within()

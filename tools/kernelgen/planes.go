@@ -32,50 +32,33 @@ func setMagnitudes() {
 	finish()
 }
 
-// expand takes 32 coordinates at a time: first those whose signs are in the block, and then the rest.
+// expand takes 32 coordinates at a time.
 func (s isa) expand() {
-	s.function("expand", "func(code []int8, planes, rows []byte, lane int)")
-	code, n, i := base("code"), length("code"), counter()
-	magnitudes, rows, inBlock, lane := base("planes"), base("rows"), length("rows"), Load(Param("lane"), GP64())
-	SHRQ(U8(1), inBlock)
-	gather, join := s.expander(rows, lane, i)
-	word := func(signs Op) {
-		VMOVDQU(join(Mem{Base: magnitudes}, Mem{Base: magnitudes, Disp: 4}, signs), at(code, i, 1))
-		ADDQ(U8(8), magnitudes)
-	}
-	signs := GP64()
+	s.function("expand", "func(code []int8, planes []byte)")
+	code, n, i, magnitudes := base("code"), length("code"), counter(), base("planes")
+	join, signs := s.expander(), GP64()
 	MOVQ(n, signs)
 	SHRQ(U8(2), signs)
 	ADDQ(magnitudes, signs)
-	loop("first", i, inBlock, 32, func() { word(gather()) })
-	loop("rest", i, n, 32, func() {
-		word(Mem{Base: signs})
+	loop("word", i, n, 32, func() {
+		VMOVDQU(join(Mem{Base: magnitudes}, Mem{Base: magnitudes, Disp: 4}, Mem{Base: signs}), at(code, i, 1))
+		ADDQ(U8(8), magnitudes)
 		ADDQ(U8(4), signs)
 	})
 	finish()
 }
 
-// expander returns the two steps of expand. The first collects a lane's 32 signs from coordinate
-// i on, and the second turns a word of each plane and a word of signs into 32 bytes.
-func (s isa) expander(rows, lane, i reg.Register) (gather func() Op, join func(high, low, signs Op) vec) {
+// expander returns an emitter of code that turns a word of each plane into 32 bytes.
+func (s isa) expander() func(high, low, signs Op) vec {
 	ones, twos, fours := avx2.splat(0x01010101), avx2.splat(0x02020202), avx2.splat(0x04040404)
 	if s == avx512 {
-		column, zero := s.splat(0x30201000), avx2.zero()
-		offset := ZMM()
-		VPBROADCASTB(lane.(reg.GPVirtual).As32(), offset)
-		VPADDB(offset, column, column)
+		zero := avx2.zero()
 		mask := func(word Op) reg.OpmaskVirtual {
 			k := K()
 			KMOVD(word, k)
 			return k
 		}
-		gather = func() Op {
-			x, word := ZMM(), GP32()
-			VPERMB(at(rows, i, 2), column, x)
-			VMOVD(x.AsX(), word)
-			return word
-		}
-		return gather, func(high, low, signs Op) vec {
+		return func(high, low, signs Op) vec {
 			x := YMM()
 			VMOVDQA(ones, x)
 			VPADDB(fours, x, mask(high), x)
@@ -87,7 +70,6 @@ func (s isa) expander(rows, lane, i reg.Register) (gather func() Op, join func(h
 
 	spread := s.load(table("spreadBytes", 32, func(i int) byte { return byte(i / 8) }))
 	bit := s.load(table("bitOfByte", 32, func(i int) byte { return 1 << (i % 8) }))
-	ADDQ(lane, rows)
 	// masks turns the bits of a word into bytes of 0 or -1.
 	masks := func(word Op) vec {
 		x := s.broadcast(word)
@@ -96,15 +78,7 @@ func (s isa) expander(rows, lane, i reg.Register) (gather func() Op, join func(h
 		VPCMPEQB(bit, x, x)
 		return x
 	}
-	gather = func() Op {
-		word := XMM()
-		VPXOR(word, word, word)
-		for u := range 4 {
-			VPINSRB(U8(u), at(rows, i, 2).Offset(16*u), word, word)
-		}
-		return word
-	}
-	return gather, func(high, low, signs Op) vec {
+	return func(high, low, signs Op) vec {
 		x, y, negative := masks(high), masks(low), masks(signs)
 		VPAND(fours, x, x)
 		VPAND(twos, y, y)

@@ -21,6 +21,29 @@ func signs() {
 	finish()
 }
 
+func addSigns() {
+	s := avx2
+	s.function("addSigns", "func(sum, rest, v, weights []float32)")
+	sums, rest, v, weights, n, i := base("sum"), base("rest"), base("v"), base("weights"), length("weights"), counter()
+	signBit := s.splat(1 << 31)
+	// step emits the work for as many values as move transfers, given the part of a register that it takes.
+	step := func(move func(...Op), part func(vec) Op) {
+		x, sum, weight := YMM(), YMM(), YMM()
+		move(at(v, i, 4), part(x))
+		move(at(sums, i, 4), part(sum))
+		move(at(weights, i, 4), part(weight))
+		VSUBPS(sum, x, x)
+		move(part(x), at(rest, i, 4))
+		VANDPS(signBit, x, x)
+		VORPS(weight, x, x)
+		VADDPS(x, sum, sum)
+		move(part(sum), at(sums, i, 4))
+	}
+	loop("whole", i, n, s.lanes, func() { step(VMOVUPS, func(x vec) Op { return x }) })
+	loop("tail", i, n, 1, func() { step(VMOVSS, func(x vec) Op { return x.AsX() }) })
+	finish()
+}
+
 // buildTables makes each table as the sum of four shuffles, of which shuffle j
 // puts a coordinate in the entries whose number has bit j set.
 func buildTables() {

@@ -22,115 +22,52 @@ func CodeWidth(dim int) int { return max(64, (dim+31)/32*32) }
 // Breadth returns how many rows of 128 dimensions, at which costs were measured, a row counts for.
 func Breadth(dim int) int { return max(1, dim/128) }
 
-// SignQuery is a query that has been prepared for the residuals from one centroid. Preparing
-// is apart from scanning so that a search can prepare for one cell while it scans another.
-type SignQuery struct {
+// SignScanner bounds the distances from a query to blocks of residuals from one centroid. Of each
+// it knows only the signs, the norm, and one other number, the bias.
+type SignScanner struct {
 	code     []int8
-	sum      float32
+	sum      float32 // of code
+	tables   []byte
 	estimate kernel.Estimate
 }
 
-// SetL2 prepares for residuals r from a centroid c whose bias is |r|², by
+// AimL2 prepares for residuals r from a centroid c whose bias is |r|², by
 //
 //	|q-c-r|² = |u|² + |r|² - 2 u·r     where u = q - c.
 //
-// Each bound lies sigmas standard errors below the estimate. It keeps code, which is memory
-// with a byte for each sign that the residuals have. Those may be the signs of only their first
-// coordinates. It returns the squared distance to the centroid.
-func (q *SignQuery) SetL2(code []int8, query, centroid []float32, sigmas float32) float32 {
-	q.estimate.Base = q.set(code, query, centroid, 1, 2, sigmas)
-	q.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
-	return q.estimate.Base
+// Each bound lies sigmas standard errors below the estimate.
+func (s *SignScanner) AimL2(query, centroid []float32, sigmas float32) {
+	s.estimate.Base = s.aim(query, centroid, 1, 2, sigmas)
+	s.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
 }
 
-// SetIP is like SetL2, for residuals whose bias is c·r, by
+// AimIP is like AimL2, for residuals whose bias is c·r, by
 //
 //	-q·(c+r) = -q·c - a c·r - u·r      where u = q - a c, at right angles to c.
-//
-// It returns -q·c.
-func (q *SignQuery) SetIP(code []int8, query, centroid []float32, sigmas float32) float32 {
+func (s *SignScanner) AimIP(query, centroid []float32, sigmas float32) {
 	dot := Dot(query, centroid)
 	along := dot / max(Dot(centroid, centroid), 1e-30)
-	q.set(code, query, centroid, along, 1, sigmas)
-	q.estimate.Base, q.estimate.BiasWeight = -dot, -along
-	return -dot
+	s.aim(query, centroid, along, 1, sigmas)
+	s.estimate.Base, s.estimate.BiasWeight = -dot, -along
 }
 
-// set sets up the estimate of -weight u·r, and returns |u|².
-func (q *SignQuery) set(code []int8, query, centroid []float32, along, weight, sigmas float32) float32 {
-	signs := len(code)
-	u := kernel.EncodeSum(code, query[:signs], centroid[:signs], -along, kernel.TablePeak)
-	squares, step, tangent := u.Exact, u.Step, float32(signTangent)
-	if signs < len(query) {
-		// The angle between u and r is estimated by the angle between their first coordinates.
-		// That adds a sampling error to the error of the signs.
-		squares += squaresOf(query[signs:], centroid[signs:], along)
-		if u.Exact > 0 {
-			step *= sqrt(squares / u.Exact)
-		}
-		tangent = sqrt(signTangent*signTangent + 1 - float32(signs)/float32(len(query)))
-	}
-	weight /= sqrt(float32(signs))
-	q.code, q.sum, q.estimate.Slope = code, u.Sum, -weight*step*(1/signCosine)
-	q.estimate.Intercept = -weight * sigmas * tangent * sqrt(squares)
-	return squares
-}
-
-// squaresOf returns the squared length of query - along*centroid.
-func squaresOf(query, centroid []float32, along float32) (squares float32) {
-	if along == 1 {
-		return kernel.SquaredL2(query, centroid)
-	}
-	var buffer [256]float32
-	for len(query) > 0 {
-		u := buffer[:min(len(buffer), len(query))]
-		kernel.AddScaled(u, query[:len(u)], centroid, -along)
-		squares += kernel.Dot(u, u)
-		query, centroid = query[len(u):], centroid[len(u):]
-	}
-	return squares
+// aim sets up the estimate of -weight u·r, and returns |u|².
+func (s *SignScanner) aim(query, centroid []float32, along, weight, sigmas float32) float32 {
+	s.code, s.tables = Resize(s.code, len(query)), Resize(s.tables, kernel.TableBytes(len(query)))
+	u := kernel.EncodeSum(s.code, query, centroid, -along, kernel.TablePeak)
+	kernel.BuildTables(s.tables, s.code)
+	weight /= sqrt(float32(len(query)))
+	s.sum, s.estimate.Slope = u.Sum, -weight*u.Step*(1/signCosine)
+	s.estimate.Intercept = -weight * sigmas * signTangent * sqrt(u.Exact)
+	return u.Exact
 }
 
 func sqrt(x float32) float32 {
 	return float32(math.Sqrt(float64(x)))
 }
 
-// SignScanner bounds the distances from a query to blocks of residuals, of
-// which it knows only the signs, the norm, and one other number, the bias.
-type SignScanner struct {
-	query  SignQuery
-	code   []int8
-	tables []byte
-}
-
-// Load builds the lookup tables of a prepared query.
-func (s *SignScanner) Load(q *SignQuery) {
-	s.query, s.tables = *q, Resize(s.tables, kernel.TableBytes(len(q.code)))
-	kernel.BuildTables(s.tables, q.code)
-}
-
-// AimL2 prepares a query with SetL2, and loads it.
-func (s *SignScanner) AimL2(query, centroid []float32, sigmas float32) {
-	s.code = Resize(s.code, len(query))
-	s.query.SetL2(s.code, query, centroid, sigmas)
-	s.Load(&s.query)
-}
-
-// AimIP prepares a query with SetIP, and loads it.
-func (s *SignScanner) AimIP(query, centroid []float32, sigmas float32) {
-	s.code = Resize(s.code, len(query))
-	s.query.SetIP(s.code, query, centroid, sigmas)
-	s.Load(&s.query)
-}
-
 // Scan fills out with a bound for each lane of blocks. While it reads blocks[i]
 // it prefetches ahead[i].
 func (s *SignScanner) Scan(out []float32, blocks, ahead []*byte) {
-	kernel.ScanBlocks(out, blocks, ahead, s.tables, s.query.sum, s.query.estimate)
-}
-
-// Select is like Scan, but lists only the bounds that are less than limit, and in rows the
-// numbers of their lanes, counting from first. It returns how many. See kernel.SelectBlocks.
-func (s *SignScanner) Select(out []float32, rows []uint32, blocks, ahead []*byte, limit float32, first uint32) int {
-	return kernel.SelectBlocks(out, rows, blocks, ahead, s.tables, s.query.sum, s.query.estimate, limit, first)
+	kernel.ScanBlocks(out, blocks, ahead, s.tables, s.sum, s.estimate)
 }

@@ -40,18 +40,23 @@ func (a *arena) take(l layout, c *cell) (r run, follows bool) {
 	return r, follows
 }
 
-// storeCentroid copies a centroid to just before the next block, so that a scan reads both
-// from the same pages. It returns nil if there is no room, as when cells are small.
-func (a *arena) storeCentroid(l layout, centroid []float32) *float32 {
+// storeCentroid copies a centroid to just before the next block. It returns nil if there is no
+// room, as when cells are small.
+func (a *arena) storeCentroid(l layout, centroid []float32) unsafe.Pointer {
 	if a.used == a.room {
 		a.grow(l)
 	}
-	size := 4 * len(centroid)
+	size := l.centroidBytes()
 	if a.spent+size > a.spare {
 		return nil
 	}
-	stored := (*float32)(unsafe.Pointer(&a.current[a.spent+a.used*l.blockBytes]))
-	copy(unsafe.Slice(stored, len(centroid)), centroid)
+	stored := unsafe.Pointer(&a.current[a.spent+a.used*l.blockBytes])
+	if l.wide {
+		code, step := l.roundedCentroid(stored)
+		*step = kernel.Encode(code, centroid, kernel.BytePeak).Step
+	} else {
+		copy(unsafe.Slice((*float32)(stored), len(centroid)), centroid)
+	}
 	a.spent, a.latestTaker = a.spent+size, nil
 	return stored
 }
@@ -65,7 +70,7 @@ func (a *arena) grow(l layout) {
 		p := pages.get()
 		a.pages, a.current = append(a.pages, p), p.memory()
 		if l.recordBytes != positionBytes { // Lists have no centroids of their own.
-			reserved = pageBytes / (blocksPerCentroid * unit) * 4 * l.width
+			reserved = pageBytes / (blocksPerCentroid * unit) * l.centroidBytes()
 		}
 	}
 	a.used, a.room = 0, (len(a.current)-reserved)/unit

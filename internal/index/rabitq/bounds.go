@@ -2,7 +2,6 @@ package rabitq
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
@@ -14,7 +13,7 @@ import (
 // known to lie within some distance of the row:
 //
 //   - the centroid, within the cell's radius, which rules out a whole cell;
-//   - the centroid, within the norm of the row's residual, which is stored with its short code;
+//   - the centroid, within the norm of the row's residual, which is in its record;
 //   - the decoded row, within the worst error that its code can have.
 //
 // They enclose the float32 that Metric.Distance returns, so they also allow for its rounding
@@ -24,7 +23,7 @@ const (
 	// underflow is added to every length. It exceeds the length of any vector whose
 	// squared coordinates are too small for float32 to hold accurately.
 	underflow = 1e-18
-	// normMargin covers the rounding of a stored norm to 8 bits, and the float32 error in it.
+	// normMargin covers the float32 error in a stored norm, with much to spare.
 	normMargin = 1 + 1.0/64
 	// maxProduct is a product of two lengths below which an inner product cannot overflow.
 	maxProduct = 1e37
@@ -58,7 +57,6 @@ func (b *Bounder) Reset(query []float32, metric vector.Metric) {
 	width := vector.CodeWidth(len(query))
 	b.metric, b.epsilon, b.index = metric, float64(width+128)/(1<<23), nil
 	b.placed, b.rotated, b.scratch = vector.Resize(b.placed, width), vector.Resize(b.rotated, width), vector.Resize(b.scratch, width)
-	b.expanded = vector.Resize(b.expanded, width)
 	metric.Place(b.placed, query)
 	b.zero = true
 	for _, x := range query {
@@ -111,13 +109,12 @@ func (b *Bounder) AppendCell(dst []Interval, cell int, limit float32) []Interval
 		if len(runs) > 1 && runs[1].first == n {
 			runs = runs[1:]
 		}
-		block, lane := unsafe.Slice(x.block(runs[0], n), x.blockBytes), n%kernel.Lanes
-		norm := float64(kernel.LaneNorm(block, lane))
+		r := x.record(runs[0], n)
+		norm := float64(r.norm)
 		if norm < minNorm {
 			continue
 		}
-		r := x.record(runs[0], n)
-		lower, upper := b.boundRow(at, r, block, lane, norm*normMargin+underflow)
+		lower, upper := b.boundRow(at, r, norm*normMargin+underflow)
 		if lower <= limit {
 			dst = append(dst, Interval{r.row, lower, upper})
 		}
@@ -167,7 +164,7 @@ func (b *Bounder) minNorm(at centroidTerms, limit float64) float64 {
 }
 
 // boundRow bounds a row's distance by its SQ8 or extended code, given an upper bound on its residual's norm.
-func (b *Bounder) boundRow(at centroidTerms, r *record, block []byte, lane int, norm float64) (lower, upper float32) {
+func (b *Bounder) boundRow(at centroidTerms, r *record, norm float64) (lower, upper float32) {
 	x := b.index
 	switch {
 	case b.metric == vector.Cosine && (b.zero || r.step == noDirection):
@@ -176,13 +173,9 @@ func (b *Bounder) boundRow(at centroidTerms, r *record, block []byte, lane int, 
 		return 0, 0
 	}
 	// The decoded row is centroid + step*code, and the row lies within codeError of it.
-	var code []int8
-	var codeError float64
+	code, codeError := x.integers(r, &b.expanded), float64(r.step)/2*math.Sqrt(float64(x.width))
 	if x.wide {
-		code, codeError = b.expanded, math.Sqrt(float64(extended(r).miss))
-		kernel.Expand(code, x.planes(r), block, lane)
-	} else {
-		code, codeError = x.code(r), float64(r.step)/2*math.Sqrt(float64(x.width))
+		codeError = math.Sqrt(float64(extended(r).miss))
 	}
 	codeError += 4*b.epsilon*(norm+codeError) + underflow
 

@@ -9,13 +9,12 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/vector"
-	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
 // This file copies an index to another node without its rows' vectors.
 //
 // The formats are the same on every processor, but two processors may round differently when they
-// encode. So everything that a row's codes depend on is copied bit for bit, and nothing is derived
+// encode. So everything that a row's record depends on is copied bit for bit, and not derived
 // again: the centroids after rotation, and each row's refinement along with its SQ8 code.
 //
 // The checksums are made when the centroids or the row are first encoded, and every copy keeps
@@ -56,8 +55,8 @@ func NewFromExport(metric vector.Metric, dim int, c Centroids) (*Index, error) {
 	return x, nil
 }
 
-// EncodedRow is all that a node keeps of a vector: its Refinement, then its record without
-// the row number, and then its short code.
+// EncodedRow is all that a node keeps of a vector: its Refinement, and then its record without
+// the row number. The short code is derived from the record, with the axes of the index that takes the row.
 type EncodedRow []float32
 
 // rowNumberBytes is the size of the first field of a record, which differs between copies of a row.
@@ -66,13 +65,10 @@ const rowNumberBytes = int(unsafe.Offsetof(record{}.step))
 // EncodedLen returns the length of an EncodedRow of the index.
 func (x *Index) EncodedLen() int { return x.refinementLen() + x.codesBytes()/4 }
 
-func (l layout) codesBytes() int { return l.recordBytes - rowNumberBytes + l.blockBytes/kernel.Lanes }
+func (l layout) codesBytes() int { return l.recordBytes - rowNumberBytes }
 
-// packCodes copies a row's record and short code to dst, in the order of an EncodedRow.
-func (l layout) packCodes(dst []byte, r *record, block []byte, lane int) {
-	n := copy(dst, l.bytes(r)[rowNumberBytes:])
-	kernel.ReadLane(dst[n:], block, lane)
-}
+// codes returns the part of a record that an EncodedRow has.
+func (l layout) codes(r *record) []byte { return l.bytes(r)[rowNumberBytes:] }
 
 // Split returns the two parts of an encoded row.
 func (x *Index) Split(e EncodedRow) (r Refinement, codes []byte) {
@@ -102,11 +98,9 @@ func (x *Index) Locate(first, end uint32) []Position {
 
 // ExportRow fills dst with the row at a position, given its refinement. It may run during an Add.
 func (x *Index) ExportRow(dst EncodedRow, at Position, refinement Refinement) error {
-	place := int(at.Place)
-	in := runAt(x.cells[at.Cell].runs(), place)
 	head, codes := x.Split(dst)
 	copy(head, refinement)
-	x.packCodes(codes, x.record(in, place), unsafe.Slice(x.block(in, place), x.blockBytes), place%kernel.Lanes)
+	copy(codes, x.codes(x.recordIn(x.cells[at.Cell].runs(), int(at.Place))))
 	return x.Verify(int(at.Cell), dst)
 }
 
@@ -123,18 +117,15 @@ func (x *Index) Verify(cell int, e EncodedRow) error {
 func (x *Index) AddEncoded(cell int, row uint32, e EncodedRow) {
 	_, codes := x.Split(e)
 	r, block, lane := x.nextPlace(cell)
-	n := copy(x.bytes(r)[rowNumberBytes:], codes)
-	kernel.WriteLane(block, lane, codes[n:])
+	copy(x.codes(r), codes)
 	r.row = row
-	x.commit(cell, block, lane)
+	x.finishAdding(cell, r, block, lane)
 }
 
 // checksumCodes returns the checksum of the codes that Add would make of x.residual.
 func (x *Index) checksumCodes(cell int, directionless bool) uint32 {
-	x.spare = vector.Resize(x.spare, (x.recordBytes+x.blockBytes+x.codesBytes())/4)
-	spare := codec.FloatBytes(x.spare)
-	r, block, codes := (*record)(unsafe.Pointer(&spare[0])), spare[x.recordBytes:][:x.blockBytes], spare[x.recordBytes+x.blockBytes:]
-	x.encode(r, block, 0, cell, directionless)
-	x.packCodes(codes, r, block, 0)
-	return codec.Checksum(codes)
+	x.spare = vector.Resize(x.spare, x.recordBytes/4)
+	r := (*record)(unsafe.Pointer(&x.spare[0]))
+	x.encode(r, cell, directionless)
+	return codec.Checksum(x.codes(r))
 }

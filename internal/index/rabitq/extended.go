@@ -23,13 +23,8 @@ const (
 	prefetchRows = 64
 )
 
-// scannedSigns returns how many of a wide row's signs make up its short code. The others lie
-// with its magnitudes. A scan is bound by the bytes that it reads, and half the signs still rule
-// out all but a few rows in a thousand. Fewer would cost too many reranks on harder data.
-func scannedSigns(width int) int { return width / 2 &^ 31 }
-
-// extendedRecord precedes the planes of a row's magnitudes. With its
-// signs they expand to a code, and step*code less the residual is at right angles to
+// extendedRecord precedes the planes of a row's magnitudes and
+// signs. They expand to a code, and step*code less the residual is at right angles to
 // the residual, so that estimates have no bias. This is extended RaBitQ (Gao and
 // others, SIGMOD 2025), with one grid for all rows in place of a search for the best.
 type extendedRecord struct {
@@ -46,11 +41,13 @@ func extended(r *record) *extendedRecord { return (*extendedRecord)(unsafe.Point
 
 func (l layout) planes(r *record) []byte { return l.bytes(r)[unsafe.Sizeof(extendedRecord{}):] }
 
-// encodeExtended stores the extended code of x.residual, given its signs and squared length.
-func (x *Index) encodeExtended(r *record, block []byte, lane int, centroid []float32, squares float32) {
+// encodeExtended stores the extended code of x.residual.
+func (x *Index) encodeExtended(r *record, centroid []float32) {
+	squares := kernel.Dot(x.residual, x.residual)
+	r.norm = sqrt(squares)
 	x.expanded = vector.Resize(x.expanded, x.width)
 	kernel.SetPlanes(x.planes(r), x.residual, 1/(extendedStep*sqrt(squares/float32(x.width))))
-	kernel.Expand(x.expanded, x.planes(r), block, lane)
+	kernel.Expand(x.expanded, x.planes(r))
 	r.step = squares / max(kernel.CodeDot(x.residual, x.expanded), math.SmallestNonzeroFloat32)
 	clear(x.scratch)
 	extended(r).miss = kernel.CodeL2(x.residual, x.scratch, x.expanded, r.step)
@@ -60,24 +57,25 @@ func (x *Index) encodeExtended(r *record, block []byte, lane int, centroid []flo
 // extendedDistance returns a row's distance by its extended code, and a doubt that is
 // never zero unless the distance is exact.
 func (s *Searcher) extendedDistance(w queuedRow) (distance, sigma float32) {
-	p, r, n := w.probe, extended(w.record), int(w.place)
+	p, r := w.probe, extended(w.record)
 	if s.metric == vector.Cosine && (r.step == noDirection || s.length == 0) {
 		return rightAngle, 0
 	}
-	s.expanded = vector.Resize(s.expanded, s.width)
-	kernel.Expand(s.expanded, s.planes(w.record), unsafe.Slice(s.block(runAt(p.runs, n), n), s.blockBytes), n%kernel.Lanes)
 	toCentroid := p.distance
 	if p.listed {
 		toCentroid = s.centroidDistance(p)
 	}
-	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.expanded), sqrt(r.miss/float32(s.width))
+	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.integers(w.record, &s.expanded)), sqrt(r.miss/float32(s.width))
 	if s.metric == vector.IP {
 		distance, sigma = toCentroid-product, s.length*(deviation+p.noise)
 	} else {
 		distance = max(0, toCentroid+r.bias-2*product)
 		sigma = 2*sqrt(distance+r.miss)*(deviation+p.noise) + float32(s.width)*p.noise*p.noise
 		// The terms may be much larger than their sum, and so may their rounding errors.
-		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*s.residual(w))
+		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*r.norm)
+	}
+	if p.distanceError > 0 {
+		sigma = float32(math.Sqrt(float64(sigma)*float64(sigma) + float64(p.distanceError)*float64(p.distanceError)))
 	}
 	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
 }

@@ -1,12 +1,12 @@
 // Package rabitq is the in-memory index of one region: its rows, grouped in cells.
 //
 // A row is kept as two codes of its residual, the rotated difference from its
-// cell's centroid. The short code, one bit a dimension as in RaBitQ, is scanned
-// for every row of a probed cell and gives a likely lower bound on the
-// distance. The SQ8 code, one byte a dimension, is read only where that bound
-// beats the kth best so far. Neither needs training. Wide vectors have an extended
-// code in place of the SQ8 one, and are scored from disk. Their short code covers
-// only the first half of the dimensions.
+// cell's centroid. The short code, a few bits on each of the collection's principal
+// axes, is scanned for every row of a probed cell and gives a likely lower bound on the
+// distance, as in RaBitQ. The SQ8 code, one byte a dimension, is read only where that bound
+// beats the kth best so far. Wide vectors have an extended RaBitQ code of three bits a
+// dimension in its place, and are scored from disk. A short code is derived from the
+// other code, so it can be made again when a Trainer finds better axes.
 //
 // For filtered searches, Lists hold further short codes of the same rows, grouped
 // by the value of a field.
@@ -30,6 +30,7 @@ import (
 type Index struct {
 	layout
 	metric   vector.Metric
+	axes     *axes // of the short codes
 	rotation *vector.Rotation
 	// origin is subtracted before rotating, so that data far from zero keeps
 	// its precision. It is nil for other data, so that a search can rotate its query
@@ -45,6 +46,11 @@ type Index struct {
 
 	// These belong to the writer.
 	arena             arena
+	trainer           *Trainer // may be nil
+	added             int      // rows, for offering some to the trainer
+	coder             shortCoder
+	projected         projection // of the centroid of projectedCell
+	projectedCell     int
 	residual, scratch []float32
 	expanded          []int8    // an extended code
 	spare             []float32 // for checksumCodes
@@ -55,11 +61,14 @@ type Index struct {
 // behind the pointer would cost each probe a cache miss, and the collector an object.
 type cell struct {
 	rows, count atomic.Int32
+	misfits     atomic.Int32        // rows that the axes suit badly; see misfitShare
 	first       atomic.Pointer[run] // of count runs, in an array whose length is the next power of two
 	// These are set before the first row is counted, and never change. Each saves a probe a
 	// visit to another page, which in a virtual machine costs more than the cache miss does.
-	centroid *float32 // a copy that lies just before the first block, or nil
-	inline   [1]run   // the array of runs, until there is a second
+	centroid unsafe.Pointer // a copy that lies just before the first block, or nil; see centroidBytes
+	square   float32        // of the centroid's length
+	local    bool           // see short.go
+	inline   [1]run         // the array of runs, until there is a second
 }
 
 func (c *cell) runs() []run {
@@ -92,7 +101,8 @@ func newIndex(metric vector.Metric, dim int, rotated []float32) *Index {
 		centroids: rotated, cells: make([]cell, n), radii: make([]atomic.Uint32, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
-	x.arena.large = n >= largeCells
+	x.arena.large, x.projectedCell = n >= largeCells, -1
+	x.SetTrainer(nil)
 	return x
 }
 
@@ -142,9 +152,22 @@ func (x *Index) Cells() int { return len(x.cells) }
 // fastest when a batch of rows is added cell by cell.
 func (x *Index) Add(cell int, row uint32, vec []float32) {
 	r, block, lane := x.nextPlace(cell)
-	x.encode(r, block, lane, cell, x.setResidual(cell, vec))
+	x.encode(r, cell, x.setResidual(cell, vec))
 	r.row = row
-	x.commit(cell, block, lane)
+	x.finishAdding(cell, r, block, lane)
+}
+
+// finishAdding gives a new row, whose record is complete, its short code, and commits it.
+func (x *Index) finishAdding(cell int, r *record, block []byte, lane int) {
+	if c := &x.cells[cell]; c.rows.Load() == 0 {
+		c.local = r.norm < localShare*sqrt(c.square)
+	}
+	x.setShortCode(cell, r, block, lane)
+	x.commit(cell, r)
+	x.added++
+	if x.trainer != nil && x.added%offerEvery == 0 && r.norm > 0 && r.norm < infinity {
+		x.trainer.offer(x.integers(r, &x.expanded))
+	}
 }
 
 // nextPlace returns the memory for the codes of a cell's next row.
@@ -154,30 +177,26 @@ func (x *Index) nextPlace(cell int) (r *record, block []byte, lane int) {
 	n := int(c.rows.Load())
 	if n == 0 {
 		c.centroid = x.arena.storeCentroid(x.layout, x.centroid(cell))
+		c.square = kernel.Dot(x.centroid(cell), x.centroid(cell))
 	}
 	last := x.arena.runFor(x.layout, c, n)
 	return x.record(last, n), unsafe.Slice(x.block(last, n), x.blockBytes), n % kernel.Lanes
 }
 
 // commit lets searches see the row that has been written to a cell's next place.
-func (x *Index) commit(cell int, block []byte, lane int) {
-	x.extendRadius(cell, kernel.LaneNorm(block, lane))
-	rows := &x.cells[cell].rows
-	rows.Store(rows.Load() + 1)
-	x.noteLength(cell, int(rows.Load())-1, block, lane)
+func (x *Index) commit(cell int, r *record) {
+	x.extendRadius(cell, r.norm)
+	place := x.cells[cell].rows.Add(1) - 1
+	x.noteLength(cell, int(place), r)
 }
 
-// encode stores the codes of x.residual in a record and in a lane of a block.
-func (x *Index) encode(r *record, block []byte, lane, cell int, directionless bool) {
-	centroid := x.centroid(cell)
+// encode stores the code of x.residual in a record.
+func (x *Index) encode(r *record, cell int, directionless bool) {
 	if x.wide {
-		squares := kernel.Dot(x.residual, x.residual)
-		x.setSigns(block, lane, centroid, squares)
-		x.encodeExtended(r, block, lane, centroid, squares)
+		x.encodeExtended(r, x.centroid(cell))
 	} else {
 		code := kernel.Encode(x.code(r), x.residual, kernel.BytePeak)
-		x.setSigns(block, lane, centroid, code.Exact)
-		r.step = code.Step
+		r.step, r.norm = code.Step, sqrt(code.Exact)
 	}
 	if directionless {
 		r.step = noDirection
@@ -191,15 +210,6 @@ func (x *Index) setResidual(cell int, vec []float32) (directionless bool) {
 	x.rotate(x.residual, x.residual, x.scratch)
 	kernel.AddScaled(x.residual, x.residual, x.centroid(cell), -1)
 	return directionless
-}
-
-// setSigns stores the short code of x.residual, given its squared length.
-func (x *Index) setSigns(block []byte, lane int, centroid []float32, squares float32) {
-	bias := squares
-	if x.metric == vector.IP {
-		bias = kernel.Dot(x.residual, centroid)
-	}
-	kernel.SetBlock(block, lane, x.residual[:x.signs], bias, sqrt(squares))
 }
 
 // runFor returns the run that will hold row n of c, which has n rows.

@@ -12,8 +12,7 @@ import (
 // kernel.Lanes rows at a time: a block of short codes, and a record for each.
 type layout struct {
 	width       int // dimensions after padding
-	signs       int // how many of them a short code covers
-	blockBytes  int
+	blockBytes  int // depends on the axes, so only an Index or Lists sets it
 	recordBytes int
 	wide        bool // records hold extended codes, not SQ8 ones
 }
@@ -21,10 +20,9 @@ type layout struct {
 func newLayout(dim int) layout {
 	width := vector.CodeWidth(dim)
 	if width >= wideFrom {
-		signs := scannedSigns(width)
-		return layout{width, signs, kernel.BlockBytes(signs), int(unsafe.Sizeof(extendedRecord{})) + kernel.PlaneBytes(width, signs), true}
+		return layout{width: width, recordBytes: int(unsafe.Sizeof(extendedRecord{})) + kernel.PlaneBytes(width), wide: true}
 	}
-	return layout{width, width, kernel.BlockBytes(width), int(unsafe.Sizeof(record{})) + width, false}
+	return layout{width: width, recordBytes: int(unsafe.Sizeof(record{})) + width}
 }
 
 // run is a stretch of a cell whose blocks are adjacent, as are its records. It
@@ -38,6 +36,7 @@ type run struct {
 type record struct {
 	row  uint32
 	step float32
+	norm float32 // of the residual
 }
 
 // noDirection is the step of a zero vector under Cosine.
@@ -66,6 +65,32 @@ func runAt(runs []run, n int) run {
 
 func (l layout) code(r *record) []int8 {
 	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(r), unsafe.Sizeof(*r))), l.width)
+}
+
+// integers returns the code that a record's step multiplies. That of a wide row is expanded into buffer.
+func (l layout) integers(r *record, buffer *[]int8) []int8 {
+	if !l.wide {
+		return l.code(r)
+	}
+	*buffer = vector.Resize(*buffer, l.width)
+	kernel.Expand(*buffer, l.planes(r))
+	return *buffer
+}
+
+// A cell's centroid is copied to just before its first block, so that a scan reads both from the same
+// pages. A narrow row's rerank needs it exactly. A wide row's does not, so there the copy is an SQ8 code,
+// followed by its step in a cache line of its own.
+
+// centroidBytes returns the size of that copy.
+func (l layout) centroidBytes() int {
+	if l.wide {
+		return (l.width + 4 + 63) &^ 63
+	}
+	return 4 * l.width
+}
+
+func (l layout) roundedCentroid(stored unsafe.Pointer) (code []int8, step *float32) {
+	return unsafe.Slice((*int8)(stored), l.width), (*float32)(unsafe.Add(stored, l.width))
 }
 
 // bytes returns a record together with its code.

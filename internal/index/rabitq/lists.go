@@ -41,7 +41,7 @@ func (x *Index) CanList(rows int) bool {
 // be used after x is closed.
 func (x *Index) NewLists(n, rows int) *Lists {
 	l := &Lists{
-		layout: layout{width: x.width, signs: x.width, blockBytes: kernel.BlockBytes(x.width), recordBytes: positionBytes},
+		layout: layout{width: x.width, blockBytes: kernel.BlockBytes(x.width), recordBytes: positionBytes},
 		index:  x, centroid: make([]float32, x.width), cellBits: x.cellBits(), lists: make([]cell, n),
 	}
 	l.arena.large = rows*l.blockBytes/kernel.Lanes > pageBytes
@@ -84,39 +84,24 @@ func (l *Lists) Add(entries []Entry) {
 // returns how much their error may add to a squared distance from that vector. That is
 // negligible unless the row is much farther from its cell's centroid than from the lists'.
 func (x *Index) decode(dst []float32, cell, place int) (excess float32) {
-	run := runAt(x.cells[cell].runs(), place)
-	r := x.record(run, place)
+	r := x.recordIn(x.cells[cell].runs(), place)
 	switch {
 	case r.step == noDirection:
 		clear(dst)
 		x.rotate(dst, dst, x.scratch)
 		return 0
 	case x.wide:
-		x.expanded = vector.Resize(x.expanded, x.width)
-		kernel.Expand(x.expanded, x.planes(r), unsafe.Slice(x.block(run, place), x.blockBytes), place%kernel.Lanes)
-		addCode(dst, x.centroid(cell), x.expanded, r.step)
+		addCode(dst, x.centroid(cell), x.integers(r, &x.expanded), r.step)
 		return extended(r).miss
 	}
 	addCode(dst, x.centroid(cell), x.code(r), r.step)
 	return float32(x.width) * r.step * r.step / 4 // Rounding is off by at most half a step.
 }
 
-// codeValues converts a byte of a code to a float faster than the instruction for it does.
-var codeValues = func() (values [256]float32) {
-	for i := range values {
-		values[i] = float32(int8(i))
-	}
-	return values
-}()
-
 // addCode sets dst to centroid + step*code.
 func addCode(dst, centroid []float32, code []int8, step float32) {
-	for i := 0; i < len(code); i += 4 {
-		to, from := dst[i:i+4:i+4], code[i:i+4:i+4]
-		to[0], to[1] = codeValues[uint8(from[0])], codeValues[uint8(from[1])]
-		to[2], to[3] = codeValues[uint8(from[2])], codeValues[uint8(from[3])]
-	}
-	kernel.AddScaled(dst, centroid, dst, step)
+	copy(dst, centroid)
+	kernel.AddCode(dst, code, step)
 }
 
 // position returns where entry n of a list, which lies in r, keeps its position.

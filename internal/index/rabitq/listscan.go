@@ -27,6 +27,7 @@ type listScan struct {
 	blocks []*byte
 	picks  []blockPick // one for each block
 
+	signs  vector.SignScanner
 	bounds []float32
 	passed []uint32
 	cells  [listRerankBatch]probe // of the rows being reranked
@@ -89,7 +90,7 @@ func (s *Searcher) scanLists() {
 		}
 		for next < p.end {
 			end := min(p.end, batch+listBatchBlocks)
-			s.scanner.signs.Scan(w.bounds[(next-batch)*kernel.Lanes:], w.blocks[next:end], w.blocks[next+lookAhead:])
+			w.signs.Scan(w.bounds[(next-batch)*kernel.Lanes:], w.blocks[next:end], w.blocks[next+lookAhead:])
 			next = end
 			if end == total || end == batch+listBatchBlocks {
 				s.rerankBatch(w.picks[batch:end])
@@ -99,6 +100,19 @@ func (s *Searcher) scanLists() {
 	}
 	s.work.Scanned += total * kernel.Lanes
 	w.reset()
+}
+
+// aimAt prepares to scan the signs of residuals from a centroid in a source's index.
+func (s *Searcher) aimAt(source int, centroid []float32) {
+	sigmas := float32(plainSigmas)
+	if s.scanner.thorough {
+		sigmas = thoroughSigmas
+	}
+	if s.metric == vector.IP {
+		s.listScan.signs.AimIP(s.queryIn(source), centroid, sigmas)
+	} else {
+		s.listScan.signs.AimL2(s.queryIn(source), centroid, sigmas)
+	}
 }
 
 func (w *listScan) reset() {

@@ -37,12 +37,12 @@ type longRows struct {
 }
 
 // noteLength is told of each row once searches can see it.
-func (x *Index) noteLength(cell, place int, block []byte, lane int) {
+func (x *Index) noteLength(cell, place int, r *record) {
 	if x.metric != vector.IP {
 		return
 	}
-	centroid, norm := x.centroid(cell), kernel.LaneNorm(block, lane)
-	row := longRow{cell, place, kernel.Dot(centroid, centroid) + 2*kernel.LaneBias(block, lane) + norm*norm}
+	product := r.step * kernel.CodeDot(x.centroid(cell), x.integers(r, &x.expanded))
+	row := longRow{cell, place, x.cells[cell].square + 2*product + r.norm*r.norm}
 	l := &x.long
 	l.rows, l.sum = l.rows+1, l.sum+float64(row.square)
 	if l.rows&(l.rows-1) == 0 || l.rows%maxLongRows == 0 {

@@ -70,7 +70,7 @@ func (s *Searcher) scanBatch(probe, first int, blocks, ahead []*byte) {
 	n := len(l.bounds)
 	bounds, places, probes := slices.Grow(l.bounds, batchRows), slices.Grow(l.places, batchRows), slices.Grow(l.probes, batchRows)
 	bounds, places, probes = bounds[:n+batchRows], places[:n+batchRows], probes[:n+batchRows]
-	end := n + s.scanner.signs.Select(bounds[n:], places[n:], blocks, ahead, s.best.limit, uint32(first))
+	end := n + kernel.SelectBlocks(bounds[n:], places[n:], blocks, ahead, s.scanner.table.entries, 0, s.scanner.estimate, s.best.limit, uint32(first))
 	for i := n; i < end; i++ {
 		// The last block's spare lanes hold stale codes, or rows that are being added.
 		if place := int(places[i]); place < p.rows && p.includes(place) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
@@ -28,17 +29,21 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 		if p.rows > 0 {
 			p.runs = p.cell.runs()
 			kernel.Prefetch(p.runs)
-			if p.cell.centroid != nil {
-				p.centroid = unsafe.Slice(p.cell.centroid, s.width)
-			}
+			s.useStoredCentroid(p)
 		}
 		if i < centroidsAhead {
-			kernel.Prefetch(p.centroid)
+			kernel.Prefetch(s.centroidMemory(p))
 		}
 	}
 	for i := range s.probes {
-		if p := &s.probes[i]; !p.sparse() {
-			blocks = s.appendBlocks(blocks, p)
+		p := &s.probes[i]
+		if p.sparse() {
+			continue
+		}
+		x, first := s.sources[p.source].index, len(blocks)
+		blocks = x.appendBlocks(blocks, p)
+		for b := first; b < min(len(blocks), lookAhead); b++ {
+			kernel.PrefetchEarly(unsafe.Slice(blocks[b], x.blockBytes))
 		}
 	}
 	if n := len(blocks); n > 0 {
@@ -49,32 +54,57 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 	return blocks
 }
 
-// prepare measures the distance to the centroid of probe i, and prepares the query for its cell.
+// useStoredCentroid makes a probe, whose cell has rows, use the exact copy of its centroid if there is one.
+func (s *Searcher) useStoredCentroid(p *probe) {
+	if !s.wide && p.cell.centroid != nil {
+		p.centroid = unsafe.Slice((*float32)(p.cell.centroid), s.width)
+	}
+}
+
+// usesRoundedCentroid reports whether a probe's distance is measured to the rounded copy of its centroid.
+func (s *Searcher) usesRoundedCentroid(p *probe) bool {
+	return s.wide && p.rows > 0 && p.cell.centroid != nil && !p.cell.local
+}
+
+// centroidMemory returns what prepare will read for a probe.
+func (s *Searcher) centroidMemory(p *probe) []byte {
+	if s.usesRoundedCentroid(p) {
+		return unsafe.Slice((*byte)(p.cell.centroid), s.centroidBytes())
+	}
+	return codec.FloatBytes(p.centroid)
+}
+
+// prepare measures the distance to the centroid of probe i.
 func (s *Searcher) prepare(i int) {
-	sc, p := &s.scanner, &s.probes[i]
 	if i%touchBatch == 0 {
 		s.touchPages(i + centroidsAhead)
 	}
 	if next := i + centroidsAhead; next < len(s.probes) {
-		kernel.Prefetch(s.probes[next].centroid)
+		kernel.Prefetch(s.centroidMemory(&s.probes[next]))
 	}
-	query, prepared, code := s.queryIn(p.source), &sc.queries[i%2], sc.codes[i%2*s.signs:][:s.signs]
-	switch {
-	case p.sparse():
-		p.distance = s.centroidDistance(p)
-	case s.metric == vector.IP:
-		p.distance = prepared.SetIP(code, query, p.centroid, sc.sigmas)
-	default:
-		p.distance = prepared.SetL2(code, query, p.centroid, sc.sigmas)
+	p := &s.probes[i]
+	if p.rows == 0 {
+		return
 	}
 	p.noise = s.noise(p)
+	if !s.usesRoundedCentroid(p) {
+		p.distance = s.centroidDistance(p)
+		return
+	}
+	src := &s.sources[p.source]
+	code, step := s.roundedCentroid(p.cell.centroid)
+	product, deviation := *step*kernel.CodeDot(src.query, code), *step*s.rounding*src.length
+	p.distance, p.distanceError = -product, deviation
+	if s.metric != vector.IP {
+		p.distance, p.distanceError = max(0, src.length*src.length+p.cell.square-2*product), 2*deviation
+	}
 }
 
 // touchPages prefetches one line of each of a batch of cells. The first access to a cell
 // misses the TLB, and the processor overlaps those misses only if they come close together.
 func (s *Searcher) touchPages(first int) {
 	for i := first; i < min(first+touchBatch, len(s.probes)); i++ {
-		kernel.PrefetchEarly(s.probes[i].centroid[:1])
+		kernel.PrefetchEarly(s.centroidMemory(&s.probes[i])[:1])
 	}
 }
 

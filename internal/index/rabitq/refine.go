@@ -92,10 +92,8 @@ func (x *Index) recordOf(cell int, row uint32) *record {
 func (s *Searcher) refine(c *candidate, r Refinement) {
 	source, header := int(c.source), r.header()
 	x, query := s.sources[source].index, s.queryIn(source)
-	p := probe{source: source, centroid: x.centroid(int(header.cell))}
-	if scanned := x.cells[header.cell].centroid; scanned != nil {
-		p.centroid = unsafe.Slice(scanned, s.width) // The scan has just brought this copy into the cache.
-	}
+	p := probe{source: source, cell: &x.cells[header.cell], centroid: x.centroid(int(header.cell))}
+	s.useStoredCentroid(&p) // The scan has just brought it into the cache.
 	var step float32
 	var high []int8
 	if s.wide {

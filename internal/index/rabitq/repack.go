@@ -14,18 +14,20 @@ func (x *Index) Fragmented() bool {
 }
 
 // Repack returns a new index of the rows that keep approves, with each cell in
-// one piece. It copies codes, which is several times cheaper than making them.
+// one piece. It copies codes, which is several times cheaper than making them,
+// but makes the short codes again if x is Outdated.
 // Like Add it is for x's one writer, who must close both indexes.
 func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	x.mustBeOpen()
 	packed := &Index{
 		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centroids: x.centroids, radii: x.radii,
 		cells: make([]cell, len(x.cells)), residual: make([]float32, x.width), scratch: make([]float32, x.width),
-		centroidChecksum: x.centroidChecksum,
+		centroidChecksum: x.centroidChecksum, projectedCell: -1,
 	}
+	packed.SetTrainer(x.trainer)
 	packed.arena.large = x.arena.large
 	for i := range x.cells {
-		packed.copyCell(i, &x.cells[i], keep)
+		packed.copyCell(i, x, keep)
 	}
 	return packed
 }
@@ -58,29 +60,38 @@ func (l *Lists) Repack(packed *Index, move func(list, cell, place int) (newPlace
 	return to
 }
 
-func (x *Index) copyCell(c int, from *cell, keep func(row uint32) bool) {
-	to := &x.cells[c]
+func (x *Index) copyCell(c int, old *Index, keep func(row uint32) bool) {
+	from, to := &old.cells[c], &x.cells[c]
 	rows, kept := int(from.rows.Load()), 0
 	if rows == 0 {
 		return
+	}
+	to.square, to.local = from.square, from.local
+	if x.axes == old.axes {
+		to.misfits.Store(from.misfits.Load())
 	}
 	runs := from.runs()
 	for n := range rows {
 		if len(runs) > 1 && runs[1].first == n {
 			runs = runs[1:]
 		}
-		if sq8 := x.record(runs[0], n); keep(sq8.row) {
-			if kept == 0 {
-				to.centroid = x.arena.storeCentroid(x.layout, x.centroid(c))
-			}
-			last := x.arena.runFor(x.layout, to, kept)
-			copy(x.bytes(x.record(last, kept)), x.bytes(sq8))
-			kernel.CopyLane(
-				unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes,
-				unsafe.Slice(x.block(runs[0], n), x.blockBytes), n%kernel.Lanes)
-			x.noteLength(c, kept, unsafe.Slice(x.block(last, kept), x.blockBytes), kept%kernel.Lanes)
-			kept++
+		r := old.record(runs[0], n)
+		if !keep(r.row) {
+			continue
 		}
+		if kept == 0 {
+			to.centroid = x.arena.storeCentroid(x.layout, x.centroid(c))
+		}
+		last := x.arena.runFor(x.layout, to, kept)
+		copy(x.bytes(x.record(last, kept)), x.bytes(r))
+		block := unsafe.Slice(x.block(last, kept), x.blockBytes)
+		if x.axes == old.axes {
+			kernel.CopyLane(block, kept%kernel.Lanes, unsafe.Slice(old.block(runs[0], n), old.blockBytes), n%kernel.Lanes)
+		} else {
+			x.setShortCode(c, r, block, kept%kernel.Lanes)
+		}
+		x.noteLength(c, kept, r)
+		kept++
 	}
 	to.rows.Store(int32(kept))
 }

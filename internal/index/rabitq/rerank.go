@@ -2,7 +2,6 @@ package rabitq
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
@@ -51,7 +50,8 @@ func (s *Searcher) rerankWaiting() {
 			c.distance, c.sigma = s.sq8Distance(w.probe, w.record)
 		}
 		if accept := s.sources[source].accept; s.best.wants(c) && (accept == nil || accept(c.row)) {
-			c.centroidDistance, c.residual = w.probe.distance, s.residual(w)
+			// A residual of zero stands for a row that was found without codes.
+			c.centroidDistance, c.residual = w.probe.distance, max(w.record.norm, math.SmallestNonzeroFloat32)
 			if w.probe.listed {
 				c.centroidDistance = s.centroidDistance(w.probe)
 			}
@@ -59,14 +59,6 @@ func (s *Searcher) rerankWaiting() {
 		}
 	}
 	s.scanner.waiting = s.scanner.waiting[:0]
-}
-
-// residual returns the length of a row's residual, which is stored with its short code.
-// It is never zero, so that a caller can use zero for a row that was found without codes.
-func (s *Searcher) residual(w queuedRow) float32 {
-	place := int(w.place)
-	block := s.block(runAt(w.probe.runs, place), place)
-	return max(kernel.LaneNorm(unsafe.Slice(block, s.blockBytes), place%kernel.Lanes), math.SmallestNonzeroFloat32)
 }
 
 // sq8Distance returns a row's distance by its SQ8 code, and the standard
@@ -133,7 +125,7 @@ func (s *Searcher) settle(read ReadRaw) error {
 const (
 	// shortResult is the most rows that a gateway asks for when its client wants five.
 	shortResult = 7
-	// twinResidual is the share by which the stored norms of two equal residuals can differ: two steps of 8 bits.
+	// twinResidual is the share by which the residuals of two near-duplicates may differ in length.
 	twinResidual = 1.0 / 64
 	// tieWindow is how many of the next candidates each is compared with.
 	tieWindow = 4

@@ -98,16 +98,17 @@ type rotated struct {
 
 // probe is a cell to scan.
 type probe struct {
-	source   int
-	cell     *cell
-	centroid []float32
-	rows     int // with runs, the cell as it stood when the scan was planned
-	runs     []run
-	picked   []uint32 // the set of the places to search; nil means all
-	picks    int      // how many those are
-	distance float32  // from the query to the centroid
-	listed   bool     // the cell is not scanned, but has a row that a list led to; distance is not set
-	noise    float32  // the error that float32 adds to an SQ8 code's, in the same units
+	source        int
+	cell          *cell
+	centroid      []float32
+	rows          int // with runs, the cell as it stood when the scan was planned
+	runs          []run
+	picked        []uint32 // the set of the places to search; nil means all
+	picks         int      // how many those are
+	distance      float32  // from the query to the centroid
+	distanceError float32  // the standard error of that, if the centroid was rounded
+	listed        bool     // the cell is not scanned, but has a row that a list led to; distance is not set
+	noise         float32  // the error that float32 adds to an SQ8 code's, in the same units
 }
 
 // Reset begins a search for the k rows nearest to query.
@@ -121,6 +122,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.listScan.reset()
+	s.scanner.shared[0].axes, s.scanner.shared[1].axes = nil, nil
 	s.hash, s.fingerprint = vector.Digest{}, 0
 	s.best.shrink()
 	s.best.reset(k, infinity)
@@ -169,10 +171,7 @@ func (s *Searcher) Flush() {
 			src.index.mustBeOpen()
 		}
 		s.rotateQuery()
-		s.scanner.sigmas = scanSigmas
-		if s.thorough() {
-			s.scanner.sigmas = thoroughSigmas
-		}
+		s.scanner.thorough = s.thorough()
 		s.scanProbes()
 		s.scanLists()
 	}

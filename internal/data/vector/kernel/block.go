@@ -3,6 +3,7 @@ package kernel
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -52,14 +53,23 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	}
 }
 
-// LaneNorm returns the norm that SetBlock stored in one lane of a block.
-func LaneNorm(block []byte, lane int) float32 {
-	return math.Float32frombits(binary.NativeEndian.Uint32(block[4*lane:]) << 16)
+// RoundScale returns the norm that SetBlock would store.
+func RoundScale(norm float32) float32 {
+	return math.Float32frombits((math.Float32bits(norm) + 1<<15) &^ (1<<16 - 1))
 }
 
-// LaneBias returns the bias that SetBlock stored in one lane of a block.
-func LaneBias(block []byte, lane int) float32 {
-	return math.Float32frombits(binary.NativeEndian.Uint32(block[4*lane:]))
+// AddSigns takes one step of a successive approximation of v by sum. For each of the weights it sets
+// rest to v less sum, and then moves sum that far towards v.
+func AddSigns(sum, rest, v, weights []float32) {
+	sum, rest, v = sum[:len(weights)], rest[:len(weights)], v[:len(weights)]
+	if isa != plain {
+		addSignsAVX2(sum, rest, v, weights)
+		return
+	}
+	for i, weight := range weights {
+		rest[i] = v[i] - sum[i]
+		sum[i] += math.Float32frombits(math.Float32bits(weight) | math.Float32bits(rest[i])&(1<<31))
+	}
 }
 
 // CopyLane copies one vector from a lane of one block to a lane of another.
@@ -67,22 +77,6 @@ func CopyLane(dst []byte, to int, src []byte, from int) {
 	copy(dst[4*to:][:4], src[4*from:][:4])
 	for at := blockHeader; at < len(src); at += Lanes {
 		dst[at+to] = src[at+from]
-	}
-}
-
-// ReadLane copies one vector out of a block. It takes a Lanes-th of the block's bytes.
-func ReadLane(dst, block []byte, lane int) {
-	copy(dst[:4], block[4*lane:])
-	for i, at := 4, blockHeader+lane; at < len(block); i, at = i+1, at+Lanes {
-		dst[i] = block[at]
-	}
-}
-
-// WriteLane stores what ReadLane gave in a lane of a block, and writes no byte of the other lanes.
-func WriteLane(block []byte, lane int, src []byte) {
-	copy(block[4*lane:], src[:4])
-	for i, at := 4, blockHeader+lane; at < len(block); i, at = i+1, at+Lanes {
-		block[at] = src[i]
 	}
 }
 
@@ -103,6 +97,31 @@ func BuildTables(tables []byte, query []int8) {
 		}
 	}
 }
+
+// BuildFloatTables is BuildTables for a query whose coordinates differ too much in size to be rounded
+// one by one. It rounds each entry instead, to twice the unit that it returns. The tables stand for the
+// query divided by that unit, and a scan must be told that its sum is zero.
+func BuildFloatTables(tables []byte, query []float32) (unit float32) {
+	largest := float32(smallest)
+	for q := range slices.Chunk(query, 4) {
+		if sum := abs(q[0]) + abs(q[1]) + abs(q[2]) + abs(q[3]); sum > largest {
+			largest = sum
+		}
+	}
+	stretch := (tableBias - 1) / largest
+	for i := 0; i < len(query); i += 4 {
+		table := (*[16]byte)(tables[tableOffset(i/8)+i/4%2*64:])
+		a, b, c, d := query[i]*stretch, query[i+1]*stretch, query[i+2]*stretch, query[i+3]*stretch
+		for j, high := range [4]float32{-c - d, c - d, d - c, c + d} {
+			high += tableBias + 0.5
+			table[4*j], table[4*j+1] = byte(int32(high-a-b)), byte(int32(high+a-b))
+			table[4*j+2], table[4*j+3] = byte(int32(high-a+b)), byte(int32(high+a+b))
+		}
+	}
+	return 0.5 / stretch
+}
+
+func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
 
 // tableOffset finds the table for the low nibble of a vector's nth byte. That
 // for the high nibble is 64 bytes later.

@@ -45,7 +45,7 @@ func addCodeAVX2(v []float32, code []int8, step float32)
 func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 
 //go:noescape
-func expandAVX2(code []int8, planes []byte, rows []byte, lane int)
+func expandAVX2(code []int8, planes []byte)
 
 //go:noescape
 func scoreInt8BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
@@ -102,7 +102,7 @@ func addCodeAVX512(v []float32, code []int8, step float32)
 func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
 
 //go:noescape
-func expandAVX512(code []int8, planes []byte, rows []byte, lane int)
+func expandAVX512(code []int8, planes []byte)
 
 //go:noescape
 func scoreInt8BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
@@ -121,6 +121,9 @@ func mixAVX2(dst []float32, src []float32, weights []float32)
 
 //go:noescape
 func signsAVX2(column []byte, v []float32, stride int)
+
+//go:noescape
+func addSignsAVX2(sum []float32, rest []float32, v []float32, weights []float32)
 
 //go:noescape
 func buildTablesAVX2(tables []byte, query []int8)

@@ -1083,70 +1083,31 @@ row_test:
 	VZEROUPPER
 	RET
 
-// func expandAVX2(code []int8, planes []byte, rows []byte, lane int)
+// func expandAVX2(code []int8, planes []byte)
 // Requires: AVX, AVX2
-TEXT ·expandAVX2(SB), NOSPLIT, $0-80
+TEXT ·expandAVX2(SB), NOSPLIT, $0-48
 	MOVQ         code_base+0(FP), AX
 	MOVQ         code_len+8(FP), CX
 	XORQ         DX, DX
 	MOVQ         planes_base+24(FP), BX
-	MOVQ         rows_base+48(FP), SI
-	MOVQ         rows_len+56(FP), DI
-	MOVQ         lane+72(FP), R8
-	SHRQ         $0x01, DI
-	MOVL         $0x01010101, R9
-	VMOVD        R9, X0
+	MOVL         $0x01010101, SI
+	VMOVD        SI, X0
 	VBROADCASTSS X0, Y0
-	MOVL         $0x02020202, R9
-	VMOVD        R9, X1
+	MOVL         $0x02020202, SI
+	VMOVD        SI, X1
 	VBROADCASTSS X1, Y1
-	MOVL         $0x04040404, R9
-	VMOVD        R9, X2
+	MOVL         $0x04040404, SI
+	VMOVD        SI, X2
 	VBROADCASTSS X2, Y2
 	VMOVUPS      spreadBytes<>+0(SB), Y3
 	VMOVUPS      bitOfByte<>+0(SB), Y4
-	ADDQ         R8, SI
-	MOVQ         CX, R8
-	SHRQ         $0x02, R8
-	ADDQ         BX, R8
-	LEAQ         -32(DI), DI
-	JMP          first_test
+	MOVQ         CX, SI
+	SHRQ         $0x02, SI
+	ADDQ         BX, SI
+	LEAQ         -32(CX), CX
+	JMP          word_test
 
-first:
-	VPXOR        X5, X5, X5
-	VPINSRB      $0x00, (SI)(DX*2), X5, X5
-	VPINSRB      $0x01, 16(SI)(DX*2), X5, X5
-	VPINSRB      $0x02, 32(SI)(DX*2), X5, X5
-	VPINSRB      $0x03, 48(SI)(DX*2), X5, X5
-	VBROADCASTSS (BX), Y6
-	VPSHUFB      Y3, Y6, Y6
-	VPAND        Y4, Y6, Y6
-	VPCMPEQB     Y4, Y6, Y6
-	VBROADCASTSS 4(BX), Y7
-	VPSHUFB      Y3, Y7, Y7
-	VPAND        Y4, Y7, Y7
-	VPCMPEQB     Y4, Y7, Y7
-	VBROADCASTSS X5, Y5
-	VPSHUFB      Y3, Y5, Y5
-	VPAND        Y4, Y5, Y5
-	VPCMPEQB     Y4, Y5, Y5
-	VPAND        Y2, Y6, Y6
-	VPAND        Y1, Y7, Y7
-	VPOR         Y7, Y6, Y6
-	VPOR         Y0, Y5, Y7
-	VPOR         Y0, Y6, Y6
-	VPSIGNB      Y7, Y6, Y6
-	VMOVDQU      Y6, (AX)(DX*1)
-	ADDQ         $0x08, BX
-	ADDQ         $0x00000020, DX
-
-first_test:
-	CMPQ DX, DI
-	JLE  first
-	LEAQ -32(CX), CX
-	JMP  rest_test
-
-rest:
+word:
 	VBROADCASTSS (BX), Y5
 	VPSHUFB      Y3, Y5, Y5
 	VPAND        Y4, Y5, Y5
@@ -1155,7 +1116,7 @@ rest:
 	VPSHUFB      Y3, Y6, Y6
 	VPAND        Y4, Y6, Y6
 	VPCMPEQB     Y4, Y6, Y6
-	VBROADCASTSS (R8), Y7
+	VBROADCASTSS (SI), Y7
 	VPSHUFB      Y3, Y7, Y7
 	VPAND        Y4, Y7, Y7
 	VPCMPEQB     Y4, Y7, Y7
@@ -1167,12 +1128,12 @@ rest:
 	VPSIGNB      Y6, Y5, Y5
 	VMOVDQU      Y5, (AX)(DX*1)
 	ADDQ         $0x08, BX
-	ADDQ         $0x04, R8
+	ADDQ         $0x04, SI
 	ADDQ         $0x00000020, DX
 
-rest_test:
+word_test:
 	CMPQ DX, CX
-	JLE  rest
+	JLE  word
 	VZEROUPPER
 	RET
 
@@ -2457,74 +2418,45 @@ row_test:
 	VZEROUPPER
 	RET
 
-// func expandAVX512(code []int8, planes []byte, rows []byte, lane int)
-// Requires: AVX, AVX2, AVX512BW, AVX512F, AVX512VBMI, AVX512VL
-TEXT ·expandAVX512(SB), NOSPLIT, $0-80
+// func expandAVX512(code []int8, planes []byte)
+// Requires: AVX, AVX2, AVX512BW, AVX512VL
+TEXT ·expandAVX512(SB), NOSPLIT, $0-48
 	MOVQ         code_base+0(FP), AX
 	MOVQ         code_len+8(FP), CX
 	XORQ         DX, DX
 	MOVQ         planes_base+24(FP), BX
-	MOVQ         rows_base+48(FP), SI
-	MOVQ         rows_len+56(FP), DI
-	MOVQ         lane+72(FP), R8
-	SHRQ         $0x01, DI
-	MOVL         $0x01010101, R9
-	VMOVD        R9, X0
+	MOVL         $0x01010101, SI
+	VMOVD        SI, X0
 	VBROADCASTSS X0, Y0
-	MOVL         $0x02020202, R9
-	VMOVD        R9, X1
+	MOVL         $0x02020202, SI
+	VMOVD        SI, X1
 	VBROADCASTSS X1, Y1
-	MOVL         $0x04040404, R9
-	VMOVD        R9, X2
+	MOVL         $0x04040404, SI
+	VMOVD        SI, X2
 	VBROADCASTSS X2, Y2
-	MOVL         $0x30201000, R9
-	VMOVD        R9, X3
-	VBROADCASTSS X3, Z3
-	VXORPS       Y4, Y4, Y4
-	VPBROADCASTB R8, Z5
-	VPADDB       Z5, Z3, Z3
-	MOVQ         CX, R8
-	SHRQ         $0x02, R8
-	ADDQ         BX, R8
-	LEAQ         -32(DI), DI
-	JMP          first_test
+	VXORPS       Y3, Y3, Y3
+	MOVQ         CX, SI
+	SHRQ         $0x02, SI
+	ADDQ         BX, SI
+	LEAQ         -32(CX), CX
+	JMP          word_test
 
-first:
-	VPERMB  (SI)(DX*2), Z3, Z5
-	VMOVD   X5, R9
-	VMOVDQA Y0, Y5
+word:
+	VMOVDQA Y0, Y4
 	KMOVD   (BX), K1
-	VPADDB  Y2, Y5, K1, Y5
+	VPADDB  Y2, Y4, K1, Y4
 	KMOVD   4(BX), K1
-	VPADDB  Y1, Y5, K1, Y5
-	KMOVD   R9, K1
-	VPSUBB  Y5, Y4, K1, Y5
-	VMOVDQU Y5, (AX)(DX*1)
+	VPADDB  Y1, Y4, K1, Y4
+	KMOVD   (SI), K1
+	VPSUBB  Y4, Y3, K1, Y4
+	VMOVDQU Y4, (AX)(DX*1)
 	ADDQ    $0x08, BX
+	ADDQ    $0x04, SI
 	ADDQ    $0x00000020, DX
 
-first_test:
-	CMPQ DX, DI
-	JLE  first
-	LEAQ -32(CX), CX
-	JMP  rest_test
-
-rest:
-	VMOVDQA Y0, Y3
-	KMOVD   (BX), K1
-	VPADDB  Y2, Y3, K1, Y3
-	KMOVD   4(BX), K1
-	VPADDB  Y1, Y3, K1, Y3
-	KMOVD   (R8), K1
-	VPSUBB  Y3, Y4, K1, Y3
-	VMOVDQU Y3, (AX)(DX*1)
-	ADDQ    $0x08, BX
-	ADDQ    $0x04, R8
-	ADDQ    $0x00000020, DX
-
-rest_test:
+word_test:
 	CMPQ DX, CX
-	JLE  rest
+	JLE  word
 	VZEROUPPER
 	RET
 
@@ -2930,6 +2862,57 @@ eight:
 eight_test:
 	CMPQ BX, DX
 	JLE  eight
+	VZEROUPPER
+	RET
+
+// func addSignsAVX2(sum []float32, rest []float32, v []float32, weights []float32)
+// Requires: AVX, AVX2
+TEXT ·addSignsAVX2(SB), NOSPLIT, $0-96
+	MOVQ         sum_base+0(FP), AX
+	MOVQ         rest_base+24(FP), CX
+	MOVQ         v_base+48(FP), DX
+	MOVQ         weights_base+72(FP), BX
+	MOVQ         weights_len+80(FP), SI
+	XORQ         DI, DI
+	MOVL         $0x80000000, R8
+	VMOVD        R8, X0
+	VBROADCASTSS X0, Y0
+	LEAQ         -8(SI), R8
+	JMP          whole_test
+
+whole:
+	VMOVUPS (DX)(DI*4), Y1
+	VMOVUPS (AX)(DI*4), Y2
+	VMOVUPS (BX)(DI*4), Y3
+	VSUBPS  Y2, Y1, Y1
+	VMOVUPS Y1, (CX)(DI*4)
+	VANDPS  Y0, Y1, Y1
+	VORPS   Y3, Y1, Y1
+	VADDPS  Y1, Y2, Y2
+	VMOVUPS Y2, (AX)(DI*4)
+	ADDQ    $0x00000008, DI
+
+whole_test:
+	CMPQ DI, R8
+	JLE  whole
+	LEAQ -1(SI), SI
+	JMP  tail_test
+
+tail:
+	VMOVSS (DX)(DI*4), X4
+	VMOVSS (AX)(DI*4), X5
+	VMOVSS (BX)(DI*4), X6
+	VSUBPS Y5, Y4, Y4
+	VMOVSS X4, (CX)(DI*4)
+	VANDPS Y0, Y4, Y4
+	VORPS  Y6, Y4, Y4
+	VADDPS Y4, Y5, Y5
+	VMOVSS X5, (AX)(DI*4)
+	ADDQ   $0x00000001, DI
+
+tail_test:
+	CMPQ DI, SI
+	JLE  tail
 	VZEROUPPER
 	RET
 

@@ -334,19 +334,44 @@ func BenchmarkKernels(b *testing.B) {
 }
 
 func TestPlanes(t *testing.T) {
-	for thirds := range 3 {
-		agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
-			inBlock, lane := max(32, n*(thirds+1)/3&^31), r.IntN(Lanes)
-			v, block, stored, code := normals(r, n), make([]byte, BlockBytes(inBlock)), make([]byte, PlaneBytes(n, inBlock)), make([]int8, n)
-			v[0], v[1] = 1e30, -1e30
-			SetBlock(block, lane, v[:inBlock], 0, 0)
-			SetPlanes(stored, v, 3)
-			Expand(code, stored, block, lane)
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		v, stored, code := normals(r, n), make([]byte, PlaneBytes(n)), make([]int8, n)
+		v[0], v[1] = 1e30, -1e30
+		SetPlanes(stored, v, 3)
+		Expand(code, stored)
+		for i, x := range v {
+			level := min(math.Floor(math.Abs(float64(3*x))), maxMagnitude)
+			got, want = append(got, float32(code[i])), append(want, float32(math.Copysign(2*level+1, float64(x))))
+		}
+		return got, want
+	})
+}
+
+func TestAddSigns(t *testing.T) {
+	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		sum, rest, v, weights := normals(r, n+1), make([]float32, n+1), normals(r, n), make([]float32, n)
+		wantSum, wantRest := slices.Clone(sum), slices.Clone(rest)
+		for i := range n {
+			weights[i], wantRest[i] = r.Float32(), v[i]-sum[i]
+			wantSum[i] += float32(math.Copysign(float64(weights[i]), float64(wantRest[i])))
+		}
+		AddSigns(sum, rest, v, weights)
+		return append(sum, rest...), append(wantSum, wantRest...)
+	})
+}
+
+func TestFloatTablesErrByAtMostAUnitForEachEntry(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, tables, block, scores := normals(r, n), make([]byte, TableBytes(n)), make([]byte, BlockBytes(n)), make([]float32, Lanes)
+		unit := BuildFloatTables(tables, query)
+		for _, v := range [][]float32{query, normals(r, n)} {
+			SetBlock(block, 0, v, 0, 1)
+			ScanBlocks(scores, []*byte{&block[0]}, []*byte{&block[0]}, tables, 0, Estimate{Slope: unit})
 			for i, x := range v {
-				level := min(math.Floor(math.Abs(float64(3*x))), maxMagnitude)
-				got, want = append(got, float32(code[i])), append(want, float32(math.Copysign(2*level+1, float64(x))))
+				scores[0] -= float32(math.Copysign(1, float64(x))) * query[i]
 			}
-			return got, want
-		})
-	}
+			got, want = append(got, max(abs(scores[0])/unit, float32(n/4))), append(want, float32(n/4))
+		}
+		return got, want
+	})
 }

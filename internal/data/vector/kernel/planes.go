@@ -5,28 +5,25 @@ import (
 	"math"
 )
 
-// A three-bit code has a sign and two bits of magnitude for each coordinate of a vector. The
-// signs of the first coordinates are in a lane of a block, where they can be scanned. The rest
-// of the code is packed as bit planes:
+// A three-bit code has a sign and two bits of magnitude for each coordinate of a vector. It is
+// packed as bit planes:
 //
 //	width/32 × 2 × uint32   the high and the low bit of each of 32 magnitudes
-//	a bit for each coordinate whose sign is not in the block
+//	width/32 × uint32       the signs
 const (
 	magnitudePlanes = 2
 	maxMagnitude    = 1<<magnitudePlanes - 1
 )
 
-// PlaneBytes returns the size of the planes of a vector whose first few signs are in a block.
-func PlaneBytes(width, inBlock int) int { return (magnitudePlanes*width + width - inBlock) / 8 }
+// PlaneBytes returns the size of the planes of a vector.
+func PlaneBytes(width int) int { return (magnitudePlanes + 1) * width / 8 }
 
-// SetPlanes stores the whole part of each |v[i]|*scale, or the most that two bits hold, and
-// then as many of the last signs as dst has room for.
+// SetPlanes stores the whole part of each |v[i]|*scale, or the most that two bits hold, and its sign.
 func SetPlanes(dst []byte, v []float32, scale float32) {
 	magnitudes, signs := splitPlanes(dst, len(v))
-	last := v[len(v)-8*len(signs):]
 	if isa != plain {
 		setMagnitudesAVX2(magnitudes, v, scale)
-		signsAVX2(signs, last, 1)
+		signsAVX2(signs, v, 1)
 		return
 	}
 	clear(dst)
@@ -39,26 +36,24 @@ func SetPlanes(dst []byte, v []float32, scale float32) {
 			magnitudes[4*(i/32*magnitudePlanes+p)+i%32/8] |= byte(x) >> (magnitudePlanes - 1 - p) & 1 << (i % 8)
 		}
 	}
-	for i, x := range last {
+	for i, x := range v {
 		signs[i/8] |= byte(math.Float32bits(x)>>31) << (i % 8)
 	}
 }
 
 func splitPlanes(planes []byte, width int) (magnitudes, signs []byte) {
-	return planes[:magnitudePlanes*width/8], planes[magnitudePlanes*width/8:]
+	return planes[:magnitudePlanes*width/8], planes[magnitudePlanes*width/8 : PlaneBytes(width)]
 }
 
 // Expand joins each magnitude m to its sign, as ±(2m+1).
-func Expand(code []int8, planes, block []byte, lane int) {
+func Expand(code []int8, planes []byte) {
 	magnitudes, signs := splitPlanes(planes, len(code))
-	inBlock := len(code) - 8*len(signs)
-	rows := block[blockHeader:BlockBytes(inBlock)]
 	switch isa {
 	case avx512:
-		expandAVX512(code, planes, rows, lane%Lanes)
+		expandAVX512(code, planes)
 		return
 	case avx2:
-		expandAVX2(code, planes, rows, lane%Lanes)
+		expandAVX2(code, planes)
 		return
 	}
 	for i := range code {
@@ -66,14 +61,8 @@ func Expand(code []int8, planes, block []byte, lane int) {
 		for p := range magnitudePlanes {
 			m = 2*m + int8(binary.LittleEndian.Uint32(magnitudes[4*(i/32*magnitudePlanes+p):])>>(i%32)&1)
 		}
-		var eight byte
-		if i < inBlock {
-			eight = rows[i/8*Lanes+lane]
-		} else {
-			eight = signs[(i-inBlock)/8]
-		}
 		code[i] = 2*m + 1
-		if eight>>(i%8)&1 != 0 {
+		if signs[i/8]>>(i%8)&1 != 0 {
 			code[i] = -code[i]
 		}
 	}
