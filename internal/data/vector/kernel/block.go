@@ -40,7 +40,7 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	}
 	binary.NativeEndian.PutUint32(block[4*lane:], high<<16|low)
 	column := block[blockHeader+lane : BlockBytes(len(v))]
-	if isa != plain {
+	if isa >= avx2 {
 		signsAVX2(column, v, Lanes)
 		return
 	}
@@ -62,7 +62,7 @@ func RoundScale(norm float32) float32 {
 // rest to v less sum, and then moves sum that far towards v.
 func AddSigns(sum, rest, v, weights []float32) {
 	sum, rest, v = sum[:len(weights)], rest[:len(weights)], v[:len(weights)]
-	if isa != plain {
+	if isa >= avx2 {
 		addSignsAVX2(sum, rest, v, weights)
 		return
 	}
@@ -83,7 +83,7 @@ func CopyLane(dst []byte, to int, src []byte, from int) {
 // BuildTables tabulates the sums of every subset of each four coordinates.
 func BuildTables(tables []byte, query []int8) {
 	tables = tables[:TableBytes(len(query))]
-	if isa != plain {
+	if isa >= avx2 {
 		buildTablesAVX2(tables, query)
 		return
 	}
@@ -150,6 +150,8 @@ func ScanBlocks(out []float32, blocks, ahead []*byte, tables []byte, querySum fl
 		scanBlocksAVX512(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
 	case avx2:
 		scanBlocksAVX2(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
+	case neon:
+		scanBlocksNEON(out, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept)
 	default:
 		for row := range out {
 			block, lane, sum := unsafe.Slice(blocks[row/Lanes], BlockBytes(width)), row%Lanes, 0
@@ -178,6 +180,13 @@ func SelectBlocks(out []float32, rows []uint32, blocks, ahead []*byte, tables []
 		return selectBlocksAVX2(out, rows, blocks, ahead, tables, e.Base, e.BiasWeight, slope, intercept, limit, first)
 	}
 	ScanBlocks(out, blocks, ahead, tables, querySum, e)
+	if isa == neon && limit <= math.MaxFloat32 {
+		n = Below(rows, out, limit)
+		for i, row := range rows[:n] {
+			out[i], rows[i] = out[row], first+row
+		}
+		return n
+	}
 	for i, score := range out {
 		if !(score < math.MaxFloat32) {
 			score = math.MaxFloat32

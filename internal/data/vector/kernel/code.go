@@ -74,6 +74,8 @@ func CodeDot(v []float32, code []int8) (sum float32) {
 		return codeDotAVX512(v, code)
 	case avx2:
 		return codeDotAVX2(v, code)
+	case neon:
+		return codeDotNEON(v, code)
 	}
 	for i, c := range code {
 		sum += v[i] * float32(c)
@@ -90,6 +92,8 @@ func CodeL2(v, centroid []float32, code []int8, step float32) (sum float32) {
 		return codeL2AVX512(v, centroid, code, step)
 	case avx2:
 		return codeL2AVX2(v, centroid, code, step)
+	case neon:
+		return codeL2NEON(v, centroid, code, step)
 	}
 	for i, c := range code {
 		x := v[i] - centroid[i] - step*float32(c)

@@ -3,13 +3,16 @@ package kernel
 // Dot returns the inner product of a and b.
 func Dot(a, b []float32) float32 {
 	b = b[:len(a)]
+	var sum float64 // one float32 would lose digits that many lanes keep
 	switch isa {
 	case avx512:
 		return dotAVX512(a, b)
 	case avx2:
 		return dotAVX2(a, b)
+	case neon:
+		n := len(a) / Lanes * Lanes
+		sum, a, b = float64(dotNEON(a[:n], b)), a[n:], b[n:]
 	}
-	var sum float64 // one float32 would lose digits that many lanes keep
 	for i, x := range a {
 		sum += float64(x) * float64(b[i])
 	}
@@ -19,13 +22,16 @@ func Dot(a, b []float32) float32 {
 // SquaredL2 returns the squared Euclidean distance between a and b.
 func SquaredL2(a, b []float32) float32 {
 	b = b[:len(a)]
+	var sum float64
 	switch isa {
 	case avx512:
 		return squaredL2AVX512(a, b)
 	case avx2:
 		return squaredL2AVX2(a, b)
+	case neon:
+		n := len(a) / Lanes * Lanes
+		sum, a, b = float64(squaredL2NEON(a[:n], b)), a[n:], b[n:]
 	}
-	var sum float64
 	for i, x := range a {
 		sum += float64((x - b[i]) * (x - b[i]))
 	}
@@ -40,6 +46,11 @@ func AddScaled(dst, a, b []float32, scale float32) {
 		addScaledAVX512(dst, a, b, scale)
 	case avx2:
 		addScaledAVX2(dst, a, b, scale)
+	case neon:
+		n := len(a) / Lanes * Lanes
+		addScaledNEON(dst, a[:n], b, scale)
+		dst, a, b = dst[n:], a[n:], b[n:]
+		fallthrough
 	default:
 		for i, x := range a {
 			dst[i] = x + scale*b[i]
@@ -69,7 +80,7 @@ func measure(v []float32) (squares, largest float32) {
 // needs no power of two.
 func Mix(dst, src, weights []float32) {
 	dst, weights = dst[:len(src)], weights[:len(src)]
-	if isa != plain {
+	if isa >= avx2 {
 		mixAVX2(dst, src, weights)
 		return
 	}

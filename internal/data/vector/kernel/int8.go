@@ -56,6 +56,15 @@ func ScoreInt8Blocks(out []float32, blocks []byte, query []int8, querySum, base,
 		scoreInt8BlocksAVX512(out, blocks, query, start, base, squareWeight, dotWeight)
 	case avx2:
 		scoreInt8BlocksAVX2(out, blocks, query, start, base, squareWeight, dotWeight)
+	case neon:
+		var dots [Lanes]int32
+		for first := 0; first < len(out); first += Lanes {
+			block := blocks[first/Lanes*size:]
+			int8DotsNEON(&dots, block[int8Header:], query)
+			for lane, dot := range dots {
+				out[first+lane] = float32(dot)*floatAt(block, lane)*dotWeight + base + squareWeight*floatAt(block, Lanes+lane)
+			}
+		}
 	default:
 		for row := range out {
 			block, lane, dot := blocks[row/Lanes*size:], row%Lanes, start

@@ -1,5 +1,8 @@
 // Package kernel holds the inner loops of search, each in plain Go, in AVX2 and,
-// for most, in AVX-512, and chooses among them when the program starts.
+// for most, in AVX-512. Those of the scan and of routing are in NEON too. It chooses among them
+// when the program starts. To test the NEON versions on another processor, run
+//
+//	GOARCH=arm64 go test -exec qemu-aarch64 ./internal/data/vector/...
 //
 // Invariant: every version of a routine reads and writes the same layout, and
 // gives the same answer up to float32 rounding. The plain Go is the reference.
@@ -16,6 +19,7 @@ type instructionSet uint8
 
 const (
 	plain  instructionSet = iota
+	neon                  // on arm64; the routines that lack it run in plain Go
 	avx2                  // with FMA and BMI2
 	avx512                // with VNNI and VBMI: Ice Lake, Zen 4 and later
 )

@@ -20,7 +20,9 @@ func normals(r *rand.Rand, n int) []float32 {
 func eachSet(f func(name string)) {
 	defer func() { isa = detect() }()
 	for isa = plain; isa <= detect(); isa++ {
-		f([]string{"plain", "avx2", "avx512"}[isa])
+		if isa != neon || detect() == neon {
+			f([]string{"plain", "neon", "avx2", "avx512"}[isa])
+		}
 	}
 }
 

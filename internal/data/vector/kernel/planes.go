@@ -21,7 +21,7 @@ func PlaneBytes(width int) int { return (magnitudePlanes + 1) * width / 8 }
 // SetPlanes stores the whole part of each |v[i]|*scale, or the most that two bits hold, and its sign.
 func SetPlanes(dst []byte, v []float32, scale float32) {
 	magnitudes, signs := splitPlanes(dst, len(v))
-	if isa != plain {
+	if isa >= avx2 {
 		setMagnitudesAVX2(magnitudes, v, scale)
 		signsAVX2(signs, v, 1)
 		return

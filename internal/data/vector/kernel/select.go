@@ -39,6 +39,8 @@ func CountBelow(v []float32, limit float32) (n int) {
 		return countBelowAVX512(v, limit)
 	case avx2:
 		return countBelowAVX2(v, limit)
+	case neon:
+		return countBelowNEON(v, limit)
 	}
 	for _, x := range v {
 		if x < limit {
@@ -57,6 +59,8 @@ func Below(dst []uint32, v []float32, limit float32) (n int) {
 		return belowAVX512(dst, v, limit)
 	case avx2:
 		return belowAVX2(dst, v, limit)
+	case neon:
+		return belowNEON(dst, v, limit)
 	}
 	for i, x := range v {
 		if x < limit {

@@ -5,7 +5,7 @@ package kernel
 // quickest if marks has the capacity for them.
 func Within(set []uint32, marks []uint16, low, high uint16) {
 	set, width := set[:(len(marks)+31)/32], high-low
-	if isa == plain {
+	if isa < avx2 {
 		for i, mark := range marks {
 			set[i/32] |= (uint32(mark-low) - uint32(width) - 1) >> 31 << (i % 32)
 		}
