@@ -32,24 +32,72 @@ func setMagnitudes() {
 	finish()
 }
 
-// expand takes 32 coordinates at a time.
 func (s isa) expand() {
 	s.function("expand", "func(code []int8, planes []byte)")
-	code, n, i, magnitudes := base("code"), length("code"), counter(), base("planes")
-	join, signs := s.expander(), GP64()
-	MOVQ(n, signs)
-	SHRQ(U8(2), signs)
-	ADDQ(magnitudes, signs)
-	loop("word", i, n, 32, func() {
-		VMOVDQU(join(Mem{Base: magnitudes}, Mem{Base: magnitudes, Disp: 4}, Mem{Base: signs}), at(code, i, 1))
-		ADDQ(U8(8), magnitudes)
-		ADDQ(U8(4), signs)
+	code := base("code")
+	s.eachWord(length("code"), func(i reg.Register, magnitudes vec, negate func(vec)) {
+		negate(magnitudes)
+		VMOVDQU(magnitudes, at(code, i, 1))
 	})
 	finish()
 }
 
-// expander returns an emitter of code that turns a word of each plane into 32 bytes.
-func (s isa) expander() func(high, low, signs Op) vec {
+// planesDot gives the signs to the query, since a product of bytes needs one side unsigned.
+func (s isa) planesDot() {
+	s.function("planesDot", "func(query []int8, planes []byte) float32")
+	query, sum, ones := base("query"), avx2.zero(), avx2.splat(0x00010001)
+	s.eachWord(length("query"), func(i reg.Register, magnitudes vec, negate func(vec)) {
+		q := avx2.load(at(query, i, 1))
+		negate(q)
+		addByteProducts(magnitudes, q, ones, sum)
+	})
+	finishIntegerSum(sum)
+}
+
+// int8Dot moves the signs of a to b, for the same reason.
+func int8Dot() {
+	s := avx2
+	s.function("int8Dot", "func(a, b []int8) float32")
+	a, b, n, i, sum, ones := base("a"), base("b"), length("a"), counter(), s.zero(), s.splat(0x00010001)
+	loop("whole", i, n, 32, func() {
+		x, y := s.load(at(a, i, 1)), s.load(at(b, i, 1))
+		VPSIGNB(x, y, y)
+		VPABSB(x, x)
+		addByteProducts(x, y, ones, sum)
+	})
+	finishIntegerSum(sum)
+}
+
+// addByteProducts does not use VPDPBUSD, whose latency would bound a loop that has one sum.
+func addByteProducts(unsigned, signed, ones, sum vec) {
+	VPMADDUBSW(signed, unsigned, signed)
+	VPMADDWD(ones, signed, signed)
+	VPADDD(signed, sum, sum)
+}
+
+func finishIntegerSum(sum vec) {
+	total := avx2.reduce(VPADDD, sum)
+	VCVTDQ2PS(total, total)
+	finish(total)
+}
+
+// eachWord emits a loop over the parameter "planes", 32 coordinates at a time. It hands use their
+// odd magnitudes as bytes, and an emitter of code that negates the bytes whose signs are set.
+func (s isa) eachWord(n reg.Register, use func(i reg.Register, magnitudes vec, negate func(vec))) {
+	i, words, signs := counter(), base("planes"), GP64()
+	join, negate := s.expander()
+	MOVQ(n, signs)
+	SHRQ(U8(2), signs)
+	ADDQ(words, signs)
+	loop("word", i, n, 32, func() {
+		use(i, join(Mem{Base: words}, Mem{Base: words, Disp: 4}), func(x vec) { negate(x, Mem{Base: signs}) })
+		ADDQ(U8(8), words)
+		ADDQ(U8(4), signs)
+	})
+}
+
+// expander returns the two emitters that eachWord needs.
+func (s isa) expander() (join func(high, low Op) vec, negate func(x vec, signs Op)) {
 	ones, twos, fours := avx2.splat(0x01010101), avx2.splat(0x02020202), avx2.splat(0x04040404)
 	if s == avx512 {
 		zero := avx2.zero()
@@ -58,14 +106,14 @@ func (s isa) expander() func(high, low, signs Op) vec {
 			KMOVD(word, k)
 			return k
 		}
-		return func(high, low, signs Op) vec {
+		join = func(high, low Op) vec {
 			x := YMM()
 			VMOVDQA(ones, x)
 			VPADDB(fours, x, mask(high), x)
 			VPADDB(twos, x, mask(low), x)
-			VPSUBB(x, zero, mask(signs), x)
 			return x
 		}
+		return join, func(x vec, signs Op) { VPSUBB(x, zero, mask(signs), x) }
 	}
 
 	spread := s.load(table("spreadBytes", 32, func(i int) byte { return byte(i / 8) }))
@@ -78,14 +126,17 @@ func (s isa) expander() func(high, low, signs Op) vec {
 		VPCMPEQB(bit, x, x)
 		return x
 	}
-	return func(high, low, signs Op) vec {
-		x, y, negative := masks(high), masks(low), masks(signs)
+	join = func(high, low Op) vec {
+		x, y := masks(high), masks(low)
 		VPAND(fours, x, x)
 		VPAND(twos, y, y)
 		VPOR(y, x, x)
-		VPOR(ones, negative, y)
 		VPOR(ones, x, x)
-		VPSIGNB(y, x, x)
 		return x
+	}
+	return join, func(x vec, signs Op) {
+		negative := masks(signs)
+		VPOR(ones, negative, negative)
+		VPSIGNB(negative, x, x)
 	}
 }

@@ -65,18 +65,23 @@ func (s *Searcher) extendedDistance(w queuedRow) (distance, sigma float32) {
 	if p.listed {
 		toCentroid = s.centroidDistance(p)
 	}
-	product, deviation := r.step*kernel.CodeDot(s.queryIn(p.source), s.integers(w.record, &s.expanded)), sqrt(r.miss/float32(s.width))
+	src, deviation := &s.sources[p.source], sqrt(r.miss/float32(s.width))
+	var product, rounding float32 // the latter is the standard error that the rounded query adds to the former
+	if p.cell.local {
+		product = r.step * kernel.CodeDot(src.query, s.integers(w.record, &s.expanded))
+	} else {
+		product, rounding = r.step*src.step*kernel.PlanesDot(src.code, s.planes(w.record)), src.step*s.rounding*r.norm
+	}
 	if s.metric == vector.IP {
 		distance, sigma = toCentroid-product, s.length*(deviation+p.noise)
 	} else {
 		distance = max(0, toCentroid+r.bias-2*product)
 		sigma = 2*sqrt(distance+r.miss)*(deviation+p.noise) + float32(s.width)*p.noise*p.noise
 		// The terms may be much larger than their sum, and so may their rounding errors.
-		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + s.sources[p.source].length*r.norm)
+		sigma += roundoff * (toCentroid + max(r.bias, -r.bias) + src.length*r.norm)
+		rounding *= 2
 	}
-	if p.distanceError > 0 {
-		sigma = float32(math.Sqrt(float64(sigma)*float64(sigma) + float64(p.distanceError)*float64(p.distanceError)))
-	}
+	sigma = hypot(sigma, rounding+p.distanceError)
 	return finite(distance, max(sigma, math.SmallestNonzeroFloat32))
 }
 

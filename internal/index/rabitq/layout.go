@@ -98,4 +98,8 @@ func (l layout) bytes(r *record) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), l.recordBytes)
 }
 
+func hypot(a, b float32) float32 {
+	return float32(math.Sqrt(float64(a)*float64(a) + float64(b)*float64(b)))
+}
+
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

@@ -93,7 +93,8 @@ func (s *Searcher) prepare(i int) {
 	}
 	src := &s.sources[p.source]
 	code, step := s.roundedCentroid(p.cell.centroid)
-	product, deviation := *step*kernel.CodeDot(src.query, code), *step*s.rounding*src.length
+	product := *step * src.step * kernel.Int8Dot(src.code, code)
+	deviation := s.rounding * hypot(*step*src.length, src.step*sqrt(p.cell.square))
 	p.distance, p.distanceError = -product, deviation
 	if s.metric != vector.IP {
 		p.distance, p.distanceError = max(0, src.length*src.length+p.cell.square-2*product), 2*deviation

@@ -68,6 +68,7 @@ type Searcher struct {
 	ready   int       // how many of them rotateQuery has seen
 	common  rotated   // for the sources that have no origin of their own
 	queries []float32 // the memory of the rotated queries
+	codes   []int8    // and of their codes
 	probes  []probe   // not yet scanned
 	picked  []uint32  // the sets of places that they have picked
 	scanner scanner
@@ -94,6 +95,9 @@ type source struct {
 type rotated struct {
 	query  []float32
 	length float32
+	// A wide query is also rounded, to step times code.
+	step float32
+	code []int8
 }
 
 // probe is a cell to scan.
@@ -121,6 +125,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	clear(s.sources)
 	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
+	s.codes = s.codes[:0]
 	s.listScan.reset()
 	s.scanner.shared[0].axes, s.scanner.shared[1].axes = nil, nil
 	s.hash, s.fingerprint = vector.Digest{}, 0
@@ -198,7 +203,13 @@ func (s *Searcher) rotateFor(x *Index) rotated {
 	s.queries = slices.Grow(s.queries, s.width)[:used+s.width]
 	query := s.queries[used:]
 	x.rotate(query, s.placed, s.scratch)
-	return rotated{query, sqrt(kernel.Dot(query, query))}
+	r := rotated{query: query, length: sqrt(kernel.Dot(query, query))}
+	if s.wide {
+		s.codes = slices.Grow(s.codes, s.width)[:used+s.width]
+		r.code = s.codes[used:]
+		r.step = kernel.Encode(r.code, query, kernel.BytePeak).Step
+	}
+	return r
 }
 
 func (s *Searcher) queryIn(source int) []float32 { return s.sources[source].query }

@@ -1,8 +1,6 @@
 package rabitq
 
 import (
-	"math"
-
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
@@ -84,7 +82,7 @@ func (t *lookupTable) build(a *axes, v []float32) {
 	t.entries = vector.Resize(t.entries, kernel.TableBytes(a.bits))
 	t.unit = kernel.BuildFloatTables(t.entries, t.weights)
 	// Each entry is rounded to two units. The vector and the centroids were rounded to about the same step.
-	t.noise = float32(math.Hypot(float64(2*t.unit*sqrt(float32(a.bits/4)/12)), float64(step/2)))
+	t.noise = hypot(2*t.unit*sqrt(float32(a.bits/4)/12), step/2)
 }
 
 // sharedTable is the table of the query in the coordinates of some indexes.

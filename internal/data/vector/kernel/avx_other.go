@@ -27,6 +27,8 @@ var (
 	setMagnitudesAVX2                          func(dst []byte, v []float32, scale float32)
 	expandAVX2, expandAVX512                   func(code []int8, planes []byte)
 	addSignsAVX2                               func(sum []float32, rest []float32, v []float32, weights []float32)
+	planesDotAVX2, planesDotAVX512             func(query []int8, planes []byte) float32
+	int8DotAVX2                                func(a []int8, b []int8) float32
 	withinAVX2                                 func(set []uint32, marks []uint16, low uint32, width uint32)
 	buildTablesAVX2                            func(tables []byte, query []int8)
 )

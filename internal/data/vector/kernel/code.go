@@ -83,6 +83,19 @@ func CodeDot(v []float32, code []int8) (sum float32) {
 	return sum
 }
 
+// Int8Dot returns the inner product of two codes from Encode, whose length is a multiple of 32.
+func Int8Dot(a, b []int8) float32 {
+	b = b[:len(a)]
+	if isa >= avx2 {
+		return int8DotAVX2(a, b)
+	}
+	var sum int32
+	for i, x := range a {
+		sum += int32(x) * int32(b[i])
+	}
+	return float32(sum)
+}
+
 // CodeL2 returns the squared distance from v to centroid + step*code, whose
 // length is a multiple of 32.
 func CodeL2(v, centroid []float32, code []int8, step float32) (sum float32) {

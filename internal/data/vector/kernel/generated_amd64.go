@@ -48,6 +48,9 @@ func codesL2AVX2(out []float32, v []float32, list *byte, ahead *byte)
 func expandAVX2(code []int8, planes []byte)
 
 //go:noescape
+func planesDotAVX2(query []int8, planes []byte) float32
+
+//go:noescape
 func scoreInt8BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
@@ -105,6 +108,9 @@ func codesL2AVX512(out []float32, v []float32, list *byte, ahead *byte)
 func expandAVX512(code []int8, planes []byte)
 
 //go:noescape
+func planesDotAVX512(query []int8, planes []byte) float32
+
+//go:noescape
 func scoreInt8BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 
 //go:noescape
@@ -124,6 +130,9 @@ func signsAVX2(column []byte, v []float32, stride int)
 
 //go:noescape
 func addSignsAVX2(sum []float32, rest []float32, v []float32, weights []float32)
+
+//go:noescape
+func int8DotAVX2(a []int8, b []int8) float32
 
 //go:noescape
 func buildTablesAVX2(tables []byte, query []int8)

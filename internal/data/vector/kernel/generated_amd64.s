@@ -1116,15 +1116,15 @@ word:
 	VPSHUFB      Y3, Y6, Y6
 	VPAND        Y4, Y6, Y6
 	VPCMPEQB     Y4, Y6, Y6
-	VBROADCASTSS (SI), Y7
-	VPSHUFB      Y3, Y7, Y7
-	VPAND        Y4, Y7, Y7
-	VPCMPEQB     Y4, Y7, Y7
 	VPAND        Y2, Y5, Y5
 	VPAND        Y1, Y6, Y6
 	VPOR         Y6, Y5, Y5
-	VPOR         Y0, Y7, Y6
 	VPOR         Y0, Y5, Y5
+	VBROADCASTSS (SI), Y6
+	VPSHUFB      Y3, Y6, Y6
+	VPAND        Y4, Y6, Y6
+	VPCMPEQB     Y4, Y6, Y6
+	VPOR         Y0, Y6, Y6
 	VPSIGNB      Y6, Y5, Y5
 	VMOVDQU      Y5, (AX)(DX*1)
 	ADDQ         $0x08, BX
@@ -1148,6 +1148,75 @@ DATA bitOfByte<>+8(SB)/8, $0x8040201008040201
 DATA bitOfByte<>+16(SB)/8, $0x8040201008040201
 DATA bitOfByte<>+24(SB)/8, $0x8040201008040201
 GLOBL bitOfByte<>(SB), RODATA|NOPTR, $32
+
+// func planesDotAVX2(query []int8, planes []byte) float32
+// Requires: AVX, AVX2, SSE
+TEXT ·planesDotAVX2(SB), NOSPLIT, $0-52
+	MOVQ         query_base+0(FP), AX
+	VXORPS       Y0, Y0, Y0
+	MOVL         $0x00010001, CX
+	VMOVD        CX, X1
+	VBROADCASTSS X1, Y1
+	MOVQ         query_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         planes_base+24(FP), BX
+	MOVL         $0x01010101, SI
+	VMOVD        SI, X2
+	VBROADCASTSS X2, Y2
+	MOVL         $0x02020202, SI
+	VMOVD        SI, X3
+	VBROADCASTSS X3, Y3
+	MOVL         $0x04040404, SI
+	VMOVD        SI, X4
+	VBROADCASTSS X4, Y4
+	VMOVUPS      spreadBytes<>+0(SB), Y5
+	VMOVUPS      bitOfByte<>+0(SB), Y6
+	MOVQ         CX, SI
+	SHRQ         $0x02, SI
+	ADDQ         BX, SI
+	LEAQ         -32(CX), CX
+	JMP          word_test
+
+word:
+	VBROADCASTSS (BX), Y7
+	VPSHUFB      Y5, Y7, Y7
+	VPAND        Y6, Y7, Y7
+	VPCMPEQB     Y6, Y7, Y7
+	VBROADCASTSS 4(BX), Y8
+	VPSHUFB      Y5, Y8, Y8
+	VPAND        Y6, Y8, Y8
+	VPCMPEQB     Y6, Y8, Y8
+	VPAND        Y4, Y7, Y7
+	VPAND        Y3, Y8, Y8
+	VPOR         Y8, Y7, Y7
+	VPOR         Y2, Y7, Y7
+	VMOVUPS      (AX)(DX*1), Y8
+	VBROADCASTSS (SI), Y9
+	VPSHUFB      Y5, Y9, Y9
+	VPAND        Y6, Y9, Y9
+	VPCMPEQB     Y6, Y9, Y9
+	VPOR         Y2, Y9, Y9
+	VPSIGNB      Y9, Y8, Y8
+	VPMADDUBSW   Y8, Y7, Y8
+	VPMADDWD     Y1, Y8, Y8
+	VPADDD       Y8, Y0, Y0
+	ADDQ         $0x08, BX
+	ADDQ         $0x04, SI
+	ADDQ         $0x00000020, DX
+
+word_test:
+	CMPQ         DX, CX
+	JLE          word
+	VEXTRACTF128 $0x01, Y0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VPADDD       X1, X0, X0
+	VCVTDQ2PS    X0, X0
+	VZEROUPPER
+	MOVSS        X0, ret+48(FP)
+	RET
 
 // func scoreInt8BlocksAVX2(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX2, FMA3
@@ -2460,6 +2529,63 @@ word_test:
 	VZEROUPPER
 	RET
 
+// func planesDotAVX512(query []int8, planes []byte) float32
+// Requires: AVX, AVX2, AVX512BW, AVX512VL, SSE
+TEXT ·planesDotAVX512(SB), NOSPLIT, $0-52
+	MOVQ         query_base+0(FP), AX
+	VXORPS       Y0, Y0, Y0
+	MOVL         $0x00010001, CX
+	VMOVD        CX, X1
+	VBROADCASTSS X1, Y1
+	MOVQ         query_len+8(FP), CX
+	XORQ         DX, DX
+	MOVQ         planes_base+24(FP), BX
+	MOVL         $0x01010101, SI
+	VMOVD        SI, X2
+	VBROADCASTSS X2, Y2
+	MOVL         $0x02020202, SI
+	VMOVD        SI, X3
+	VBROADCASTSS X3, Y3
+	MOVL         $0x04040404, SI
+	VMOVD        SI, X4
+	VBROADCASTSS X4, Y4
+	VXORPS       Y5, Y5, Y5
+	MOVQ         CX, SI
+	SHRQ         $0x02, SI
+	ADDQ         BX, SI
+	LEAQ         -32(CX), CX
+	JMP          word_test
+
+word:
+	VMOVDQA    Y2, Y6
+	KMOVD      (BX), K1
+	VPADDB     Y4, Y6, K1, Y6
+	KMOVD      4(BX), K1
+	VPADDB     Y3, Y6, K1, Y6
+	VMOVUPS    (AX)(DX*1), Y7
+	KMOVD      (SI), K1
+	VPSUBB     Y7, Y5, K1, Y7
+	VPMADDUBSW Y7, Y6, Y7
+	VPMADDWD   Y1, Y7, Y7
+	VPADDD     Y7, Y0, Y0
+	ADDQ       $0x08, BX
+	ADDQ       $0x04, SI
+	ADDQ       $0x00000020, DX
+
+word_test:
+	CMPQ         DX, CX
+	JLE          word
+	VEXTRACTF128 $0x01, Y0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VPADDD       X1, X0, X0
+	VCVTDQ2PS    X0, X0
+	VZEROUPPER
+	MOVSS        X0, ret+48(FP)
+	RET
+
 // func scoreInt8BlocksAVX512(out []float32, blocks []byte, query []int8, start int32, base float32, squareWeight float32, dotWeight float32)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512VNNI
 TEXT ·scoreInt8BlocksAVX512(SB), NOSPLIT, $0-88
@@ -2914,6 +3040,44 @@ tail_test:
 	CMPQ DI, SI
 	JLE  tail
 	VZEROUPPER
+	RET
+
+// func int8DotAVX2(a []int8, b []int8) float32
+// Requires: AVX, AVX2, SSE
+TEXT ·int8DotAVX2(SB), NOSPLIT, $0-52
+	MOVQ         a_base+0(FP), AX
+	MOVQ         b_base+24(FP), CX
+	MOVQ         a_len+8(FP), DX
+	XORQ         BX, BX
+	VXORPS       Y0, Y0, Y0
+	MOVL         $0x00010001, SI
+	VMOVD        SI, X1
+	VBROADCASTSS X1, Y1
+	LEAQ         -32(DX), DX
+	JMP          whole_test
+
+whole:
+	VMOVUPS    (AX)(BX*1), Y2
+	VMOVUPS    (CX)(BX*1), Y3
+	VPSIGNB    Y2, Y3, Y3
+	VPABSB     Y2, Y2
+	VPMADDUBSW Y3, Y2, Y3
+	VPMADDWD   Y1, Y3, Y3
+	VPADDD     Y3, Y0, Y0
+	ADDQ       $0x00000020, BX
+
+whole_test:
+	CMPQ         BX, DX
+	JLE          whole
+	VEXTRACTF128 $0x01, Y0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VPADDD       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VPADDD       X1, X0, X0
+	VCVTDQ2PS    X0, X0
+	VZEROUPPER
+	MOVSS        X0, ret+48(FP)
 	RET
 
 // func buildTablesAVX2(tables []byte, query []int8)

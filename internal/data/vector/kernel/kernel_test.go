@@ -349,6 +349,18 @@ func TestPlanes(t *testing.T) {
 	})
 }
 
+func TestIntegerProducts(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		query, _ := extremes(r, n, BytePeak, n == 4096)
+		other, _ := extremes(r, n, BytePeak, n == 4096)
+		planes, expanded, floats := make([]byte, PlaneBytes(n)), make([]int8, n), make([]float32, n)
+		SetPlanes(planes, normals(r, n), 3)
+		Expand(expanded, planes)
+		AddCode(floats, query, 1)
+		return []float32{PlanesDot(query, planes), Int8Dot(query, other)}, []float32{CodeDot(floats, expanded), CodeDot(floats, other)}
+	})
+}
+
 func TestAddSigns(t *testing.T) {
 	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		sum, rest, v, weights := normals(r, n+1), make([]float32, n+1), normals(r, n), make([]float32, n)

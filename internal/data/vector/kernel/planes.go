@@ -51,19 +51,35 @@ func Expand(code []int8, planes []byte) {
 	switch isa {
 	case avx512:
 		expandAVX512(code, planes)
-		return
 	case avx2:
 		expandAVX2(code, planes)
-		return
-	}
-	for i := range code {
-		var m int8
-		for p := range magnitudePlanes {
-			m = 2*m + int8(binary.LittleEndian.Uint32(magnitudes[4*(i/32*magnitudePlanes+p):])>>(i%32)&1)
-		}
-		code[i] = 2*m + 1
-		if signs[i/8]>>(i%8)&1 != 0 {
-			code[i] = -code[i]
+	default:
+		for i := range code {
+			code[i] = expandOne(magnitudes, signs, i)
 		}
 	}
+}
+
+// PlanesDot returns the inner product of a query from Encode with what Expand would give.
+func PlanesDot(query []int8, planes []byte) float32 {
+	magnitudes, signs := splitPlanes(planes, len(query))
+	switch isa {
+	case avx512:
+		return planesDotAVX512(query, planes)
+	case avx2:
+		return planesDotAVX2(query, planes)
+	}
+	var sum int32
+	for i, x := range query {
+		sum += int32(x) * int32(expandOne(magnitudes, signs, i))
+	}
+	return float32(sum)
+}
+
+func expandOne(magnitudes, signs []byte, i int) int8 {
+	var m int8
+	for p := range magnitudePlanes {
+		m = 2*m + int8(binary.LittleEndian.Uint32(magnitudes[4*(i/32*magnitudePlanes+p):])>>(i%32)&1)
+	}
+	return (2*m + 1) * (1 - 2*int8(signs[i/8]>>(i%8)&1))
 }
