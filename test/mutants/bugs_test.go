@@ -14,6 +14,7 @@ type edit struct{ file, right, wrong string }
 const (
 	simulator = "simulator"
 	drops     = "simulated drops"
+	bans      = "simulated bans"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
@@ -133,6 +134,14 @@ var bugs = []bug{
 	{7, "take a new snapshot for each page", "every-workload", in("role/gateway/iterator.go", "if q.pinned == 0 {", "if true {")},
 	{6, "hide no later delete from an iterator", "every-workload", in("role/gateway/pins.go", "if len(c.Deletes) == 0 {", "if true {")},
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
+
+	{15, "ignore the bans that are not committed yet", bans, in("role/stream/shard/bancheck.go", "if l.proposals[i].bans != nil {", "if false {")},
+	{15, "take rows before the sealed bans are loaded", bans, in("role/stream/shard/bancheck.go", "if l.bans.incomplete &&", "if false &&")},
+	{15, "start from a snapshot without its bans", bans, in("role/stream/shard/state.go", "mark.time != lastBan.time", "mark.time != lastBan.time && false")},
+	{15, "let a lift lift every ban of its key", bans, in("storage/ban/set.go", "s.flagsOf(r.Key, r.ID)&lifted != 0", "s.more[r.Key] != nil")},
+	{15, "store no bans at a seal", "bans", in("role/stream/calls.go", "r.recordBans(ctx, changes)", "r.recordBans(ctx, nil)")},
+	{15, "store no bans at a drop", "bans", in("role/stream/fence.go", "r.recordBans(ctx, changes)", "r.recordBans(ctx, nil)")},
+	{15, "inherit no bans from a namesake", "bans", in("role/stream/bans.go", "r.bans.inherited = !empty", "_ = empty")},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
