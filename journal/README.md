@@ -18,6 +18,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Slow and lossy nodes](log/slow-nodes.md)
 - [Where replicas and regions go after a fault](log/after-a-fault.md)
 - [Takedown leases](log/takedown-leases.md)
+- [Bans](log/bans.md)
 - [Retries, delayed requests and takedowns](log/retries.md)
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
 - [Where the growing rows are searched](log/growing-rows.md)
@@ -96,6 +97,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## The API
 
 - [The choice of API](api/api.md)
+- [Bans and compare-and-set, as clients see them](api/bans-api.md)
 - [REST on the gRPC port, and what stock clients found](api/rest-and-clients.md)
 - [Costly reads: cancellation, a meter and classes](api/costly-reads.md)
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)

@@ -29,11 +29,13 @@ func testREST(t *testing.T, gateways []string, scheme string, options ...string)
 	}
 }
 
-// testCurlExample runs the example in the documents, whose comments are its output.
+// testCurlExample runs the examples in the documents, whose comments are their output.
 func testCurlExample(t *testing.T, gateways []string) {
-	example, want := documented(t, "docs/compatibility.md", "sh", `(?m)^# (.*\n)`)
-	if got := run(t, gateways, "sh", "-ec", strings.ReplaceAll(example, "127.0.0.1:19530", gateways[0])); got != want {
-		t.Errorf("the example prints\n%s\nbut its comments say\n%s", got, want)
+	for _, document := range []string{"docs/compatibility.md", "docs/guide/bans.md"} {
+		example, want := documented(t, document, "sh", `(?m)^# (.*\n)`)
+		if got := run(t, gateways, "sh", "-ec", strings.ReplaceAll(example, "127.0.0.1:19530", gateways[0])); got != want {
+			t.Errorf("the example prints\n%s\nbut its comments say\n%s", got, want)
+		}
 	}
 }
 

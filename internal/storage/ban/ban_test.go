@@ -250,7 +250,7 @@ func BenchmarkTenMillion(b *testing.B) {
 	for sealed := range slices.Chunk(intKeys(0, total), perSeal) {
 		var records []Record
 		for keys := range slices.Chunk(sealed, perCall) {
-			note := Note{Time: 1, Caller: "token 5f3a9c01 at 10.0.12.34", Reason: fmt.Sprint("counterfeit, case ", keys[0].Int)}
+			note := Note{Time: 1, Caller: "token 2 at 10.0.12.34", Reason: fmt.Sprint("counterfeit, case ", keys[0].Int), Root: strings.Repeat("C", 26) + "/1"}
 			records = append(records, (&Order{NewID(), note}).Records(keys)...)
 		}
 		must(b, ledger.Add(ctx, records))
