@@ -92,7 +92,7 @@ func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (requ
 	if err != nil {
 		return request, nil, err
 	}
-	defer e.server.limiter.Leave(e.kind, caller)
+	defer e.server.limiter.Leave(e.kind, caller, time.Now())
 	reply, err = e.run(ctx, request)
 	return request, reply, err
 }

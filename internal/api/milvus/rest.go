@@ -254,7 +254,7 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.limiter.Leave(e.kind, caller)
+	defer e.server.limiter.Leave(e.kind, caller, time.Now())
 	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
 	for name, values := range r.Header {
 		headers.Append(name, values...)

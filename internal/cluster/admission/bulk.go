@@ -11,13 +11,14 @@ import (
 
 // A client that inserts as fast as it can takes every idle core, on every role, and fills the backlog
 // so that other clients' inserts are refused too. While a gateway is serving reads, it therefore holds
-// bulk inserts to a steady rate. journal/handoff/load-memory.md has the trials.
+// bulk inserts to a rate, which it lowers while they make reads slow. journal/handoff/load-memory.md has the
+// trials, and journal/bugs/bug-176-searches-beside-a-backfill.md those of the feedback.
 const (
 	// An insert of bulkRows or more is a bulk insert. Smaller ones never wait.
 	bulkRows = 100
 	// Bulk inserts are paced while the gateway admits at least servingReads reads a second.
 	servingReads = 50
-	// bulkBytesPerCore is their rate a second, for each of the gateway's processors.
+	// bulkBytesPerCore is their highest rate a second, for each of the gateway's processors.
 	bulkBytesPerCore = 2 << 20
 	// maxBulkWait is the longest wait for a turn. One insert never delays the next by more,
 	// so a client that sends one at a time is never refused.
@@ -32,6 +33,7 @@ type bulkPace struct {
 	countedFrom  time.Time // at most about a second ago
 	servingUntil time.Time
 	next         time.Time // when the next bulk insert may go
+	feedback     latencyFeedback
 }
 
 func (b *bulkPace) noteRead(now time.Time) {
@@ -55,7 +57,9 @@ func (l *Limiter) bookBulk(bytes int, now time.Time) (time.Duration, error) {
 	if delay > maxBulkWait {
 		return 0, errBulkQueueFull
 	}
-	cost := time.Duration(bytes) * time.Second / time.Duration(bulkBytesPerCore*l.processors)
+	l.bulk.feedback.lastBulk = now.Add(delay)
+	rate := l.bulk.feedback.share() * float64(bulkBytesPerCore*l.processors)
+	cost := time.Duration(float64(bytes) / rate * float64(time.Second))
 	l.bulk.next = now.Add(delay + min(cost, maxBulkWait))
 	return delay, nil
 }

@@ -129,16 +129,19 @@ func (l *Limiter) Enter(kind Kind, caller int, now time.Time) error {
 	return nil
 }
 
-// Leave ends a call that was admitted.
-func (l *Limiter) Leave(kind Kind, caller int) {
-	if kind == Read {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.reads--
-		l.byCaller[caller]--
-		if l.byCaller[caller] == 0 {
-			delete(l.byCaller, caller)
-		}
+// Leave ends a call that was admitted at some time. A read's latency steers the pace of bulk inserts.
+func (l *Limiter) Leave(kind Kind, caller int, admitted time.Time) {
+	if kind != Read {
+		return
+	}
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bulk.feedback.observe(now, now.Sub(admitted))
+	l.reads--
+	l.byCaller[caller]--
+	if l.byCaller[caller] == 0 {
+		delete(l.byCaller, caller)
 	}
 }
 

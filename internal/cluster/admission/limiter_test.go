@@ -24,7 +24,7 @@ func (r *rig) admits(kind Kind) bool { return r.Enter(kind, 0, r.now) == nil }
 func (r *rig) offer(reads int, length time.Duration) (refusals int) {
 	for range length / sampleEvery {
 		if r.now = r.now.Add(sampleEvery); r.reads > 0 {
-			r.Leave(Read, 0)
+			r.Leave(Read, 0, time.Now())
 		}
 		for r.reads < reads && r.admits(Read) {
 		}
@@ -32,7 +32,7 @@ func (r *rig) offer(reads int, length time.Duration) (refusals int) {
 			refusals++
 		}
 		for r.reads > int(r.limit) {
-			r.Leave(Read, 0)
+			r.Leave(Read, 0, time.Now())
 		}
 	}
 	return refusals
@@ -141,7 +141,7 @@ func TestACallerKeepsItsShareOfASaturatedLimiter(t *testing.T) {
 		t.Errorf("another caller had %d reads let in, of a limit of %.0f", admitted, r.limit)
 	}
 	for range admitted {
-		r.Leave(Read, 1)
+		r.Leave(Read, 1, time.Now())
 	}
 	if len(r.byCaller) != 1 {
 		t.Errorf("a caller that has left still has a share: %v", r.byCaller)
