@@ -17,6 +17,8 @@ type AskBacklog struct {
 	Budget int
 	// NetLimit, unless 0, asks for Backlog.NetBytes, which need not be counted beyond it.
 	NetLimit int
+	// InsertLimit, unless 0, is how many bytes of inserts the shard should take in a second, for the next few seconds.
+	InsertLimit int
 }
 
 // Backlog describes a shard's writes above some frontier.

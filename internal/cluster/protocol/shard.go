@@ -147,6 +147,8 @@ type Reply struct {
 	Full bool
 	// DiskFull asks the same, because no majority of the replicas has room for them.
 	DiskFull bool
+	// Throttled asks the gateway to hold inserts back until a later reply no longer does.
+	Throttled bool
 	// MayHaveBans says that the leader might refuse an insert because of a ban.
 	MayHaveBans bool
 	Grant       Grant
@@ -205,6 +207,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Clock))
 	w.Bool(m.Full)
 	w.Bool(m.DiskFull)
+	w.Bool(m.Throttled)
 	w.Bool(m.MayHaveBans)
 	w.Int(int64(m.Grant.Probe))
 	w.Uint64(uint64(m.Grant.Newest))
@@ -223,7 +226,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
 		Epoch: catalog.Epoch(r.Uint()),
-		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(), MayHaveBans: r.Bool(),
+		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(), Throttled: r.Bool(), MayHaveBans: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),
 	}

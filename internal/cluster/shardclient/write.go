@@ -18,6 +18,8 @@ import (
 const (
 	// writeWait is how long a write is tried: an election, a lease, and room to spare.
 	writeWait = 5 * time.Second
+	// maxThrottleWait is how much of that an insert may spend waiting for a throttled shard, before it is refused.
+	maxThrottleWait = 3 * time.Second
 	// sealWait is how long a conditional delete is tried while its shards are busy, as they are until a backlog of deletes is sealed.
 	sealWait = 6 * writeWait
 	// retryLife is how long a shard must remember a write that the gateway named.
@@ -183,6 +185,12 @@ func (c *Call) start(now time.Duration) bool {
 			return true
 		case p.link.full:
 			c.Abandon(p.link.errBusy())
+			return true
+		case p.link.throttled && !p.Guard.DryRun:
+			if now-c.started < maxThrottleWait {
+				return false
+			}
+			c.Abandon(p.link.errThrottled())
 			return true
 		}
 	}
@@ -408,6 +416,10 @@ func (c *Call) whyStalled(now time.Duration) (err error) {
 func (l *link) errSuperseded(kind error) error {
 	return failure.Invalid.Errorf("%w: since this call may first have been sent, shard %s has changed one of its rows, "+
 		"applied the same call, or taken more writes than it can remember; if the write is still wanted, make a new call", kind, l.name)
+}
+
+func (l *link) errThrottled() error {
+	return failure.Overloaded.Errorf("shard %s is slowing inserts until compaction and sealing have caught up; retry later, or add index nodes", l.name)
 }
 
 func (l *link) errDiskFull() error {

@@ -63,6 +63,7 @@ func (n *streamNode) backlog(ask protocol.AskBacklog) (protocol.Backlog, error) 
 	if err != nil {
 		return protocol.Backlog{}, err
 	}
+	r.LimitInserts(n.clocks(), ask.InsertLimit)
 	backlog, err := shard.Backlog(r.Segment(), ask)
 	backlog.Leader, backlog.Crowded = r.Log.Status().Leader, shard.Crowded(r.Segment(), r.MaxBacklog)
 	return backlog, err

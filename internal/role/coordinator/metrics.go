@@ -36,6 +36,7 @@ func newPlannerGauges(registry prometheus.Registerer) []plannerGauge {
 		gauge("tidewater_coordinator_misplaced_regions", "Regions that have yet to move to the owners wanted for them.", (*planner.Planner).Misplaced),
 		gauge("tidewater_coordinator_unsealed_changes", "Rows written and keys deleted above the frontier, roughly.", (*planner.Planner).UnsealedChanges),
 		gauge("tidewater_compaction_debt_rows", "Live rows in the regions that writes have made due for compaction.", (*planner.Planner).DebtRows),
+		gauge("tidewater_coordinator_insert_limit_bytes", "Bytes a second to which inserts are slowed because compaction or sealing is behind, or 0.", (*planner.Planner).InsertLimit),
 	}
 }
 

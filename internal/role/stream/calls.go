@@ -69,6 +69,9 @@ func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.B
 	if err != nil {
 		return protocol.Backlog{}, err
 	}
+	if ask.Budget > 0 { // The console asks too, and knows nothing of the limit.
+		r.offer(1, func(replica *shard.Replica, now shard.Now) { replica.LimitInserts(now, ask.InsertLimit) })
+	}
 	held, err := r.holding(ask.After)
 	if err != nil {
 		return protocol.Backlog{}, err

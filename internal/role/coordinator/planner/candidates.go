@@ -13,16 +13,14 @@ func (c *compactor) pickerInput() *pickerInput {
 	return &pickerInput{
 		regions: c.view.Regions, stats: c.stats.knownOfView(), metric: c.collection.Metric,
 		cellRows: c.policy.cellRows(), regionBytes: c.regionBytes(),
-		oldestBase:  max(c.oldestBase(), c.erasureBase(), c.damage.repairBase()),
+		oldestBase: c.oldestBase(), erasureBase: c.erasureBase(), repairBase: c.damage.repairBase(),
 		newestWrite: c.ingest.newest,
 		quietSeals:  float64(c.now.Sub(c.ingest.written)) / float64(c.policy.SealAge),
-		bulkLoad:    c.ingest.loading(),
 	}
 }
 
-// dueRegions returns the regions that should be rewritten, most urgent first, and
-// the score of the first. If none is due, it may return one to be rewritten early.
-func (c *compactor) dueRegions() (regions []view.Region, most float64) {
+// dueRegions returns the regions that should be rewritten, in order. If none is due, it may return one to be rewritten early.
+func (c *compactor) dueRegions() []candidate {
 	in, busy := c.pickerInput(), c.inputs()
 	eligible := func(r *view.Region, stats *region) bool { return !busy[r.ID] && !c.now.Before(stats.notBefore) }
 	for i, stats := range in.stats {
@@ -32,19 +30,18 @@ func (c *compactor) dueRegions() (regions []view.Region, most float64) {
 	}
 	due, next := pickCompactions(in, eligible)
 	// When writes have stopped there is no surge to prevent, and the index should come to rest.
-	writing := in.quietSeals <= quietSeals && !in.bulkLoad
+	writing := in.quietSeals <= quietSeals && !c.ingest.bulkLoad()
 	if len(due) == 0 && writing && next.region != nil && c.affordsEarly(*next.region, next.score) {
-		return []view.Region{*next.region}, 1
+		return []candidate{next}
 	}
 	for _, candidate := range due {
 		candidate.stats.due = true
-		regions, most = append(regions, *candidate.region), max(most, candidate.score)
 	}
-	if c.workers.rushing() && !in.bulkLoad {
+	if c.workers.rushing() && in.quietSeals > quietSeals {
 		// A load's deltas can go as its oldest bases do, which makes room in the store for the new ones.
-		slices.SortStableFunc(regions, func(a, b view.Region) int { return cmp.Compare(a.Base, b.Base) })
+		slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Or(a.rank()-b.rank(), cmp.Compare(a.region.Base, b.region.Base)) })
 	}
-	return regions, most
+	return due
 }
 
 // overdueScore is the score at which a compaction has waited for longer than routine explains.
@@ -61,10 +58,11 @@ func (c *compactor) pendingRows() (pending, overdue int) {
 	for i, stats := range now.stats {
 		r := &now.regions[i]
 		stored += r.Size()
-		if busy[r.ID] || paused.score(r, stats) >= 1 {
+		if busy[r.ID] || paused.assess(r, stats).score >= 1 {
 			pending += r.Rows + r.Added
 		}
-		if now.score(r, stats) >= overdueScore || stats.damaged || r.PredatesLineage() || r.Base < c.wanted {
+		due := now.assess(r, stats)
+		if due.score >= overdueScore || due.urgent || due.repairs || r.PredatesLineage() || r.Base < c.wanted {
 			overdue += r.Rows + r.Added
 		}
 	}
@@ -85,7 +83,7 @@ func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
 	for _, r := range c.view.Regions {
 		allowance += r.Bytes
 	}
-	if c.ingest.loading() { // Most of what they hold is then in no base yet.
+	if c.ingest.bulkLoad() { // Most of what they hold is then in no base yet.
 		allowance *= 2
 	}
 	for _, d := range slices.Backward(c.view.Deltas) {

@@ -13,6 +13,10 @@ import (
 // remnants reach limit bytes. It also returns those bytes. next is the view that the batch will follow.
 func (c *compactor) claim(first *interval, next *view.View, limit int) (claimed []*compaction, bytes int) {
 	c.settleOutdated(next)
+	if c.ingest.searched && c.yieldsToSeals() {
+		// A commit changes the regions, so gateways and seal jobs would have to route the whole backlog again.
+		return nil, 0
+	}
 	for _, task := range c.all {
 		if task.awaitsSeal() && bytes < limit {
 			task.interval = first

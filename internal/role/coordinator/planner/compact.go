@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -22,14 +21,6 @@ const (
 	// inputPerMachine bounds the bytes of the regions being compacted, from the start of a job until
 	// its view. A job holds its input about three times, and query nodes hold input and output together.
 	inputPerMachine = 512 << 20
-	// jobsPerUrgency is how quickly compaction stops giving way as regions fall overdue.
-	jobsPerUrgency = 4
-	// searchedAbove is the probes a second on each query node, about 5% of a core,
-	// from which compaction gives way to searches. A probe of wide rows counts for several.
-	searchedAbove = 20_000
-	// waitingPerJob bounds the finished ones that wait for a seal, whose outputs
-	// take memory on query nodes beside their inputs.
-	waitingPerJob = 3
 	// secondLoadWait is how long a compaction's output, once one owner has loaded
 	// it, waits for the others. Its input serves meanwhile, so it can be patient.
 	secondLoadWait = 3 * time.Second
@@ -52,13 +43,14 @@ type compactor struct {
 	placer  *placer
 	gc      *collector
 
-	all       []*compaction
-	wanted    hlc.Timestamp // by Upkeep: no region's base may be older
-	notBefore time.Time
-	backoff   backoff
-	debt      debt                   // see currentDebt
-	credit    float64                // bytes that may be rewritten early; see earnCredit
-	loads     map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
+	all                   []*compaction
+	wanted                hlc.Timestamp // by Upkeep: no region's base may be older
+	notBefore             time.Time
+	backoff               backoff
+	debt                  debt // see currentDebt
+	budget, erasureBudget pacer
+	credit                float64                // bytes that may be rewritten early; see earnCredit
+	loads                 map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 	// frontiersAhead is oldest first. See oldFrontier.
 	frontiersAhead []frontierSeen
 	// closed has the base files of the regions that have lately stopped taking rows, being
@@ -135,34 +127,61 @@ func (c *compactor) running() (n int) {
 	return n
 }
 
-// compact starts the most urgent compactions, if there is room.
+// compact starts as many of the due compactions as the slots and the budgets allow.
 func (c *compactor) compact() {
-	running := c.running()
-	room := min(c.workers.compactionSlots()-running, (1+waitingPerJob)*jobsPerIndexer*len(c.workers.active())-len(c.all))
-	if c.backoff.failing() {
-		room = min(room, 1-running)
-	}
-	if room <= 0 || c.ingest.cannotWrite() || len(c.nodes.healthy()) == 0 || !c.reachedOrWake(c.notBefore) {
+	c.advanceBudgets()
+	free := c.freeSlots()
+	if free <= 0 || c.ingest.cannotWrite() || len(c.nodes.healthy()) == 0 || !c.reachedOrWake(c.notBefore) {
 		return
 	}
 	if c.workers.steady() {
 		c.notBefore = c.now.Add(scanEvery)
 	}
-	due, urgency := c.dueRegions()
-	// A node that is being searched rations its loading of wide rows. If outputs came faster
-	// than that it would never have a view whole, and old regions would pile up everywhere.
-	if vector.Breadth(c.collection.Schema.Dim) > 1 && c.nodes.searched() {
-		due = slices.DeleteFunc(due, c.swamps)
-	}
-	room = min(room, c.pace(urgency)-running)
-	for i := 0; i < len(due) && room > 0 && c.hasMemoryFor(due[i]); i++ {
-		if !c.hasRoom(c.compactionBytes(due[i])) && !c.freesRoom(due[i]) {
-			c.wakeAt(c.now.Add(roomCheckEvery))
-		} else if !c.awaitsLender(due[i]) {
-			c.begin(due[i])
-			room--
+	due := c.dueRegions()
+	// Erasure has a budget of its own, and goes first so that no amount of debt can keep it from a slot.
+	due = slices.DeleteFunc(due, func(next candidate) bool {
+		if free == 0 || !next.erases || !c.reachedOrWake(c.erasureBudget.freeAt()) {
+			return false
+		}
+		if !c.hasMemoryFor(*next.region) {
+			free = 0 // Smaller regions must not keep taking the memory that it waits for.
+			return false
+		}
+		if !c.tryBegin(next) {
+			return false
+		}
+		c.erasureBudget.owed += float64(liveBytes(next.region, next.stats))
+		free--
+		return true
+	})
+	for _, next := range due {
+		if free == 0 || !c.hasMemoryFor(*next.region) || !next.urgent && !c.mayStartRoutine() {
+			return
+		}
+		if c.tryBegin(next) {
+			free--
 		}
 	}
+}
+
+// tryBegin starts a compaction and charges it to the budget, unless the store or the region's owners are not ready for it.
+func (c *compactor) tryBegin(next candidate) bool {
+	r := *next.region
+	if !c.hasRoom(c.compactionBytes(r)) && !c.freesRoom(r) {
+		c.wakeAt(c.now.Add(roomCheckEvery))
+		return false
+	}
+	// A node that is being searched rations its loading of wide rows. If outputs came faster
+	// than that it would never have a view whole, and old regions would pile up everywhere.
+	rationed := c.ingest.searched && vector.Breadth(c.collection.Schema.Dim) > 1
+	if rationed && c.swamps(r) || c.awaitsLender(r) {
+		return false
+	}
+	c.begin(r)
+	if c.ingest.searched && !next.urgent {
+		c.budget.owed += float64(liveBytes(&r, next.stats))
+	}
+	return true
 }
 
 // hasMemoryFor reports whether r may be compacted beside the regions that already are.
@@ -172,17 +191,6 @@ func (c *compactor) hasMemoryFor(r view.Region) bool {
 		bytes += task.input.Size()
 	}
 	return len(c.all) == 0 || bytes <= inputPerMachine*c.machines
-}
-
-// pace returns how many jobs should run at once. While the collection is being
-// searched they trickle, since each also takes the query nodes' time to load its
-// output, and they speed up only as the most urgent region falls overdue.
-func (c *compactor) pace(urgency float64) int {
-	perIndexer := float64(jobsPerIndexer)
-	if c.nodes.searched() {
-		perIndexer = min(perIndexer, 0.5+jobsPerUrgency*math.Floor(8*(urgency-1))/8)
-	}
-	return int(math.Ceil(perIndexer * float64(len(c.workers.active()))))
 }
 
 // swamps reports whether an owner of r has enough outputs to load already.
@@ -205,7 +213,7 @@ func (c *compactor) begin(input view.Region) {
 		nodes: c.workers.idlest(), kind: protocol.KindCompactJob,
 		hedgeDelay: allow(10*time.Second, 4*input.Size()),
 		backups: func() []transport.Addr {
-			if !c.threatensSeals(task) {
+			if c.pressure() < warningPressure || c.gained(task) == 0 {
 				return nil
 			}
 			return c.workers.readyIndexers()

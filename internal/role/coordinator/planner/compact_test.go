@@ -68,9 +68,9 @@ func TestARegionThatPredatesLineageIsDueForCompaction(t *testing.T) {
 	w.run(time.Minute)
 	p, r := w.planner(), w.view().Regions[0]
 	known := p.stats.of(r)
-	w.expect(p.compactor.pickerInput().score(&r, known) < 1, "a region that was just written is due")
+	w.expect(p.compactor.pickerInput().assess(&r, known).score < 1, "a region that was just written is due")
 	r.File = view.FilePrefix(1, 0, 7) + "-0.base"
-	w.expect(p.compactor.pickerInput().score(&r, known) >= 1, "a region of an earlier version is not due")
+	w.expect(p.compactor.pickerInput().assess(&r, known).score >= 1, "a region of an earlier version is not due")
 }
 
 func TestACompactionThatMiscountsIsRefused(t *testing.T) {

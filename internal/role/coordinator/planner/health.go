@@ -60,8 +60,6 @@ func (p *Planner) Health() Health {
 		health.Stage = "the stream nodes to write seal files"
 	case len(p.workers.alive) == 0:
 		health.Stage = "an index node, since none is alive"
-	case intervals[0].first == nil && p.compactor.outrunsCompaction():
-		health.Stage = "the index nodes to finish a compaction"
 	default:
 		health.Stage = "the index nodes to make a delta"
 	}

@@ -39,6 +39,7 @@ type queryNodes struct {
 	losses  losses
 	changed bool // some node has come, gone or changed state; see takeChanged
 	all     []*host
+	cores   int // of them all
 	byAddr  map[transport.Addr]*host
 	settled bool // a node that is not listed by now is down
 	cutOff  bool // see Planner.CutOff
@@ -81,9 +82,10 @@ type host struct {
 	lowMemory bool // as it last said
 	lag
 
-	known   []*region         // of the regions in its last share
-	probes  map[string]uint64 // each region's count, by file
-	counted time.Time         // when it gave them
+	known     []*region         // of the regions in its last share
+	probes    map[string]uint64 // each region's count, by file
+	counted   time.Time         // when it gave them
+	probeRate float64           // a second, on all its regions, up to then
 
 	err       error     // of the last Prepare
 	failed    uint64    // the stamp of the last view that it failed to prepare
@@ -132,6 +134,7 @@ func (q *queryNodes) list(members []meta.Member) {
 // watch updates the state of every node.
 func (q *queryNodes) watch() {
 	q.watchHosts()
+	q.watchLoad()
 	q.watchLag()
 	q.watchLosses()
 }

@@ -15,11 +15,14 @@ const (
 	lateSealAfter = 3 * time.Second
 	// writeRateWindow is the time constant of the average rate of writes.
 	writeRateWindow = 4 * time.Second
+	// bulkLoadIntervals of full size that wait for one batch show a bulk load, unless the collection
+	// is being searched. It is taken to go on for bulkLoadSeals times the age of a seal.
+	bulkLoadIntervals, bulkLoadSeals = 4, 15
 	// Writes that would double the collection within surgeWithin are a load, and not churn.
 	surgeWithin = 2 * time.Minute
 )
 
-// ingest describes the collection's writes. The sealer keeps it up to date, and the other parts adapt to it.
+// ingest describes the collection's traffic. The sealer and queryNodes keep it up to date, and the other parts adapt to it.
 type ingest struct {
 	*env
 	written       time.Time     // when a backlog was last seen
@@ -30,7 +33,32 @@ type ingest struct {
 	writeFailures int           // in a row, of seals and of their views
 	oldestSeal    time.Time     // when the first of the intervals began, or zero if there is none
 	sealedRate    float64       // bytes a second; see noteInterval
+	catchUp       catchUp
+	searched      bool // see searchedAbove
 }
+
+// catchUp follows a run of published batches, each of which has left the seals late.
+type catchUp struct {
+	first, last time.Time // when they were published
+	backlog     int       // bytes, after the first
+	sealed      int       // bytes, in the others
+}
+
+// notePublished takes account of a batch of so many bytes.
+func (in *ingest) notePublished(bytes int) {
+	switch {
+	case !in.sealsLate():
+		in.catchUp = catchUp{}
+	case in.catchUp.first.IsZero():
+		in.catchUp = catchUp{first: in.now, last: in.now, backlog: in.sealingBytes}
+	default:
+		in.catchUp.last = in.now
+		in.catchUp.sealed += bytes
+	}
+}
+
+// behindFor returns how long seals have been running without catching up. An outage does not count.
+func (in *ingest) behindFor() time.Duration { return in.catchUp.last.Sub(in.catchUp.first) }
 
 // noteInterval updates the rate of writes. It goes by the logs' timestamps, so
 // seals that are catching up do not make the writes look any faster than they were.
@@ -50,21 +78,23 @@ func (in *ingest) writeRate() float64 {
 
 // surging reports whether a collection of so many bytes is being loaded.
 func (in *ingest) surging(stored int) bool {
-	return in.loading() || in.writeRate()*surgeWithin.Seconds() > float64(stored)
+	return in.bulkLoad() || in.writeRate()*surgeWithin.Seconds() > float64(stored)
 }
 
 func (in *ingest) sealsLate() bool {
 	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > lateSealAfter
 }
 
-// loading reports whether rows are arriving as fast as they can be taken.
-func (in *ingest) loading() bool {
-	return in.now.Sub(in.flooded) < floodSeals*in.policy.SealAge
+// bulkLoad reports whether the collection is in bulk-load mode: rows arrive as fast as they can be sealed, and
+// nobody is searching. The planner then puts off moves and merges, and spends memory for speed. Seals that
+// have fallen behind under live traffic are not a bulk load. See journal/handoff/bulk-load.md.
+func (in *ingest) bulkLoad() bool {
+	return !in.searched && in.now.Sub(in.flooded) < bulkLoadSeals*in.policy.SealAge
 }
 
 // logsAtRisk reports whether a slow seal would soon cost inserts. A bulk load keeps the logs full
 // on purpose, and is limited by the store, so doing its seals twice would only slow it.
-func (in *ingest) logsAtRisk() bool { return in.crowded && !in.loading() }
+func (in *ingest) logsAtRisk() bool { return in.crowded && !in.bulkLoad() }
 
 // noteWriteFailure counts a seal or a view that failed, unless the nodes were merely busy.
 func (in *ingest) noteWriteFailure(err error) {

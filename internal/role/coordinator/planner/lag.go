@@ -37,7 +37,7 @@ type lag struct {
 // a bulk load, may have nothing to show for minutes, and counts as struggling only if it reports a failure.
 func (q *queryNodes) noteStruggle(h *host, failure string) {
 	h.failure = failure
-	empty := len(h.loaded) == 0 && h.serves != nil && !q.ingest.loading()
+	empty := len(h.loaded) == 0 && h.serves != nil && !q.ingest.bulkLoad()
 	if len(h.missing) == 0 || failure == "" && !empty {
 		h.struggling = time.Time{}
 	} else if h.struggling.IsZero() {
@@ -119,7 +119,7 @@ func (q *queryNodes) passedOver(owner transport.Addr) bool {
 	timeout := floorTimeout
 	if q.ingest.crowded {
 		timeout = lateAfter
-		if q.ingest.loading() && !h.falters(q.now) {
+		if q.ingest.bulkLoad() && !h.falters(q.now) {
 			timeout = bulkLoadFloorTimeout
 		}
 	}

@@ -122,7 +122,7 @@ func TestANodeThatIsSlowEveryTimeIsTriedLessOften(t *testing.T) {
 	w.expect(len(tries) > 1 && len(tries) <= 6, "it held up %d seals", len(tries))
 }
 
-// beginSlowCompaction has a region gain so many bytes during its compaction that the seals must wait for it.
+// beginSlowCompaction has a region gain so many bytes during its compaction that inserts are slowed.
 func (w *world) beginSlowCompaction() view.RegionID {
 	w.fill(60)
 	w.delay(protocol.KindCompactJob, "index-1", time.Minute)
@@ -135,11 +135,12 @@ func (w *world) beginSlowCompaction() view.RegionID {
 	return c.input.ID
 }
 
-func TestACompactionThatHoldsUpTheSealsIsHedgedOnAnIdleNode(t *testing.T) {
+func TestACompactionThatSlowsInsertsIsHedgedOnAnIdleNode(t *testing.T) {
 	w := newWorld(t, 1)
 	input := w.beginSlowCompaction()
-	w.untilSealed(stragglerAfter + 2*time.Second)
-	w.expect(w.view().Region(input) == nil, "the seal should have committed the compaction")
+	w.until("the write is sealed and the compaction committed", stragglerAfter+2*time.Second, func() bool {
+		return w.view().Frontier >= w.clock && w.view().Region(input) == nil
+	})
 }
 
 func TestAStragglerIsNotHedgedOnANodeThatIsAsBusy(t *testing.T) {
@@ -149,5 +150,5 @@ func TestAStragglerIsNotHedgedOnANodeThatIsAsBusy(t *testing.T) {
 	w.calls = nil
 	w.run(4 * stragglerAfter)
 	w.expect(len(w.started(protocol.KindCompactJob)) == 0, "the work was done twice")
-	w.expect(strings.Contains(w.planner().Health().Stage, "compaction"), "its health is %+v", w.planner().Health())
+	w.expect(w.view().Frontier >= w.clock && w.planner().InsertLimit() > 0, "the seal waited, or no limit on inserts is reported")
 }

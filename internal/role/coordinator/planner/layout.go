@@ -46,8 +46,8 @@ func (p *placer) settle() {
 	}
 	regions := p.view.Regions
 	work := &Settle{nodes: p.sized(p.nodes.eligible(p.nodes.standing())), regions: p.placeables(regions)}
-	p.settling, p.stale, p.notBefore = true, p.ingest.loading(), p.now.Add(reviewEvery)
-	p.hurry = p.nodes.large() && !p.nodes.searched()
+	p.settling, p.stale, p.notBefore = true, p.ingest.bulkLoad(), p.now.Add(reviewEvery)
+	p.hurry = p.nodes.large() && !p.ingest.searched
 	p.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		p.settling = false
 		if err != nil {
@@ -92,7 +92,7 @@ func (p *placer) placeables(regions []view.Region) []placement.Region {
 			placed[i].Owners = wanted
 		}
 		// A bulk load rewrites every region soon, and a move may first read all its deltas.
-		placed[i].Pinned = busy[r.ID] || p.ingest.loading() || p.stats.of(r).due && !p.borrows(&r)
+		placed[i].Pinned = busy[r.ID] || p.ingest.bulkLoad() || p.stats.of(r).due && !p.borrows(&r)
 	}
 	return placed
 }

@@ -56,12 +56,12 @@ func (m *merger) merge() {
 	if m.running || len(m.workers.alive) == 0 || !m.reachedOrWake(m.notBefore) {
 		return
 	}
-	search := mergeSearch{m.view.Number, len(m.settledDeltas()), m.ingest.loading()}
+	search := mergeSearch{m.view.Number, len(m.settledDeltas()), m.ingest.bulkLoad()}
 	if search == m.fruitless {
 		return
 	}
 	deltas, bytes := m.mostlyObsolete()
-	if deltas == nil && !m.ingest.loading() {
+	if deltas == nil && !m.ingest.bulkLoad() {
 		deltas, bytes = m.mergeable()
 	}
 	if deltas == nil {

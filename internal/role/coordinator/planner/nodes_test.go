@@ -61,7 +61,9 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	case protocol.SealJob:
 		return w.worker.Seal(ctx, request)
 	case protocol.CompactJob:
-		return w.worker.Compact(ctx, request)
+		result, err := w.worker.Compact(ctx, request)
+		w.compacted = append(w.compacted, result)
+		return result, err
 	case protocol.MergeJob:
 		return w.worker.Merge(ctx, request)
 	}

@@ -35,8 +35,6 @@ const (
 	// A cell that has gained crowdedCell times the usual size, from near-duplicates
 	// or a new category, has its region redrawn at addedWhenCrowded.
 	crowdedCell, addedWhenCrowded = 4, 0.15
-	// disputedScore puts a region that may be giving wrong answers ahead of those merely overdue.
-	disputedScore = 10
 )
 
 // pickerInput is all that the choice of compactions depends on.
@@ -47,10 +45,12 @@ type pickerInput struct {
 
 	cellRows, regionBytes int // the usual size of a cell, and the greatest of a region
 
-	oldestBase  hlc.Timestamp // a region with an older base must be rewritten, however little it has changed
+	// A region whose base is older than one of these must be rewritten, however little it has changed: to let old
+	// deltas go or because a client asked, to erase deleted rows in time, or to replace a damaged delta.
+	oldestBase, erasureBase, repairBase hlc.Timestamp
+
 	newestWrite hlc.Timestamp
 	quietSeals  float64 // how long nothing has been written, in units of the seal age
-	bulkLoad    bool
 }
 
 // candidate is a region with a score, which is 1 or more if the region is due for compaction.
@@ -58,9 +58,24 @@ type candidate struct {
 	region *view.Region
 	stats  *region
 	score  float64
+
+	urgent  bool // answers may be wrong, or every search scans the whole region, so it waits for no budget
+	repairs bool // it replaces a damaged file
+	erases  bool // it may hold deleted rows whose deadline is approaching
 }
 
-// pickCompactions scores the regions that are eligible. It returns those that are due, highest score
+// rank orders candidates before their scores do. Lower goes first.
+func (c candidate) rank() int {
+	switch {
+	case c.urgent:
+		return 0
+	case c.repairs:
+		return 1
+	}
+	return 2
+}
+
+// pickCompactions scores the regions that are eligible. It returns those that are due, most pressing
 // first, and the best of the others, whose region is nil if there is none. It changes nothing.
 func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool) (due []candidate, next candidate) {
 	for i, stats := range in.stats {
@@ -68,31 +83,31 @@ func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool)
 		if !eligible(r, stats) {
 			continue
 		}
-		c := candidate{r, stats, in.score(r, stats)}
+		c := in.assess(r, stats)
 		if c.score >= 1 {
 			due = append(due, c)
 		} else if c.score > next.score {
 			next = c
 		}
 	}
-	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Or(a.rank()-b.rank(), cmp.Compare(b.score, a.score)) })
 	return due, next
 }
 
-// score returns how far a region has gone toward the nearest of its thresholds.
-func (in *pickerInput) score(r *view.Region, stats *region) float64 {
-	if !r.Suits(in.metric) {
-		return math.Inf(1) // every query scans it whole
-	}
-	if stats.disputed {
-		return disputedScore
-	}
+// assess scores a region by how far it has gone toward the nearest of its thresholds.
+func (in *pickerInput) assess(r *view.Region, stats *region) candidate {
 	limits := usualThresholds(r)
-	score := max(stats.deadShare()/limits.dead, in.addedScore(r, in.addedThreshold(r, stats, limits.added)))
-	if r.Base < in.oldestBase || stats.damaged || r.PredatesLineage() {
-		return max(score, 1)
+	c := candidate{
+		region: r, stats: stats,
+		score:   max(stats.deadShare()/limits.dead, in.addedScore(r, in.addedThreshold(r, stats, limits.added))),
+		urgent:  stats.disputed || !r.Suits(in.metric),
+		repairs: stats.damaged || r.Base < in.repairBase,
+		erases:  r.Base < in.erasureBase,
 	}
-	return score
+	if c.urgent || c.repairs || c.erases || r.Base < in.oldestBase || r.PredatesLineage() {
+		c.score = max(c.score, 1)
+	}
+	return c
 }
 
 // thresholds are the shares of dead and of added rows at which a region is due.
@@ -116,10 +131,6 @@ func (in *pickerInput) addedThreshold(r *view.Region, stats *region, usual float
 	switch {
 	case r.Base >= in.newestWrite && in.quietSeals > settleSeals:
 		return usual // It has gained only evicted rows. Hurrying could pass them round for ever.
-	case in.bulkLoad && in.quietSeals <= quietSeals:
-		// A region of wide rows must still come due well before it is overfull.
-		most := maxOverfill / 2 / (usual * float64(max(r.Bytes, 1)))
-		return usual * max(1, min(bulkLoadStretch, most))
 	case stats.crowd >= crowdedCell*in.cellRows:
 		return addedWhenCrowded
 	case in.quietSeals > quietSeals:

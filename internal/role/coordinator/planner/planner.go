@@ -203,5 +203,8 @@ func (p *Planner) Misplaced() int { return len(p.placer.wanted) }
 // DebtRows returns how many rows are in the regions that writes have made due for compaction.
 func (p *Planner) DebtRows() int { return p.compactor.currentDebt().rows }
 
+// InsertLimit returns the bytes a second to which inserts are being slowed, or 0.
+func (p *Planner) InsertLimit() int { return p.sealer.throttle.limit }
+
 // UnsealedChanges returns about how many writes and deletes lie above the frontier.
 func (p *Planner) UnsealedChanges() int { return p.sealer.unsealedChanges() }

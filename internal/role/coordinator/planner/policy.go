@@ -16,6 +16,9 @@ type Policy struct {
 	SealAge  time.Duration
 	// EraseWithin is how long a deleted row may stay in a file. Zero means for ever.
 	EraseWithin time.Duration
+
+	// leastBudget, unless zero, replaces leastBudgetPerCore times the cores, which would dwarf a tiny collection.
+	leastBudget int
 }
 
 // DefaultPolicy keeps the growing side to a few seconds of writes, which bounds
@@ -37,7 +40,7 @@ func ParsePolicy(text string) (Policy, error) {
 	if rowsErr != nil || ageErr != nil || rows <= 0 || age <= 0 {
 		return Policy{}, fmt.Errorf("%q is not a number of rows and an age, such as 200,150ms", text)
 	}
-	return Policy{rows, age, defaultEraseWithin}, nil
+	return Policy{SealRows: rows, SealAge: age, EraseWithin: defaultEraseWithin}, nil
 }
 
 // sealBytes bounds one seal, which an index node must hold in memory. It is above

@@ -16,6 +16,9 @@ const (
 	// One copy of a region should take at most hotShare of a node's part of the
 	// probes. Below hotFloor probes a second, under 1% of a core, it does not matter.
 	hotShare, hotFloor = 0.5, 2000
+	// searchedAbove is the probes a second on each query node, some tens of searches, from which
+	// background work gives way to searches. A probe of wide rows counts for several.
+	searchedAbove = 2000
 )
 
 // regionStats holds what the planner has learnt of regions and views do not say.
@@ -120,6 +123,7 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 		h.lowMemory = prepared.LowMemory
 	}
 	elapsed, probes := q.now.Sub(h.counted), map[string]uint64{}
+	var probed uint64
 	h.known = q.stats.align(share.Regions, h.known)
 	for i, state := range prepared.Regions {
 		var r *view.Region
@@ -144,12 +148,13 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 			continue
 		}
 		probes[r.File] = state.Probes
+		probed += state.Probes - min(state.Probes, h.probes[r.File]) // A new region counts from zero.
 		if before, ok := h.probes[r.File]; ok && state.Probes >= before {
 			q.stats.setHeat(r, h.addr, float64(state.Probes-before)/elapsed.Seconds())
 		}
 	}
 	if elapsed >= heatEvery {
-		h.probes, h.counted = probes, q.now
+		h.probes, h.counted, h.probeRate = probes, q.now, float64(probed)/elapsed.Seconds()
 	}
 }
 
@@ -216,7 +221,13 @@ func (s *regionStats) heatOrZero(r *view.Region) (heat float64) {
 	return heat
 }
 
-func (q *queryNodes) searched() bool {
-	heat := q.stats.heat * float64(vector.Breadth(q.collection.Schema.Dim))
-	return heat > searchedAbove*float64(min(len(q.all), manyHosts))
+// watchLoad adds up the nodes' cores and their searches.
+func (q *queryNodes) watchLoad() {
+	probes := 0.0
+	q.cores = 0
+	for _, h := range q.all {
+		probes += h.probeRate
+		q.cores += max(h.cores, 1)
+	}
+	q.ingest.searched = probes*float64(vector.Breadth(q.collection.Schema.Dim)) > searchedAbove*float64(min(len(q.all), manyHosts))
 }

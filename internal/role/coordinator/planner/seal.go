@@ -21,6 +21,8 @@ const (
 	usualIntervals, maxIntervals = 2, 3 * maxBatch
 	// intervalsAtOnce may be being written. One alone moves little more than 100 MB/s.
 	intervalsAtOnce = 4
+	// renewLimitEvery is how often the shards hear of a limit on inserts.
+	renewLimitEvery = 500 * time.Millisecond
 	// replicaHedgeDelay is how long a replica may take over a trivial request
 	// before another is asked.
 	replicaHedgeDelay = 500 * time.Millisecond
@@ -38,19 +40,20 @@ type sealer struct {
 	compactor *compactor
 	gc        *collector
 
-	intervals    []*interval      // consecutive, from the view's frontier
-	planned      []hlc.Timestamp  // the ends of further intervals of full size, which wait for room
-	unplanned    int              // changes beyond the last interval, as of the last poll
-	changeBytes  float64          // their mean size
-	leaders      []transport.Addr // of each shard, as last heard
-	polling      bool
-	nextPoll     time.Time
-	backoff      backoff
-	retryAt      time.Time     // after a failure; unlike nextPoll, nothing brings it forward
-	since        time.Time     // no write above the last interval is older than this
-	wanted       hlc.Timestamp // by Upkeep
-	waitingSince time.Time     // see Health.Waiting
-	err          error         // see Health.Err
+	intervals          []*interval      // consecutive, from the view's frontier
+	planned            []hlc.Timestamp  // the ends of further intervals of full size, which wait for room
+	unplanned          int              // changes beyond the last interval, as of the last poll
+	changeBytes        float64          // their mean size
+	leaders            []transport.Addr // of each shard, as last heard
+	polling            bool
+	lastPoll, nextPoll time.Time
+	throttle           throttle
+	backoff            backoff
+	retryAt            time.Time     // after a failure; unlike nextPoll, nothing brings it forward
+	since              time.Time     // no write above the last interval is older than this
+	wanted             hlc.Timestamp // by Upkeep
+	waitingSince       time.Time     // see Health.Waiting
+	err                error         // see Health.Err
 }
 
 // interval is a stretch of all the shards' logs, on its way to the sealed side.
@@ -110,15 +113,20 @@ func (s *sealer) lastEnd() hlc.Timestamp {
 // poll asks every shard what it holds above the last interval, when it is time to.
 func (s *sealer) poll() {
 	s.beginPlanned()
-	if s.polling || !s.roomForInterval() || !s.reachedOrWake(s.nextPoll) || !s.reachedOrWake(s.retryAt) {
+	s.throttle.update(s.ingest, s.compactor.pressure())
+	if s.polling || !s.pollIsDue() {
 		return
 	}
-	s.polling, s.nextPoll = true, s.now.Add(s.policy.SealAge/2)
+	s.polling, s.lastPoll = true, s.now
+	planning := s.roomForInterval()
+	if planning {
+		s.nextPoll = s.now.Add(s.policy.SealAge / 2)
+	}
 	shards, after, wanted := len(s.collection.Shards), s.lastEnd(), s.wanted
 	var backlogs []protocol.Backlog
 	answers := 0
 	for i := range shards {
-		ask := protocol.AskBacklog{Shard: s.shard(i), After: after, Budget: s.sealBytes() / shards}
+		ask := protocol.AskBacklog{Shard: s.shard(i), After: after, Budget: s.sealBytes() / shards, InsertLimit: s.throttle.limit / shards}
 		if s.backoff.failing() {
 			ask.NetLimit = s.sealBytes()
 		}
@@ -134,12 +142,20 @@ func (s *sealer) poll() {
 				}
 				answers++
 				s.polling = answers < shards
-				if len(backlogs) == shards && after == s.lastEnd() {
+				if planning && len(backlogs) == shards && after == s.lastEnd() {
 					s.consider(backlogs, wanted)
 				}
 			},
 		})
 	}
+}
+
+// pollIsDue reports whether to ask the shards, either to plan an interval or to renew the limit on inserts.
+func (s *sealer) pollIsDue() bool {
+	if !s.reachedOrWake(s.retryAt) {
+		return false
+	}
+	return s.roomForInterval() && s.reachedOrWake(s.nextPoll) || s.throttle.limit > 0 && s.reachedOrWake(s.lastPoll.Add(renewLimitEvery))
 }
 
 func (s *sealer) roomForInterval() bool {
@@ -152,7 +168,7 @@ func (s *sealer) roomForInterval() bool {
 	if len(intervals) < usualIntervals && writing == 0 {
 		return true
 	}
-	return !s.backoff.failing() && len(intervals) < maxIntervals && writing < intervalsAtOnce && (intervals[len(intervals)-1].full && !s.compactor.overfull() || s.commitsNeedInterval())
+	return !s.backoff.failing() && len(intervals) < maxIntervals && writing < intervalsAtOnce && (intervals[len(intervals)-1].full || s.commitsNeedInterval())
 }
 
 // replicas returns a shard's replicas, the likeliest leader first.
@@ -206,7 +222,7 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	old := changes > 0 && s.now.Sub(s.since) >= s.policy.SealAge
 	if changes > 0 {
 		s.ingest.written, s.ingest.newest = s.now, newest
-	} else if s.ingest.loading() && s.view.Floor < s.ingest.newest {
+	} else if s.ingest.bulkLoad() && s.view.Floor < s.ingest.newest {
 		// A slow copy may be keeping the logs full. The load has not ended, and a rush of
 		// compactions would only slow that node further.
 		s.ingest.written, s.ingest.flooded = s.now, s.now

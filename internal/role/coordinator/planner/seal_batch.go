@@ -49,23 +49,23 @@ func (s *sealer) waiting() []*interval {
 func (s *sealer) index() {
 	intervals, next := s.waiting(), *s.view
 	if ahead := len(s.intervals) - len(intervals); ahead > 0 {
-		if !s.intervals[ahead-1].proposed || !s.workers.rushing() {
+		if !s.intervals[ahead-1].proposed {
 			return
 		}
 		next = *s.draft
 	}
-	if len(intervals) == 0 || len(s.workers.alive) == 0 || !intervals[0].written() || s.compactor.outrunsCompaction() {
+	if len(intervals) == 0 || len(s.workers.alive) == 0 || !intervals[0].written() {
 		return
 	}
 	if unwritten := slices.IndexFunc(intervals, func(c *interval) bool { return !c.written() }); unwritten >= 0 {
 		intervals = intervals[:unwritten]
 	}
-	if len(intervals) >= floodIntervals && intervals[floodIntervals-1].full {
+	if len(intervals) >= bulkLoadIntervals && intervals[bulkLoadIntervals-1].full {
 		s.ingest.flooded = s.now
 	}
 	intervals = intervals[:min(len(intervals), maxBatch, intervalsPerWorker*len(s.workers.active()))]
 	first := intervals[0]
-	commits, load := s.compactor.claim(first, &next, min(len(intervals), maxCarriers)*s.sealBytes())
+	commits, load := s.compactor.claim(first, &next, s.remnantAllowance(intervals))
 	first.commits = commits
 	next.Regions = slices.Clone(next.Regions)
 	first.commit(&next)
@@ -77,6 +77,19 @@ func (s *sealer) index() {
 	}
 	intervals = intervals[:min(len(intervals), max(1, routable/regionsPerInterval))]
 	s.indexBatch(intervals, &next, min(len(intervals), maxCarriers, 1+load/s.sealBytes()))
+}
+
+// remnantAllowance returns the bytes of remnants at which a batch commits no further compaction. While searches
+// depend on its speed, that is its own weight, so that remnants can at most about double its time.
+func (s *sealer) remnantAllowance(batch []*interval) (bytes int) {
+	for _, c := range batch[:min(len(batch), maxCarriers)] {
+		if s.ingest.searched {
+			bytes += max(c.bytes, s.sealBytes()/8)
+		} else {
+			bytes += s.sealBytes()
+		}
+	}
+	return bytes
 }
 
 // indexBatch shares the remnants of the batch's compactions among its first few jobs.

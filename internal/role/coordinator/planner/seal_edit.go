@@ -36,7 +36,7 @@ func (s *sealer) applyEdit(next *view.View) bool {
 
 func (s *sealer) editPublished() {
 	s.logBatch()
-	advanced := false
+	advanced, before := false, s.ingest.sealingBytes
 	for len(s.intervals) > 0 && s.intervals[0].proposed {
 		c := s.intervals[0]
 		s.setIntervals(s.intervals[1:])
@@ -47,6 +47,7 @@ func (s *sealer) editPublished() {
 		advanced = true
 	}
 	if advanced {
+		s.ingest.notePublished(before - s.ingest.sealingBytes)
 		s.backoff.reset()
 		s.noteProgress()
 	}

@@ -150,21 +150,6 @@ func TestABulkLoadIsIndexedInWaves(t *testing.T) {
 	w.untilSealed(8 * time.Second) // about 19 cuts
 }
 
-func TestSealsWaitForACompactionThatTheyHaveOutrun(t *testing.T) {
-	w := newWorld(t, 1)
-	w.fill(60)
-	w.delay(protocol.KindCompactJob, "", 8*time.Second)
-	w.delete(0, 30)
-	w.untilSealed(2 * time.Second)
-	running := w.planner().compactor.all[0]
-	running.input.AddedBytes -= maxRerouted + 1 // as if the region had since gained too much
-	w.insert(100, 110)
-	w.run(4 * time.Second)
-	w.expect(w.view().Frontier < w.clock, "the seal should wait")
-	running.input.AddedBytes += maxRerouted + 1
-	w.untilSealed(6 * time.Second)
-}
-
 func TestAnIdleCollectionStillShedsADeadCoordinatorsFiles(t *testing.T) {
 	w := newWorld(t, 1)
 	w.fill(50)
@@ -208,10 +193,10 @@ func TestALoadThatASlowCopyHoldsUpIsNotTakenToHaveEnded(t *testing.T) {
 	w.untilSealed(time.Minute)
 	p := w.planner()
 	for w.view().Floor < w.clock {
-		w.expect(p.ingest.loading() && w.now.Sub(p.ingest.written) < quietSeals*w.policy.SealAge, "it should still be loading")
+		w.expect(p.ingest.bulkLoad() && w.now.Sub(p.ingest.written) < quietSeals*w.policy.SealAge, "it should still be loading")
 		w.run(100 * time.Millisecond)
 	}
-	w.until("the load is over", time.Minute, func() bool { return !p.ingest.loading() })
+	w.until("the load is over", time.Minute, func() bool { return !p.ingest.bulkLoad() })
 }
 
 func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
@@ -222,9 +207,9 @@ func TestARegionOfWideVectorsComesDueBeforeItHoldsUpALoad(t *testing.T) {
 		w.collection.Schema.Dim = dim
 		rows := min(p.policy.regionRows(), p.policy.regionBytes()/(4*dim))
 		r := view.Region{File: "f", Rows: rows, Bytes: rows * 4 * dim, Added: maxOverfill / (4 * dim), AddedBytes: maxOverfill}
-		w.expect(p.compactor.pickerInput().score(&r, p.stats.of(r)) >= 1, "at %d dimensions it is overfull but not due", dim)
+		w.expect(p.compactor.pickerInput().assess(&r, p.stats.of(r)).score >= 1, "at %d dimensions it is overfull but not due", dim)
 		r.Added = 100
-		w.expect(p.compactor.pickerInput().score(&r, p.stats.of(r)) >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
+		w.expect(p.compactor.pickerInput().assess(&r, p.stats.of(r)).score >= 1, "at %d dimensions a few wide rows make it overfull but not due", dim)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 // earnCredit accounts for a cut whose view has just been published. A bulk load earns
 // nothing, since it puts compaction off on purpose.
 func (c *compactor) earnCredit(bytes int) {
-	if c.ingest.loading() {
+	if c.ingest.bulkLoad() {
 		return
 	}
 	c.credit = min(c.credit+creditPerRow*float64(bytes), creditRegions*float64(c.fullRegionBytes()))

@@ -17,6 +17,8 @@ const (
 	// maxWorkers index nodes keep up with a large collection, unless it is being loaded. More
 	// would each have to read the centroids of every region, a gigabyte, and keep them current.
 	maxWorkers = 8
+	// crowdPerWorker compactions under way are a rush, as after a bulk load, in which the object store is the limit.
+	crowdPerWorker = 4
 	// leastShare is the fewest rows of a seal, for each query node, that are worth its
 	// own requests to the object store. By default that is 66 nodes.
 	leastShare = 1500
@@ -71,7 +73,7 @@ func (w *workerPool) noteSuccess(node transport.Addr, kind transport.Kind) {
 
 // steady reports whether jobs are kept to a few index nodes.
 func (w *workerPool) steady() bool {
-	return w.nodes.large() && (!w.ingest.loading() || w.nodes.searched())
+	return w.nodes.large() && !w.ingest.bulkLoad()
 }
 
 // active returns the index nodes that are given jobs.
@@ -145,7 +147,7 @@ func (w *workerPool) job(createdIn view.Number) protocol.Job {
 // rushing reports whether handoff should be as fast as it can, at some cost in memory:
 // in a bulk load, or the crowd of compactions that follows one.
 func (w *workerPool) rushing() bool {
-	return w.ingest.loading() || w.compactions() > crowdPerIndexer*len(w.active())
+	return w.ingest.bulkLoad() || !w.ingest.searched && w.compactions() > crowdPerWorker*len(w.active())
 }
 
 // readyIndexers returns the active workers, less those that would first have to read the regions' centroids.

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/net/zone"
@@ -39,11 +40,12 @@ type world struct {
 	collection *catalog.Collection
 	policy     Policy
 
-	nodes    []*node
-	zones    zone.Map
-	planners []*running // the first is the elected one
-	flights  []*flight
-	calls    []Call // all that were started
+	nodes     []*node
+	zones     zone.Map
+	planners  []*running // the first is the elected one
+	flights   []*flight
+	calls     []Call               // all that were started
+	compacted []protocol.Compacted // the results of compaction jobs
 	// slow returns extra time for a call to take.
 	slow func(Call) time.Duration
 	// fails, unless nil, reports whether a call to a node is to fail.

@@ -87,6 +87,7 @@ type Replica struct {
 	scratch   codec.Scratch
 	room      int // see SetRoom
 	peerRooms map[transport.Addr]peerRoom
+	throttle  insertThrottle
 	slowness  slowness
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64

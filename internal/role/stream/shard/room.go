@@ -111,5 +111,8 @@ func (l *leader) takeRoom(now Now, s *submission) protocol.Verdict {
 	default:
 		l.budget.admitted[0] += s.size
 	}
+	if s.inserts() && !s.Guard.DryRun {
+		l.throttle.charge(now.Elapsed, s.size)
+	}
 	return protocol.Applied
 }
