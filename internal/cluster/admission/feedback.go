@@ -54,4 +54,3 @@ func (f *latencyFeedback) observe(now time.Time, latency time.Duration) {
 	}
 	f.periodStart, f.reads, f.slow = now, 0, 0
 }
-
