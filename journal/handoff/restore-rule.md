@@ -46,11 +46,22 @@ Times still decide which gaps need consent, as before. Collections did not get r
 
 Deletes no longer wait up to 200 ms for related collections, and an original no longer records its writes because it has a copy.
 
+These are three runs each of `restore --dry-run`, with integer keys, two dimensions and no deletes, on five cores of a busy machine, with the place in memory.
+The builds did not alternate, so the times show only that sorting on disk is not much slower. Nothing larger was run.
+
+| Rows | ef1d3e8: peak MiB | Seconds | Now: peak MiB | Seconds |
+|--:|--:|--:|--:|--:|
+| 2 million | 311 to 327 | 2.6 to 2.9 | 283 to 300 | 2.2 to 2.3 |
+| 8 million | 1,139 to 1,214 | 11.1 to 12.7 | 351 to 355 | 7.9 to 8.5 |
+
 ## How it was checked
 
 `TestRandomHistoriesHoldEveryRowThatTheModelHolds` plays 200 histories of two clusters, half with rollbacks in both directions, through the real backup and plan.
 Beside it runs a model that keeps both sets whole, which is what perfect hash chains would give. In 2,525 restores the model held 3,024 rows. The real code held every one of them, and 57 more.
 Only 4 of those were in histories with no rollback. The real rule is stricter on purpose in one way: it holds a row whose takedown a rollback lost, even in a restore in place.
+
+Of 88 regression cases that back up or restore, 87 passed in the last run. In the other, a paused gateway died of [a hangup](../testing/leads.md) when the shell that had started the run ended. It passed in the foreground.
+The promise checker's `rollbacks` drill, with seed 1 and nine faults after it, found nothing broken.
 
 ## Wrong guesses
 
