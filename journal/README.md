@@ -107,6 +107,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## How fast it is
 
+- [A search with many vectors](performance/many-vectors.md)
 - [The benchmark](performance/benchmark.md)
 - [The marketplace workload, and real embeddings](performance/marketplace-workload.md)
 - [The baseline](performance/baseline.md)

@@ -11,7 +11,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -58,7 +57,7 @@ const (
 	readPatience = 5 * time.Second
 	// The pause between attempts doubles. A new view is most often on its way already.
 	firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
-	// requestsAtOnce bounds the share of the query nodes that one call can take.
+	// requestsAtOnce bounds the share of the query nodes that one call can take, unless its searches are cheap.
 	requestsAtOnce = 8
 	// filterBytesAtOnce makes a call run fewer at once if the copies of its filter would take more memory than this.
 	filterBytesAtOnce = 32 << 20
@@ -229,7 +228,7 @@ func (c *collection) answerFrom(ctx context.Context, v *heldView, at *snapshot, 
 		}
 		return size.report()
 	}
-	if err := each(ctx, len(searches), atOnce, run); err != nil {
+	if err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run); err != nil {
 		return Answer{}, err
 	}
 	answer.Snapshot = max(at.Time, v.Frontier)
@@ -304,21 +303,4 @@ func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, e
 		defer s.ReleaseSlot()
 	}
 	return s.run(ctx)
-}
-
-// each calls f for 0 to n-1, a few at once, and stops at the first error.
-func each(ctx context.Context, n, atOnce int, f func(context.Context, int) error) error {
-	if n == 1 {
-		return f(ctx, 0)
-	}
-	group, ctx := panics.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for i := 0; i < n && ctx.Err() == nil; i++ {
-		group.Go(func() error { return f(ctx, i) })
-	}
-	cut := ctx.Err()
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return cut
 }
