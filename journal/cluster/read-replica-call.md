@@ -91,6 +91,6 @@ A gateway without leases can no longer trust its cached definition for a call th
 | 3. The client: choose, batch and hedge. One search becomes a state machine whose events are replies | `cluster/reader`, `readreplica/client.go` | 1 |
 | 4. Forward writes, with their retry IDs and ages. Auto IDs and challenges move too, since they read the mirrors or need one home | `gateway/{write,autoid,challenge*}.go`, `readreplica/forward.go` | 2 |
 | 5. Forward whole reads, and have gateways without a replica stop following the logs | `gateway/{gateway,restart,ready,catalog,stuck,deletes}.go` | 1, 2 |
-| 6. Run `Finish` in the simulator, through `Host.Attach` with a snapshot in `At`. Script each race above | `lab/sim`, `test/mutants` | |
+| 6. The simulator already answers through `Finish`. Give it replicas apart from its gateways, and script each race above | `lab/sim`, `test/mutants` | 2 |
 
 `force-recover` asks gateways what their mirrors have seen, and must ask the replicas instead. Keep a replica in every gateway as the default until steps 2 to 6 pass, and compare both on the same traffic.

@@ -24,16 +24,17 @@ func in(file, right, wrong string) []edit { return []edit{{file, right, wrong}} 
 
 // The mistakes that more than one bug makes.
 var (
-	earlyAck    = in("storage/raftlog/write.go", "d.held[n].write <= d.synced", "true")
-	loseEvicted = in("role/indexer/compact.go", "Block: evicted}", "}; _ = evicted")
-	noQuorum    = in("role/stream/shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
-	oldBarrier  = in("cluster/shardclient/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
-	noToken     = in("cluster/shardclient/snapshot.go", "h.time < want.Token", "false")
-	noLeaseWait = in("role/stream/shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
-	noProof     = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
-	oneVoucher  = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
-	trustDisk   = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
-	overlap     = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
+	earlyAck     = in("storage/raftlog/write.go", "d.held[n].write <= d.synced", "true")
+	loseEvicted  = in("role/indexer/compact.go", "Block: evicted}", "}; _ = evicted")
+	noQuorum     = in("role/stream/shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
+	oldBarrier   = in("cluster/shardclient/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
+	noToken      = in("cluster/shardclient/snapshot.go", "h.time < want.Token", "false")
+	noLeaseWait  = in("role/stream/shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
+	noProof      = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
+	oneVoucher   = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
+	trustDisk    = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
+	showReplaced = in("cluster/readreplica/finish.go", "sealed && fate.Changed", "sealed && false")
+	overlap      = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
 )
 
 var bugs = []bug{
@@ -109,7 +110,9 @@ var bugs = []bug{
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
 		in("role/gateway/read.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
-	{7, "show a sealed row that was replaced", "handoff-races", in("cluster/readreplica/finish.go", "|| sealed && fate.Changed", "")},
+	{7, "show a sealed row that was replaced", simulator, showReplaced},
+	{7, "count growing rows that were deleted after the snapshot", simulator, in("cluster/readreplica/finish.go", "if q.Through != nil {", "if false {")},
+	{7, "show a sealed row that was replaced", "handoff-races", showReplaced},
 	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
 	{8, "tag a whole call by its first row", "handoff-races", in("role/gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},

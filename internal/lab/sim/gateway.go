@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -26,6 +25,9 @@ type gatewayNode struct {
 	machine *shardclient.Machine
 	known   *view.View
 	pinned  []*view.View // by the reads under way, oldest first
+
+	listedView *view.View // the last that was read
+	listed     []read.Hit // its rows, in order
 }
 
 // rows gives the time at which each live row was written.
@@ -153,39 +155,4 @@ func (g *gatewayNode) query(want shardclient.Freshness, done func(answer, error)
 		})
 		g.step()
 	})
-}
-
-// read works out the formula of ARCHITECTURE.md: the sealed rows, less the keys changed
-// since, with the growing rows, and less any row deleted after the snapshot.
-func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error) {
-	t := max(at.Time, v.Frontier)
-	a := answer{maps.Clone(g.model.sealed[v.Number]), t, t}
-	for _, mirror := range at.Shards {
-		if floor, _ := mirror.Bounds(); floor > v.Frontier {
-			g.counts["views too old for a feed"]++
-			return answer{}, failure.NotServed.Errorf("the log has been trimmed past this gateway's view")
-		}
-		if t == v.Frontier {
-			continue
-		}
-		changes, err := mirror.Changes(v.Frontier, t)
-		if err != nil {
-			g.fail("%s was given a snapshot that its mirror does not hold: %v", g.addr, err)
-		}
-		for _, c := range changes {
-			for _, key := range c.Deletes {
-				delete(a.rows, key)
-			}
-			for _, key := range c.Rows.Keys {
-				a.rows[key] = c.Time
-			}
-		}
-	}
-	for key := range a.rows {
-		if fate := at.Shards[key.Shard(len(at.Shards))].Fate(key, v.Frontier, t); fate.Takedown != 0 {
-			a.token = max(a.token, fate.Takedown)
-			delete(a.rows, key)
-		}
-	}
-	return a, g.machine.Check(g.elapsed(), at)
 }

@@ -1,9 +1,9 @@
 // Package sim runs a whole cluster in one goroutine, from one seed, and checks
 // the promises against a model.
 //
-// The log, the shards, the gateways' snapshots and leases, the planner, the index
-// jobs and the files are the production code. Clocks, the network, disks, etcd,
-// the query nodes and the merging of an answer are stand-ins.
+// The log, the shards, the gateways' snapshots and leases, the read replica, the planner, the index
+// jobs and the files are the production code. Clocks, the network, disks, etcd
+// and the query nodes are stand-ins.
 //
 // Invariant: a seed decides everything, so a failure replays exactly.
 package sim
