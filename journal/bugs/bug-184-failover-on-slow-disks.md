@@ -35,6 +35,9 @@ This only delays campaigns and drops messages, either of which Raft allows at an
 The five syncs remain, so the limit is reached at about 200 ms a sync. Four of them are needed for safety in this design, so even without the fourth it would be reached at about 250 ms.
 We also had a new leader confirm each gateway's first probe without waiting for an entry, so that writes might get ahead of the first tick. That gained nothing (1.44 to 1.51 s in ten runs), and was dropped.
 
+A trim could add a sixth sync, because it began a write of its own at once, even during an election. That showed when a new format of entries moved the simulator's seeds.
+With no leader, a trim now waits up to a second for another write to carry it. Our first version wrote any pending checkpoint after that second, which replaced unreadable logs that the shard still needed; two tests caught it. Over 100 seeds with syncs of 150 ms, the slowest failovers were 1.42, 1.42 and 1.44 s before, and 1.28, 1.30 and 1.34 s after.
+
 ### The missing restore
 
 A backup waits for a seal, and a restore makes a collection, loads it and opens it. Each is a chain of writes to the object store, and a folder store syncs each file and then every folder above it.

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -16,7 +17,7 @@ const (
 	// DiskTimeout is how long a disk may go without completing a write that is due, whether
 	// its writes fail or hang, before it counts as failed. It is far above any healthy sync.
 	DiskTimeout = 5 * time.Second
-	// settleAfter is how long a commit index waits for a write to ride on. Its
+	// settleAfter is how long a commit index or a trim waits for a write to ride on. Its
 	// own frame then proves that the one before was synced, so that rot there
 	// is not mistaken for a torn tail.
 	settleAfter = time.Second
@@ -59,6 +60,7 @@ type disk struct {
 
 	due        bool   // something should be written now
 	checkpoint bool   // the identity or the snapshot has changed
+	trimmed    bool   // a trim has yet to be written
 	unwritten  uint64 // the first index that differs; 0 if the whole log does
 	commit     uint64 // the commit index last written
 
@@ -121,7 +123,7 @@ func (d *disk) tick(elapsed time.Duration, log *memLog) {
 	if d.synced < d.issued {
 		d.stalled += elapsed
 	}
-	if d.idle >= settleAfter && log.hard.commit > d.commit {
+	if d.idle >= settleAfter && (log.hard.commit > d.commit || d.trimmed) {
 		d.due = true
 	}
 }
@@ -155,6 +157,7 @@ func (d *disk) next(who identity, log *memLog) *Write {
 		w.batch.entries = log.entries[log.offset(d.unwritten-1):]
 	}
 	d.due, d.checkpoint, d.unwritten, d.commit = false, false, math.MaxUint64, log.hard.commit
+	d.trimmed = false
 	d.issued++
 	return w
 }
@@ -204,9 +207,11 @@ func (r *Replica) append(entries []*pb.Entry) {
 
 // Trim replaces this replica's entries up to index with the state that they
 // produced. It ignores an index that is already trimmed or not yet handed out.
+// During an election the trim waits for the next write, since a sync of its own would delay a vote.
 func (r *Replica) Trim(index uint64, snapshot []byte) {
 	if index > r.log.base.through.index && index <= r.applied.index {
 		r.log.trim(index, snapshot)
-		r.disk.due, r.disk.checkpoint = true, true
+		r.disk.checkpoint, r.disk.trimmed = true, true
+		r.disk.due = r.disk.due || r.leader != raft.None
 	}
 }
