@@ -157,12 +157,6 @@ const (
 	maxFormerRegions = 4 * maxAssignRegions
 )
 
-// formerCell is a cell that would have been near a query when its rows were placed.
-type formerCell struct {
-	Probe
-	excess float32 // by how much its squared distance exceeds that of the nearest cell at that time
-}
-
 // nearestOf is a region, and the squared distance to its nearest centroid.
 type nearestOf struct {
 	*age
@@ -199,23 +193,10 @@ func (d *searchState) withFormerCells(buf []Probe, start int, nearestCell *Probe
 	if len(d.former) == 0 {
 		return buf
 	}
-
-	slices.SortFunc(d.former, func(a, b formerCell) int { return cmp.Compare(a.excess, b.excess) })
-	positions := make(map[place]int, len(route))
-	for i, p := range route {
-		positions[place{uint32(p.Region), p.Cell}] = start + i
+	for i := range d.former {
+		d.former[i].Distance = first.Distance + d.former[i].Distance/unit
 	}
-	for _, cell := range d.former {
-		cell.Distance = first.Distance + cell.excess/unit
-		at := place{uint32(cell.Region), cell.Cell}
-		if i, routed := positions[at]; routed {
-			buf[i].Distance = min(buf[i].Distance, cell.Distance)
-		} else if len(buf)-start < 2*len(route)+maxAssignRegions {
-			positions[at], buf = len(buf), append(buf, cell.Probe)
-		}
-	}
-	slices.SortStableFunc(buf[start:], func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
-	return buf
+	return append(buf[:start], d.merger.merge(route, d.former, len(route)+maxAssignRegions)...)
 }
 
 // findFormerCells appends to d.former. The caller probes every cell whose squared distance exceeds
@@ -305,7 +286,8 @@ func (d *searchState) searchFormerRegions(square, moved, margin float32) {
 		score := d.scores[i]
 		excess := (score - min(nearest, likely)) / widening(nearest)
 		if excess <= margin || score == nearest && score <= bound {
-			d.former = append(d.former, formerCell{cell, min(excess, margin)})
+			cell.Distance = min(excess, margin)
+			d.former = append(d.former, cell)
 		}
 	}
 }

@@ -64,7 +64,10 @@ type searchState struct {
 	queue  []uint32  // see nearestRegions
 
 	// These serve withFormerCells.
-	former   []formerCell
+	// former has the cells that would have been near the query when their rows were placed. The distance of
+	// each is by how much its squared distance exceeds that of the nearest cell at that time.
+	former   []Probe
+	merger   routeMerger
 	nearests []nearestOf // of the regions opened
 	passed   []bool      // by position, the regions that one turn leaves out
 	least    []float32   // by position, the least score in each region opened

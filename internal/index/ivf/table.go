@@ -190,7 +190,7 @@ func promote(probes []Probe, cell Probe) {
 func includes(probes []Probe, cell Probe) bool { return position(probes, cell) >= 0 }
 
 func position(probes []Probe, cell Probe) int {
-	return slices.IndexFunc(probes, func(p Probe) bool { return p.Region == cell.Region && p.Cell == cell.Cell })
+	return slices.IndexFunc(probes, func(p Probe) bool { return sameCell(p, cell) })
 }
 
 // Nearest returns the cell nearest to a vector, or the first of those whose centroid
