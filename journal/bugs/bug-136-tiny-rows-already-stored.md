@@ -15,7 +15,7 @@ That of [bug 109](bug-109-tiny-rows.md), whose fix refuses such rows only when t
 
 ## Fix
 
-The index still cannot rank such rows, but the gateway now [notices](../../internal/role/gateway/exact.go) when an answer depends on them, and repeats that search as an exact one. No row under 1e-18
+The index still cannot rank such rows, but the gateway now [notices](../../internal/cluster/reader/exact.go) when an answer depends on them, and repeats that search as an exact one. No row under 1e-18
 scores more than 1e-18 times the query's length, and an ordinary row hardly ever scores so little unless it scores zero. So one such score in the answer is the sign.
 That needs no new file format, and holds however the rows came in.
 

@@ -16,7 +16,7 @@ that was committed in between was not repeated. If the gateway's next read of th
 
 ## Fix
 
-While a gateway lacks the cells of a region that its view does not mark, it [sends no tags](../../internal/role/gateway/route.go). The seal then places the rows itself. If it cannot read the region either, its own view has the mark.
+While a gateway lacks the cells of a region that its view does not mark, it [sends no tags](../../internal/cluster/reader/route.go). The seal then places the rows itself. If it cannot read the region either, its own view has the mark.
 The cells that such a gateway chooses for its copy of the unsealed rows are [not kept](../../internal/storage/growing/retag.go) for later views.
 
 ## Tests

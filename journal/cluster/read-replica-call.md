@@ -62,7 +62,7 @@ and otherwise puts its current mirrors back. Everything else in the call is plai
 - The gateway holds an interface with these two methods. A replica in the same process is the `*Replica` itself, and nothing is encoded.
 
 `Mask`, `Exclude` and `Read.Through` need the mirrors, and never travel. So counts, gets, scans, exact searches, iterators, and a search that reaches its third round are forwarded whole, in a third method, `Read`, whose body is `gateway.Query`.
-The replica's node runs today's read path for those. That path must therefore move from `role/gateway` to `cluster/`, since no role imports another. The pins, the key directory and the recall sampler go with it.
+The replica's node runs today's read path for those. Its rounds and its recall sampler are in `cluster/reader`. The held views, the pins and the key directory must follow them out of `role/gateway`, since no role imports another.
 
 ## The races
 
@@ -86,9 +86,9 @@ A gateway without leases can no longer trust its cached definition for a call th
 
 | Step | Owns | After |
 |---|---|---|
-| 1. Move the read path from `role/gateway` to `cluster/reader`, with no change of behaviour. Do it first and alone | `read`, `search`, `snapshot`, `probe`, `ceiling`, `exact`, `floor`, `lowest`, `locate`, `iterator`, `pins`, `keep`, `prefetch`, `sample`, and `heldView` | |
+| 1. `cluster/reader` already answers from one view, and `cluster/fanout` calls the query nodes. Move the holding of views below the roles too, with no change of behaviour | `gateway/{read,locate,iterator,pins,keep,prefetch}.go`, `heldView` and `keydir` | |
 | 2. Messages, tickets and the server. Run a `Host` on chosen stream nodes, and announce them in `meta.Member` | `protocol/finish.go`, `readreplica/{serve,ticket}.go`, `node/roles.go` | |
-| 3. The client: choose, batch and hedge. One search becomes a state machine whose events are replies | `cluster/reader`, `readreplica/client.go` | 1 |
+| 3. The client: choose, batch and hedge. One search becomes a state machine whose events are replies | `cluster/reader`, `readreplica/client.go` | |
 | 4. Forward writes, with their retry IDs and ages. Auto IDs and challenges move too, since they read the mirrors or need one home | `gateway/{write,autoid,challenge*}.go`, `readreplica/forward.go` | 2 |
 | 5. Forward whole reads, and have gateways without a replica stop following the logs | `gateway/{gateway,restart,ready,catalog,stuck,deletes}.go` | 1, 2 |
 | 6. The simulator already answers through `Finish`. Give it replicas apart from its gateways, and script each race above | `lab/sim`, `test/mutants` | 2 |

@@ -73,7 +73,7 @@ Two remedies were built, and neither paid at this size:
 The first saves far more visits than the commit that removed it says, which was written from a
 misread figure. It should be tried again on hundreds of nodes, where visits dominate, and there the
 tuner's reference must not leave anybody out. It was, and [has been kept](full-load.md#weak-owners). It was put back for that reason in 7c57571, and is
-[thrift.go](../../internal/role/gateway/prune.go).
+[thrift.go](../../internal/cluster/reader/prune.go).
 
 ## Faults under load
 

@@ -42,7 +42,7 @@ Three rules keep a merge right, and every extension must keep them.
 
 ### The cost
 
-`BenchmarkAnswer` in `role/gateway` times routing, one call with a canned reply, the mask and four growing shards. Old and new ran side by side on a busy machine, 120 times 1,000 searches, in four pairs.
+`BenchmarkAnswer` in `cluster/reader` times routing, one call with a canned reply, the mask and four growing shards. Old and new ran side by side on a busy machine, 120 times 1,000 searches, in four pairs.
 "After" includes the fix for [equal scores](equal-scores.md) and the [read replica's call](../cluster/read-replica-call.md).
 
 | | Before | After |
@@ -69,7 +69,7 @@ the reader takes `scanSifted`. Walking a scalar index's lists in order is a late
 
 A search iterator also needs a row's distance to be the same on every page. So it pins its snapshot, as a query iterator does, and sets `Precise`. Two nodes can still differ within `Hit.Error`, so the token
 lists the keys already returned whose distances are that close to the cursor, and the next page passes them in `Exclude`. Copies of the cursor's vector are not listed: the cursor carries their fingerprint, and their keys decide.
-The cursor only moves forward, so no row repeats, and a row that an earlier page missed is skipped. `Source.Floor` then becomes a cursor with the least key. `gateway/floor.go` goes once the index applies it while reranking,
+The cursor only moves forward, so no row repeats, and a row that an earlier page missed is skipped. `Source.Floor` then becomes a cursor with the least key. `reader/floor.go` goes once the index applies it while reranking,
 where it must not let a row below the cursor tighten its limit.
 
 ### Plain `offset` pages
@@ -121,10 +121,10 @@ Then a pure function, `read.Fuse(ranker, branches, limit)`, runs at the gateway.
 | Step | Files | After |
 |---|---|---|
 | 1. `Hit.Values`, its encoding, `NeedsAttrs`, and the extensions of `Request` and `Result` | `data/read/{read,result,partial}.go`; `offer` in `sealed/reader.go`; `take` in `growing/read.go` | |
-| 2. Ordering, cursors and the search iterator | `data/read/order.go`, `gateway/{floor,iterator}.go`, `milvus/iterator.go` | 1 |
+| 2. Ordering, cursors and the search iterator | `data/read/order.go`, `reader/floor.go`, `gateway/iterator.go`, `milvus/iterator.go` | 1 |
 | 3. Grouping | `data/read/group.go`, `sealed/grouped.go`, `milvus/group.go` | 1 |
 | 4. Facets | `data/read/facet.go`, `milvus/aggregate.go` | 1 |
-| 5. `offset` pages | `gateway/pages.go` | |
+| 5. `offset` pages | `reader/pages.go` | |
 | 6. Terms, and fusion | `data/read/{terms,fuse}.go`, and the packages of the postings | 1 |
 
 Steps 2 to 4 each add one call to `Partial.Offer` and one to `Collector.Merge`. Land those two lines first. Extend `TestAskingUntilAMergeNeedsNoMoreGivesTheAnswerOfASort` with each: it compares any division into parts, under any mask, with one sort.

@@ -19,7 +19,7 @@ The intervals enclose the float32 that `Metric.Distance` returns, so they allow 
 a step overflows they rule nothing out. A node visits its regions nearest first, keeps the kth least upper bound as its limit, and
 [reads the originals](../../internal/role/query/sealed/exact.go) of the rows whose lower bound is within it, in batches that double.
 
-The gateway [first runs an approximate search](../../internal/role/gateway/exact.go), and sends its kth distance plus 2% as the limit. It
+The gateway [first runs an approximate search](../../internal/cluster/reader/exact.go), and sends its kth distance plus 2% as the limit. It
 checks that the exact answer lies within that limit, and otherwise asks again without one, so the guess cannot make an answer wrong.
 Filtered searches skip this step, because the approximate search may test as many rows, and would have indexes built.
 

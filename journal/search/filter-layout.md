@@ -8,7 +8,7 @@ Both kept the rows in the order of their cells. The ten nearest rows that pass a
 cells, and each cell costs a centroid, a lookup table, its marks and several cache misses, for one or two rows.
 
 The earlier tests missed nothing here: the rate was measured, and reported as missed. But the only measure of it was a whole
-cluster, which takes many minutes. `TestCostOfFilters` in [internal/role/gateway](../../internal/role/gateway/filterbench_test.go) now gives the
+cluster, which takes many minutes. `TestCostOfFilters` in [internal/role/gateway](../../internal/cluster/reader/filterbench_test.go) now gives the
 cost of every filter in about three.
 
 ## The design

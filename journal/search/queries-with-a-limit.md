@@ -20,7 +20,7 @@ many rows, and from the third round sent the whole mask. More of the lowest keys
 Comparisons of the key in a filter also give a range, so an iterator's page tests the filter only on rows that may be in it. Scalar indexes are used only
 after 65,000 rows have been tested, so a query that ends sooner has none built.
 
-On the gateway, a short scan's [second round](../../internal/role/gateway/lowest.go) asks for 4,096 keys and nothing else. The attributes and vectors of the rows chosen are read
+On the gateway, a short scan's [second round](../../internal/cluster/reader/lowest.go) asks for 4,096 keys and nothing else. The attributes and vectors of the rows chosen are read
 afterwards, since a vector may cost a read from the object store. The first version of this crashed gateways in the fault scenario `every-workload-in-a-storm`,
 because an iterator's copy of its view had no schema. The unit test had used an ordinary view, and now uses that copy.
 

@@ -109,13 +109,13 @@ var bugs = []bug{
 	{9, "revoke when no gateway is ahead", simulator, in("role/stream/shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
-		in("role/gateway/read.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
+		in("cluster/reader/answer.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
 	{7, "show a sealed row that was replaced", simulator, showReplaced},
 	{7, "count growing rows that were deleted after the snapshot", simulator, in("cluster/readreplica/finish.go", "if q.Through != nil {", "if false {")},
 	{7, "show a sealed row that was replaced", "handoff-races", showReplaced},
 	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
 
-	{8, "tag a whole call by its first row", "handoff-races", in("role/gateway/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
+	{8, "tag a whole call by its first row", "handoff-races", in("cluster/reader/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
 	{8, "trust the tag of a rewritten region", "handoff-races", in("cluster/readreplica/views.go", "if found ||", "if found || true ||")},
 
 	{9, "hold elections after 2 s", "time-tick-stall", in("storage/raftlog/election.go", "electionTimeout = 500 *", "electionTimeout = 2000 *")},

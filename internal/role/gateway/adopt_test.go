@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -32,7 +33,8 @@ const largeDim, largeCells, largeRegions = 128, 150, 8000
 
 func newLargeGateway(b *testing.B) *largeGateway {
 	g := &largeGateway{store: blob.NewMemory(), view: &view.View{}, centres: make([]float32, largeCells*largeDim+largeRegions)}
-	g.collection = &collection{g: &Gateway{atlases: cellmap.NewCache(g.store)}, replica: new(readreplica.Replica)}
+	g.collection = newCollection(b)
+	g.g.atlases = cellmap.NewCache(g.store)
 	def := &catalog.Collection{}
 	def.Schema.Dim = largeDim
 	g.def.Store(def)
@@ -69,7 +71,7 @@ func (g *largeGateway) rewrite(b *testing.B, regions int) {
 		b.Fatal(err)
 	}
 	for _, old := range g.views()[1:] {
-		g.replica.DropView(old.growing)
+		g.replica.DropView(old.Growing)
 	}
 	g.held.Store(new(g.views()[:1]))
 }
@@ -93,9 +95,9 @@ func BenchmarkRefile(b *testing.B) {
 		}
 		mirror.Append(c)
 	}
-	cells := growing.NewCells(mirror, 0, g.views()[0].growing)
+	cells := growing.NewCells(mirror, 0, g.views()[0].Growing)
 	for b.ReportAllocs(); b.Loop(); {
-		cells = cells.Next(0, g.views()[0].growing)
+		cells = cells.Next(0, g.views()[0].Growing)
 	}
 }
 
@@ -111,7 +113,7 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 			if err := segment.WriteBase(t.Context(), store, region.File, &segment.Region{Centres: make([]float32, dim)}); err != nil {
 				t.Fatal(err)
 			}
-			c := newCollection(t, &fakeLogs{})
+			c := newCollection(t)
 			c.g.atlases = cellmap.NewCache(store)
 			adopt := func(metric vector.Metric, regions ...view.Region) *heldView {
 				c.def.Store(&catalog.Collection{Schema: schema.Schema{Dim: dim}, Metric: metric, Shards: make([]catalog.Shard, 1)})
@@ -124,7 +126,7 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 			change.Rows.Append(schema.Row{Vector: []float32{1, 2, 3, 4}})
 			mirror.Append(change)
 			q := readreplica.Read{Request: read.Nearest(vector.L2, change.Rows.Vectors, 1), Asked: read.Collector{Limit: 2}, ByCell: true, Cells: []schema.Tag{{Region: 1}}}
-			request := readreplica.Request{At: snapshotAt(1, mirror).Snapshot, View: adopt(vector.L2, region).id(), Reads: []readreplica.Read{q}}
+			request := readreplica.Request{At: reader.SnapshotAt(1, mirror).Snapshot, View: adopt(vector.L2, region).ID(), Reads: []readreplica.Read{q}}
 			if reply, err := c.replica.Finish(t.Context(), &request, nil); err != nil || len(reply.Outcomes[0].Hits) != 1 {
 				t.Fatalf("the row was not filed: %+v, %v", reply, err)
 			}
@@ -133,7 +135,7 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 			if next.keepRegion {
 				regions = append(regions, region)
 			}
-			adopt(next.metric, regions...).growing.Retag(schema.Tag{}, change.Rows.Vectors)
+			adopt(next.metric, regions...).Growing.Retag(schema.Tag{}, change.Rows.Vectors)
 		})
 	}
 }

@@ -11,12 +11,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
-	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/data/vector"
-	"github.com/parcelbright/tidewater/internal/index/recall"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -37,6 +34,7 @@ type collection struct {
 	g         *Gateway
 	logs      *shardclient.Follower
 	replica   *readreplica.Replica
+	reader    *reader.Reader
 	name      string
 	opened    time.Time
 	restarted bool                  // it replaces one that panicked
@@ -46,7 +44,6 @@ type collection struct {
 	lastKeyed atomic.Int64                // when it was last read by key
 	// supersededAt is when the logs were first seen to have a later epoch than def, or nil if they do not.
 	supersededAt atomic.Pointer[time.Time]
-	calibrator   recall.Calibrator
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
 	catchUp      catchUp
@@ -58,30 +55,16 @@ type collection struct {
 	backlog   backlogWatch          // Gateway.Run's own
 }
 
-// heldView is a view with what a gateway derives from it.
+// heldView is a view that the gateway can read from, and what it knows of its state.
 type heldView struct {
-	*view.View
-	metric vector.Metric
-	schema *schema.Schema
-	atlas  *cellmap.Atlas
-	// usesStore says that reads of its vectors may have to wait for the object store.
-	usesStore bool
-	// regions holds every region. Those that are routed to are also in routed,
-	// in the atlas's order, and the others in strays.
-	regions, routed, strays []fanout.Part
-	growing                 *readreplica.View // the replica's index of the rows above it
-	readers                 atomic.Int32
-	adopted                 int64        // when
-	replaced                atomic.Int64 // when the next was adopted, or 0
-	lease                   viewLease    // keepViews' own
-	givenUp                 atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
-	outdated                atomic.Bool  // the gateway has for some time been unable to adopt a newer one
-	unserved                atomic.Bool  // the last test read of it failed
-	dispensable             atomic.Bool  // it is outdated, and another gateway is up to date
-}
-
-func (v *heldView) id() readreplica.ViewID {
-	return readreplica.ViewID{Stamp: v.Stamp, Frontier: v.Frontier, Metric: v.metric}
+	*reader.Routes
+	adopted     int64        // when
+	replaced    atomic.Int64 // when the next was adopted, or 0
+	lease       viewLease    // keepViews' own
+	givenUp     atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
+	outdated    atomic.Bool  // the gateway has for some time been unable to adopt a newer one
+	unserved    atomic.Bool  // the last test read of it failed
+	dispensable atomic.Bool  // it is outdated, and another gateway is up to date
 }
 
 // views returns the views that a read may use, newest first.
@@ -110,7 +93,7 @@ func (c *collection) checkDefinition() {
 // lacks reports whether v, which may be nil, has yet to be adopted.
 func (c *collection) lacks(v *view.View) bool {
 	held := c.views()
-	return v != nil && (len(held) == 0 || held[0].View != v || held[0].metric != c.def.Load().Metric)
+	return v != nil && (len(held) == 0 || held[0].View != v || held[0].Metric != c.def.Load().Metric)
 }
 
 // adopt makes v the view that reads try first. Calls must not overlap.
@@ -139,25 +122,11 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 }
 
 func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
-	h := &heldView{View: v, metric: def.Metric, schema: &def.Schema, atlas: cells, adopted: wait.Elapsed()}
-	h.growing = c.replica.AddView(h.id(), cells, len(def.Shards))
-	h.usesStore = v.OutgrowsVectorCache(def.Schema.Dim)
-	var last []fanout.Part
+	var last *reader.Routes
 	if held := c.views(); len(held) > 0 {
-		last = held[0].regions
+		last = held[0].Routes
 	}
-	h.regions = c.g.fanout.QueryNodes.Parts(v.Regions, last)
-	if h.routed = h.regions; len(cells.Strays) > 0 {
-		h.routed = nil
-		for _, whole := range h.regions {
-			if _, stray := slices.BinarySearch(cells.Strays, whole.ID); stray {
-				h.strays = append(h.strays, whole)
-			} else {
-				h.routed = append(h.routed, whole)
-			}
-		}
-	}
-	return h
+	return &heldView{Routes: c.reader.OpenView(v, def, cells, last), adopted: wait.Elapsed()}
 }
 
 // release lets go of the views that no read is using or could fall back on, and
@@ -172,14 +141,14 @@ func (c *collection) release(budget int) int {
 		return 0
 	}
 	oldest := min(held[0].Oldest, c.oldestLocatable(held))
-	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.readers.Load() == 0 })
+	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.Readers.Load() == 0 })
 	left, bytes := limitLongReads(held, oldest, mirrors, budget)
 	c.g.metrics.evictedViews.Add(float64(len(held) - len(left)))
 	clear(held[len(left):])
 
 	for _, v := range c.views() {
 		if !slices.Contains(left, v) {
-			c.replica.DropView(v.growing)
+			c.reader.CloseView(v.Routes)
 		}
 	}
 	limit := c.replaceViews(left, oldest, mirrors)

@@ -74,13 +74,13 @@ func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
 	var held []*heldView
 	for id, c := range *g.open.Load() {
 		if views := c.views(); len(views) > 0 && slices.Contains(ids, id) {
-			views[0].readers.Add(1)
+			views[0].Readers.Add(1)
 			held = append(held, views[0])
 		}
 	}
 	return func() {
 		for _, v := range held {
-			v.readers.Add(-1)
+			v.Readers.Add(-1)
 		}
 	}
 }

@@ -24,9 +24,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/gateway/keydir"
@@ -47,9 +47,7 @@ type Gateway struct {
 	proxy       *cluster.ProxyStore
 	adoptions   chan struct{} // a semaphore
 	wake        wait.Signal   // tells Run that the catalog or a view has changed
-	samples     chan sample   // those that wait for the sampler
-	bulkyReads  *admission.Queue
-	searches    admission.SearchQueue
+	readers     *reader.Host
 	pins        pinTable
 	versions    versionHistory
 	challenges  ChallengeTable
@@ -71,11 +69,12 @@ type Gateway struct {
 func New(node cluster.Node, logReplicas int) *Gateway {
 	g := &Gateway{
 		Node: node, logReplicas: logReplicas, metrics: newMetrics(node.Metrics), replicas: readreplica.NewHost(node.Net),
-		atlases: cellmap.NewCache(node.Store), wake: wait.NewSignal(), samples: make(chan sample, maxWaitingSamples),
-		keeper:     keydir.NewKeeper(node),
-		bulkyReads: admission.NewLargeReplyQueue(), startedAt: node.State.Catalog().Version,
+		atlases: cellmap.NewCache(node.Store), wake: wait.NewSignal(),
+		keeper:    keydir.NewKeeper(node),
+		startedAt: node.State.Catalog().Version,
 	}
 	g.fanout = fanout.NewClient(node.Net, node.Panics, node.Metrics)
+	g.readers = reader.NewHost(g.fanout, node.Log, node.Metrics, g.metrics.keyedToQuery)
 	g.adoptions = make(chan struct{}, adoptionsAtOnce)
 	g.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	g.newCollections, g.newSpares = wait.NewSignal(), wait.NewSignal()

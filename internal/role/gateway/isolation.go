@@ -55,7 +55,7 @@ func (g *Gateway) unreachableCollections() (cutOff []*collection) {
 		return len(region.Owners) > 0 && !slices.ContainsFunc(region.Owners, reachable)
 	}
 	for _, c := range *g.open.Load() {
-		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].regions, lost) {
+		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].Parts, lost) {
 			cutOff = append(cutOff, c)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -158,8 +159,8 @@ func (c *collection) answerPinned(ctx context.Context, current shardclient.Snaps
 	if v == nil {
 		return Answer{}, errSnapshotGone(q.pinned, "this gateway does not have it")
 	}
-	defer v.readers.Add(-1)
-	answer, err := c.answerFrom(ctx, v, snapshotAt(q.pinned, shards...), q)
+	defer v.Readers.Add(-1)
+	answer, err := c.answerFrom(ctx, v, reader.SnapshotAt(q.pinned, shards...), q)
 	if err == nil && q.Page.Snapshot != 0 {
 		c.renewPin(q.pinned, q.Requests[0].Limit > 0 && len(answer.Results[0].Hits) == 0)
 	}
@@ -188,6 +189,6 @@ func (c *collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment)
 		mirrors = p.segments
 	}
 	p.used = now
-	p.view.readers.Add(1)
+	p.view.Readers.Add(1)
 	return p.view, mirrors
 }

@@ -121,7 +121,7 @@ func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
 			newest.givenUp.Store(true)
 		}
 		for _, v := range held {
-			if stuck || v.replacedFor() > longReadAfter && v.readers.Load() > 0 {
+			if stuck || v.replacedFor() > longReadAfter && v.Readers.Load() > 0 {
 				views[c] = append(views[c], v.View)
 			}
 		}

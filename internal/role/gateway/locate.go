@@ -10,7 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -30,12 +29,6 @@ const (
 	// locatePatience is how long a read waits for the directory before it does without.
 	locatePatience = 250 * time.Millisecond
 )
-
-// byKey reports whether only the keys that a filter lists can pass it.
-func byKey(e *filter.Expr) bool {
-	_, limited, _ := e.Keys()
-	return limited
-}
 
 // keys returns the keys that alone can pass q's filter, if it has just one filter.
 func (q Query) keys() (keys []schema.Key, limited bool) {
@@ -122,8 +115,8 @@ func (v *heldView) among(ids []view.RegionID) []fanout.Part {
 	slices.Sort(ids)
 	parts := make([]fanout.Part, 0, len(ids))
 	for _, id := range slices.Compact(ids) {
-		if i, ok := slices.BinarySearchFunc(v.regions, id, func(p fanout.Part, id view.RegionID) int { return cmp.Compare(p.ID, id) }); ok {
-			parts = append(parts, v.regions[i])
+		if i, ok := slices.BinarySearchFunc(v.Parts, id, func(p fanout.Part, id view.RegionID) int { return cmp.Compare(p.ID, id) }); ok {
+			parts = append(parts, v.Parts[i])
 		}
 	}
 	return parts

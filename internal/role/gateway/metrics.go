@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -8,8 +10,7 @@ import (
 )
 
 type metrics struct {
-	reasks, restarts, duplicates                      prometheus.Counter
-	rounds                                            prometheus.Counter
+	restarts                                          prometheus.Counter
 	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
 	pins, pinnedBytes                                 prometheus.Gauge
 	evictedViews                                      prometheus.Counter
@@ -35,10 +36,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		pinnedBytes:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_iterator_pinned_bytes", Help: "Memory that those pins hold, roughly."}),
 		evictedViews: counter("tidewater_read_evicted_views_total", "Views taken from long reads or from iterators in progress, to stay within the limits."),
 
-		reasks:     counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left."),
-		rounds:     counter("tidewater_search_extra_rounds_total", "Rounds of probing that searches needed after their first."),
-		restarts:   counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
-		duplicates: counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug."),
+		restarts: counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
 		snapshotAge: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_snapshot_age_seconds", Help: "Age of each read's snapshot when the read arrived.",
 			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},
@@ -58,4 +56,31 @@ func exportRestores(node cluster.Node) {
 		}
 		return n
 	})
+}
+
+// recallCollector exports what the samples show, for each kind of search in each collection.
+type recallCollector struct{ g *Gateway }
+
+var (
+	kindLabels = []string{"collection", "metric", "filter", "limit", "target"}
+	recallDesc = prometheus.NewDesc("tidewater_search_recall",
+		"Measured recall of recent searches, by the shape of their filter, their limit rounded down to a power of two, and the recall asked for.", kindLabels, nil)
+	nprobeDesc = prometheus.NewDesc("tidewater_search_nprobe", "Mean number of cells that those searches probed.", kindLabels, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (recallCollector) Describe(out chan<- *prometheus.Desc) {
+	out <- recallDesc
+	out <- nprobeDesc
+}
+
+// Collect implements prometheus.Collector.
+func (r recallCollector) Collect(out chan<- prometheus.Metric) {
+	for _, c := range *r.g.open.Load() {
+		for _, e := range c.reader.Estimates() {
+			labels := []string{c.name, e.Metric, e.Filter, strconv.Itoa(e.Limit), strconv.FormatFloat(float64(e.Target), 'g', -1, 32)}
+			out <- prometheus.MustNewConstMetric(recallDesc, prometheus.GaugeValue, e.Recall, labels...)
+			out <- prometheus.MustNewConstMetric(nprobeDesc, prometheus.GaugeValue, e.NProbe, labels...)
+		}
+	}
 }

@@ -143,10 +143,7 @@ func (p *pin) catchUp(mirrors []*growing.Segment) bool {
 // detach gives the pin empty segments of its own, and a copy of its view without the index of growing
 // rows. Its pages then no longer count as readers of the original, which the gateway can let go.
 func (p *pin) detach(shards int, now time.Time) {
-	v := p.view
-	p.view = &heldView{
-		View: v.View, metric: v.metric, schema: v.schema, atlas: v.atlas, regions: v.regions, routed: v.routed, strays: v.strays,
-	}
+	p.view = &heldView{Routes: p.view.Detach()}
 	p.segments = make([]*growing.Segment, shards)
 	for i := range p.segments {
 		p.segments[i] = growing.New(p.view.Frontier)

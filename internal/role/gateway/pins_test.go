@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -19,7 +20,7 @@ func putAt(at hlc.Timestamp, key int64) *growing.Change {
 }
 
 func heldAt(number view.Number, frontier hlc.Timestamp) *heldView {
-	return &heldView{View: &view.View{Number: number, Stamp: uint64(number), Frontier: frontier}}
+	return &heldView{Routes: &reader.Routes{View: &view.View{Number: number, Stamp: uint64(number), Frontier: frontier}}}
 }
 
 func TestAPinKeepsOnlyTheDeletesAfterItsSnapshot(t *testing.T) {

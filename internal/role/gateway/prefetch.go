@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
-	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // Before a count can be answered, the gateway must have indexed every unsealed key, and each query node
@@ -67,7 +66,7 @@ func (c *collection) prefetchMask(ctx context.Context) bool {
 		request := read.Count(nil)
 		request.Visibility = hidden.Visibility
 		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request})
-		for owner := range ownersOf(v.View) {
+		for _, owner := range v.Owners() {
 			calls.Go(func() { _, _ = c.g.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
 		}
 	}
@@ -75,15 +74,4 @@ func (c *collection) prefetchMask(ctx context.Context) bool {
 		mirror.IndexKeys()
 	}
 	return true
-}
-
-// ownersOf returns the query nodes that have any of a view's regions.
-func ownersOf(v *view.View) map[transport.Addr]bool {
-	nodes := map[transport.Addr]bool{}
-	for i := range v.Regions {
-		for _, owner := range v.Regions[i].Owners {
-			nodes[owner] = true
-		}
-	}
-	return nodes
 }

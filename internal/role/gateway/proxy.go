@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -42,7 +43,7 @@ func (g *Gateway) followByProxy(ctx context.Context) {
 			continue
 		}
 		// The node already reports that it cannot read the store, so failures are only tried again.
-		_ = each(ctx, len(ids)+1, adoptionsAtOnce, func(ctx context.Context, i int) error {
+		_ = admission.Each(ctx, len(ids)+1, adoptionsAtOnce, func(ctx context.Context, i int) error {
 			ctx, cancel := context.WithTimeout(ctx, proxyTimeout)
 			defer cancel()
 			if i == 0 {

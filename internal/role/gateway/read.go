@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
@@ -13,11 +12,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/index/recall"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // Query is one call's questions, all answered at one snapshot.
@@ -37,19 +35,8 @@ type Query struct {
 	pinned   hlc.Timestamp // the snapshot of a Page, once it is known
 }
 
-func (q Query) target() float64 { return cmp.Or(float64(q.Recall), recall.Default) }
-
 // Answer holds a result for each request of a Query.
-type Answer struct {
-	Results  []read.Result
-	Snapshot hlc.Timestamp
-	// Token is what a session must remember: Snapshot, or the time of a later
-	// delete that the answer honours.
-	Token hlc.Timestamp
-	// Epoch is the collection's, as of the snapshot or later. If the query was built from an
-	// older definition, the answer must be thrown away.
-	Epoch catalog.Epoch
-}
+type Answer = reader.Answer
 
 const (
 	// readPatience is how long a read keeps starting again. It outlasts the
@@ -57,10 +44,6 @@ const (
 	readPatience = 5 * time.Second
 	// The pause between attempts doubles. A new view is most often on its way already.
 	firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
-	// requestsAtOnce bounds the share of the query nodes that one call can take, unless its searches are cheap.
-	requestsAtOnce = 8
-	// filterBytesAtOnce makes a call run fewer at once if the copies of its filter would take more memory than this.
-	filterBytesAtOnce = 32 << 20
 )
 
 var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
@@ -88,13 +71,13 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	}
 	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		at := c.beginSnapshot(ctx, q)
-		if at.err != nil {
-			return Answer{}, g.explain(id, at.err)
+		at, err := reader.BeginSnapshot(ctx, c.logs, q.Freshness, q.Requests)
+		if err != nil {
+			return Answer{}, g.explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
-		if at.await(ctx) != nil {
-			return Answer{}, g.explain(id, at.err)
+		if err := at.Await(ctx); err != nil {
+			return Answer{}, g.explain(id, err)
 		}
 		if err == nil && c.logs.Check(at.Snapshot) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
@@ -164,7 +147,7 @@ func giveUp(err error) error {
 
 // answer tries the views that the gateway holds, newest first. A read by key first
 // tries just the regions that the directory names.
-func (c *collection) answer(ctx context.Context, at *snapshot, q Query) (answer Answer, err error) {
+func (c *collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (answer Answer, err error) {
 	if q.Page != nil {
 		return c.answerPinned(ctx, at.Snapshot, q)
 	}
@@ -202,105 +185,6 @@ func (c *collection) answer(ctx context.Context, at *snapshot, q Query) (answer 
 	return answer, cmp.Or(storeFailure, err)
 }
 
-func (c *collection) answerFrom(ctx context.Context, v *heldView, at *snapshot, q Query) (Answer, error) {
-	v.readers.Add(1)
-	defer v.readers.Add(-1)
-	answer := Answer{Results: make([]read.Result, len(q.Requests))}
-	searches, target := make([]search, len(q.Requests)), q.target()
-	atOnce, filterBytes := filterCopies(v.View, q.Requests)
-	size := &resultSize{reserve: q.Reserve, filters: filterBytes}
-	if filterBytes > 0 {
-		if err := size.report(); err != nil {
-			return Answer{}, err
-		}
-	}
-	run := func(ctx context.Context, i int) (err error) {
-		s := &searches[i]
-		*s = search{collection: c, view: v, snapshot: at, request: q.Requests[i], patience: q.patience, located: q.located, size: size}
-		s.request.Batch = len(searches) > 1
-		answer.Results[i], err = s.answerAbove(ctx, target)
-		size.replies.Add(-s.received)
-		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
-			return read.ErrTooLarge
-		}
-		if err != nil {
-			return err
-		}
-		return size.report()
-	}
-	if err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run); err != nil {
-		return Answer{}, err
-	}
-	answer.Snapshot = max(at.Time, v.Frontier)
-	for i := range searches {
-		answer.Token, answer.Epoch = max(answer.Token, searches[i].token), max(answer.Epoch, searches[i].epoch)
-	}
-	return answer, nil
-}
-
-// filterCopies returns how many of a call's requests may run at once, and the memory that their filter
-// then takes if it is large. It is encoded for each request, and copied for each query node that is asked.
-func filterCopies(v *view.View, requests []read.Request) (atOnce int, bytes int64) {
-	if len(requests) == 0 || !requests[0].Filter.Costly() {
-		return requestsAtOnce, 0
-	}
-	perRequest := int64(requests[0].Filter.Size()) * int64(1+len(ownersOf(v)))
-	atOnce = min(len(requests), requestsAtOnce, max(1, int(filterBytesAtOnce/perRequest)))
-	return atOnce, int64(atOnce) * perRequest
-}
-
-// resultSize adds up the memory that the searches of one Query hold.
-type resultSize struct {
-	reserve func(total int64) error // as in Query
-	filters int64                   // the encoded copies of a large filter
-	results atomic.Int64            // of the searches that have finished
-	replies atomic.Int64            // from query nodes, to those that have not
-}
-
-func (r *resultSize) report() error {
-	if r.reserve == nil {
-		return nil
-	}
-	return r.reserve(r.filters + r.results.Load() + r.replies.Load())
-}
-
-// Receive implements fanout.Caller. It accounts for replies that a search keeps while it waits for the other nodes.
-// Each node sends up to the whole limit, so together they can far exceed the result.
-func (s *search) Receive(replies [][]byte) error {
-	const uncounted = 64 << 10
-	var bytes int64
-	for _, reply := range replies {
-		bytes += int64(len(reply))
-	}
-	if s.size == nil || bytes <= max(s.received, uncounted) {
-		return nil
-	}
-	s.size.replies.Add(bytes - s.received)
-	s.received = bytes
-	return s.size.report()
-}
-
-// answer runs the search for a recall. If the index turns out to be unable to rank the rows, it makes an exact search.
-func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
-	result, err := s.planAndRun(ctx, target)
-	if err != nil || !reachesTinyRows(&s.request, result.Hits) {
-		return result, err
-	}
-	s.request.Exact = true
-	result, err = s.planAndRun(ctx, target)
-	s.request.Exact = false
-	return result, err
-}
-
-// planAndRun runs the search once it has a slot.
-func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
-	s.plan(target)
-	if s.class() == fanout.Interactive {
-		if err := s.g.searches.Acquire(ctx); err != nil {
-			return read.Result{}, err
-		}
-		s.hasSlot = true
-		defer s.ReleaseSlot()
-	}
-	return s.run(ctx)
+func (c *collection) answerFrom(ctx context.Context, v *heldView, at *reader.Snapshot, q Query) (Answer, error) {
+	return c.reader.Answer(ctx, v.Routes, at, reader.Query{Requests: q.Requests, Recall: q.Recall, Reserve: q.Reserve, Timeout: q.patience, Located: q.located})
 }

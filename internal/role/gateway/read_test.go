@@ -10,7 +10,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -24,6 +26,7 @@ import (
 // Bug 197. A read begins while the gateway holds views 3, 2 and 1. It fails in view 3, and by
 // then the gateway holds other views, and has trimmed its mirror to the oldest of them.
 func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
+	const dim = 32
 	refused := failure.NotServed.Errorf("the node does not have the view")
 	down := failure.Unavailable.Errorf("the node is down")
 	noStore := failure.Unavailable.Errorf("%w", failure.VectorsUnreadable)
@@ -42,14 +45,14 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			store, node := blob.NewMemory(), listen(t)
 			regions := []view.Region{{ID: 1, File: "base", Owners: []transport.Addr{node.Self()}}}
-			must(t, segment.WriteBase(t.Context(), store, "base", &segment.Region{Centres: make([]float32, shopDim)}))
-			cells, err := cellmap.NewCache(store).Open(t.Context(), regions, shopDim, vector.L2)
+			must(t, segment.WriteBase(t.Context(), store, "base", &segment.Region{Centres: make([]float32, dim)}))
+			cells, err := cellmap.NewCache(store).Open(t.Context(), regions, dim, vector.L2)
 			must(t, err)
-			coll := newCollection(t, &fakeLogs{})
+			coll := newCollection(t)
 			views := map[uint64]*heldView{}
 			for n := uint64(1); n <= 5; n++ {
 				v := &view.View{Number: view.Number(n), Stamp: n, Frontier: hlc.Timestamp(n), Regions: regions}
-				views[n] = coll.hold(v, &catalog.Collection{Schema: *shopSchema}, cells)
+				views[n] = coll.hold(v, &catalog.Collection{Schema: schema.Schema{Dim: dim}}, cells)
 			}
 			mirror := growing.New(0)
 			mirror.Append(&growing.Change{Time: 6})
@@ -82,8 +85,8 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 				r.Reply(codec.Marshal(&read.Result{}))
 			})
 
-			q := Query{Requests: []read.Request{{Source: read.Source{Vector: shopData.Query(0), Exact: true}, Collector: read.Collector{Limit: 10}}}}
-			_, err = coll.answer(t.Context(), snapshotAt(4, mirror), q)
+			q := Query{Requests: []read.Request{{Source: read.Source{Vector: make([]float32, dim), Exact: true}, Collector: read.Collector{Limit: 10}}}}
+			_, err = coll.answer(t.Context(), reader.SnapshotAt(4, mirror), q)
 			mu.Lock()
 			defer mu.Unlock()
 			if !errors.Is(err, c.wantErr) || !slices.Equal(slices.Compact(asked), c.wantAsked) {

@@ -73,6 +73,10 @@ func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarte
 	c := &collection{g: g, name: def.Name, opened: time.Now(), restarted: restarted}
 	c.autoIDs.refilling = make(chan struct{}, 1)
 	c.replica, c.logs = g.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
+	c.reader = g.readers.Open(c.replica, func(work string, recovered any) {
+		_ = c.abort(work, recovered)
+		c.logs.Close()
+	})
 	return c
 }
 
@@ -119,7 +123,7 @@ func (c *collection) adoptNewest(ctx context.Context, id catalog.ID) {
 
 // keepSampling measures recall until ctx ends, and starts again after a panic.
 func (g *Gateway) keepSampling(ctx context.Context) {
-	for g.Panics.Catch("", "the sampling of recall", func() { g.takeSamples(ctx) }) != nil {
+	for g.Panics.Catch("", "the sampling of recall", func() { g.readers.TakeSamples(ctx) }) != nil {
 		_ = wait.Sleep(ctx, restartPause)
 	}
 }

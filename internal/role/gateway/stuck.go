@@ -9,10 +9,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -150,7 +149,7 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 				c.proxied.Store(true)
 			}
 		}
-		_ = each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
+		_ = admission.Each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
 			if views[i].givenUp.Load() {
 				return nil
 			}
@@ -169,9 +168,8 @@ func (c *collection) testRead(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for _, v := range c.views() {
-		request := read.Scan(nil, 1)
-		request.Filter = request.Filter.Among(v.schema, []schema.Key{{}})
-		if _, err = c.g.sealedCall(v, request, fanout.Interactive, time.Time{}).Read(ctx, v.regions); !fanout.Retryable(err) {
+		err = c.reader.Test(ctx, v.Routes)
+		if !fanout.Retryable(err) {
 			break
 		}
 	}

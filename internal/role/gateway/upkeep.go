@@ -54,7 +54,7 @@ func (g *Gateway) keepReportingDamage(ctx context.Context) {
 	for wait.Sleep(ctx, damageReportInterval) == nil {
 		for id, c := range *g.open.Load() {
 			if held := c.views(); len(held) > 0 {
-				g.ReportDamage(ctx, id, held[0].atlas.Damaged)
+				g.ReportDamage(ctx, id, held[0].Atlas.Damaged)
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	for i := range parts {
-		parts[i].Tags = newest.tag(&parts[i].Rows)
+		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
 	at, skipped, err := c.logs.Write(ctx, shardclient.Write{
 		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,

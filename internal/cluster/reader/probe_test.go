@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"context"
@@ -135,9 +135,9 @@ func readFor(ctx context.Context, gateway transport.Addr, node *transport.Networ
 
 // shopper searches the shop through a gateway that has seen no search before.
 type shopper struct {
-	*collection
+	*Reader
 	t    *testing.T
-	view *heldView
+	view *Routes
 }
 
 func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vector.Metric) *shopper {
@@ -149,15 +149,15 @@ func newShopper(t *testing.T, store blob.Store, v *view.View, metric, codes vect
 func newGatewayFor(t *testing.T, store blob.Store, v *view.View, metric vector.Metric) *shopper {
 	cells, err := cellmap.NewCache(store).Open(t.Context(), v.Regions, shopDim, metric)
 	must(t, err)
-	c := newCollection(t, &fakeLogs{})
-	return &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *shopSchema, Metric: metric, Shards: make([]catalog.Shard, 1)}, cells)}
+	c, _ := newReader(t, &fakeLogs{})
+	return &shopper{c, t, c.OpenView(v, &catalog.Collection{Schema: *shopSchema, Metric: metric, Shards: make([]catalog.Shard, 1)}, cells, nil)}
 }
 
 // keys runs a search, and its sample if one is due.
 func (s *shopper) keys(request read.Request, target float64) []int64 {
 	keys := s.search(request, target)
-	if len(s.g.samples) > 0 {
-		(<-s.g.samples).take(s.t.Context())
+	if len(s.host.samples) > 0 {
+		(<-s.host.samples).take(s.t.Context())
 	}
 	return keys
 }
@@ -166,8 +166,8 @@ func (s *shopper) keys(request read.Request, target float64) []int64 {
 func (s *shopper) search(request read.Request, target float64) []int64 {
 	frontier := s.view.Frontier
 	search := search{
-		collection: s.collection, view: s.view, request: request, patience: fanout.Scan.Timeout,
-		snapshot: snapshotAt(frontier, growing.New(frontier)),
+		Reader: s.Reader, view: s.view, request: request, patience: fanout.Scan.Timeout,
+		snapshot: SnapshotAt(frontier, growing.New(frontier)),
 	}
 	result, err := search.answer(s.t.Context(), target)
 	must(s.t, err)
@@ -185,7 +185,7 @@ func (s *shopper) recall(queries uint64, where string, limit int, target float64
 	sought, found := 0, 0
 	for query := range queries {
 		request := read.Request{
-			Source:    read.Source{Metric: s.view.metric, Vector: shopData.Query(query)},
+			Source:    read.Source{Metric: s.view.Metric, Vector: shopData.Query(query)},
 			Filter:    e,
 			Collector: read.Collector{Limit: limit},
 		}

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"context"
@@ -81,12 +81,12 @@ var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
 func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer, error) {
 	request.LongRows = request.Metric == vector.IP
 	p := prober{search: s, asking: request}
-	table := s.view.atlas.Table
+	table := s.view.Atlas.Table
 	buffer := probeBuffers.Get().(*probeBuffer)
 	defer probeBuffers.Put(buffer)
 	p.distances = buffer.distances[:0]
 	ring := table.Route(request.Vector, s.nprobe, buffer.probes[:0])
-	if err := p.round(ctx, ring, append(s.view.parts(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
+	if err := p.round(ctx, ring, append(s.view.partsFor(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
 		return sealedAnswer{}, err
 	}
 	// Each route includes the cells of the last, less those of the regions completed since.
@@ -112,7 +112,7 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 		}
 		before = len(p.distances)
 		ring = table.RouteWide(request.Vector, n, p.complete, ring[:0])
-		if err := p.round(ctx, ring, p.withoutSearched(s.view.parts(ring)), true); err != nil {
+		if err := p.round(ctx, ring, p.withoutSearched(s.view.partsFor(ring)), true); err != nil {
 			return sealedAnswer{}, err
 		}
 	}
@@ -123,11 +123,11 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 func (p *prober) answerWithCopies(ctx context.Context, rounds int) (sealedAnswer, error) {
 	var repeats []ivf.Probe
 	if read.HasCopies(p.hits) {
-		repeats = p.view.atlas.Table.AppendRepeats(nil, p.lastRing)
+		repeats = p.view.Atlas.Table.AppendRepeats(nil, p.lastRing)
 	}
 	nprobe := len(p.distances) // The calibrator must not take these cells for ones that recall needed.
 	if len(repeats) > 0 {
-		if parts := p.withoutSearched(p.view.parts(repeats)); len(parts) > 0 {
+		if parts := p.withoutSearched(p.view.partsFor(repeats)); len(parts) > 0 {
 			if err := p.round(ctx, repeats, parts, false); err != nil {
 				return sealedAnswer{}, err
 			}
@@ -158,7 +158,7 @@ func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []fanout.Par
 		class.Timeout = max(class.Timeout, unindexedTimeout)
 	}
 	if len(p.distances) > 0 {
-		p.g.metrics.rounds.Inc()
+		p.host.metrics.rounds.Inc()
 	}
 	call := p.call(p.asking, class)
 	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
@@ -189,7 +189,7 @@ func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []fanout.Par
 func (p *prober) noteRing(ring []ivf.Probe) {
 	p.lastRing, p.cells = ring, slices.Grow(p.cells, len(ring))
 	for _, probe := range ring {
-		cell := p.view.atlas.Tag(probe)
+		cell := p.view.Atlas.Tag(probe)
 		if p.searched != nil {
 			if _, known := p.searched[cell]; known {
 				continue
@@ -204,7 +204,7 @@ func (p *prober) noteRing(ring []ivf.Probe) {
 }
 
 func (p *prober) noteComplete(id view.RegionID) {
-	position, cells := p.view.atlas.Locate(id)
+	position, cells := p.view.Atlas.Locate(id)
 	if cells == 0 {
 		return
 	}
@@ -264,7 +264,7 @@ func (p *prober) growth() float64 {
 		// Twice the cells that would give enough rows at the rate seen so far.
 		return min(2*float64(p.asking.Limit)/float64(len(p.hits)), recall.MaxGrowth)
 	}
-	if p.completeCells == p.view.atlas.Table.Cells() {
+	if p.completeCells == p.view.Atlas.Table.Cells() {
 		return recall.MaxGrowth // which finds nothing left to ask for, and ends the search as exhaustive
 	}
 	progress := p.progress()

@@ -1,8 +1,7 @@
-package gateway
+package reader
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -51,23 +50,4 @@ func TestOnlyCheapSearchesOfACallRunManyAtOnce(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestACallStopsAtItsFirstFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		failed := errors.New("failed")
-		err := each(t.Context(), 1000, 4, func(ctx context.Context, i int) error {
-			if i == 3 {
-				return failed
-			}
-			if i > 4 {
-				t.Errorf("request %d was started", i)
-			}
-			<-ctx.Done()
-			return ctx.Err()
-		})
-		if err != failed {
-			t.Errorf("got %v", err)
-		}
-	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"context"
@@ -17,9 +17,9 @@ import (
 
 // search answers one request from one view at one snapshot.
 type search struct {
-	*collection
-	view     *heldView
-	snapshot *snapshot
+	*Reader
+	view     *Routes
+	snapshot *Snapshot
 	request  read.Request
 	searchPlan
 
@@ -28,7 +28,7 @@ type search struct {
 	patience time.Duration // as in Query
 	deadline time.Time     // the caller's, or zero
 	located  []fanout.Part // as in Query
-	hasSlot  bool          // it holds a slot in Gateway.searches
+	hasSlot  bool          // it holds a slot in Host.searches
 	size     *resultSize   // of its Query, or nil
 	received int64         // the bytes that it has added to size.replies
 
@@ -45,10 +45,10 @@ func (s *search) run(ctx context.Context) (read.Result, error) {
 		return result, err
 	}
 	s.ReleaseSlot()
-	if err := s.g.bulkyReads.Acquire(ctx, 0); err != nil {
+	if err := s.host.bulkyReads.Acquire(ctx, 0); err != nil {
 		return read.Result{}, err
 	}
-	defer s.g.bulkyReads.Release()
+	defer s.host.bulkyReads.Release()
 	s.bulky = true
 	return s.converge(ctx)
 }
@@ -73,7 +73,7 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 			}
 			return merged.Result, err
 		}
-		s.g.metrics.reasks.Inc()
+		s.host.metrics.reasks.Inc()
 		ask = merged.Next
 		if s.gainsFromKeysOnly() {
 			s.keysOnly, ask.Limit = true, max(ask.Limit, keysOnlyAsk)
@@ -110,10 +110,10 @@ func (s *search) ask(ctx context.Context, ask read.Collector, wholeMask bool) (s
 func (s *search) askReplica(ctx context.Context, q readreplica.Read) (read.Merged, error) {
 	s.ReleaseSlot() // It is for the query nodes' work, and a barrier or a slow read's turn may take long.
 	at := s.snapshot
-	if at.await(ctx) != nil {
+	if at.Await(ctx) != nil {
 		return read.Merged{}, errNoSnapshot
 	}
-	request := readreplica.Request{At: at.Snapshot, Freshness: at.want, View: s.view.id(), Reads: []readreplica.Read{q}}
+	request := readreplica.Request{At: at.Snapshot, Freshness: at.want, View: s.view.ID(), Reads: []readreplica.Read{q}}
 	reply, err := s.replica.Finish(ctx, &request, make([]readreplica.Outcome, 0, 1))
 	if !at.Taken() {
 		at.Snapshot, at.err = reply.At, err
@@ -123,8 +123,8 @@ func (s *search) askReplica(ctx context.Context, q readreplica.Read) (read.Merge
 	}
 	outcome := &reply.Outcomes[0]
 	if outcome.Duplicates > 0 {
-		s.g.metrics.duplicates.Add(float64(outcome.Duplicates))
-		s.g.Log.Error("a row was found twice", "view", s.view.Number, "snapshot", reply.Time)
+		s.host.metrics.duplicates.Add(float64(outcome.Duplicates))
+		s.host.log.Error("a row was found twice", "view", s.view.Number, "snapshot", reply.Time)
 	}
 	s.token, s.epoch = max(s.token, outcome.Token), reply.Epoch
 	return outcome.Merged, outcome.Err
@@ -143,7 +143,7 @@ func (s *search) askSealed(ctx context.Context, request read.Request) (sealedAns
 	if s.approximate() {
 		return s.probe(ctx, request)
 	}
-	parts := s.view.regions
+	parts := s.view.Parts
 	if s.located != nil {
 		parts = s.located
 	}
@@ -162,7 +162,7 @@ func (s *search) call(request read.Request, class fanout.Class) *fanout.Call {
 	if class.Lane != fanout.Interactive.Lane {
 		s.ReleaseSlot()
 	}
-	call := s.g.sealedCall(s.view, request, class, s.deadline)
+	call := s.host.sealedCall(s.view, request, class, s.deadline)
 	call.Caller = s
 	call.CanRestart = s.patience == 0
 	return call
@@ -170,8 +170,8 @@ func (s *search) call(request read.Request, class fanout.Class) *fanout.Call {
 
 // sealedCall returns the means to put a request to the regions of a view. The deadline is the client's, or
 // zero. A node sheds a read that the object store would make miss it.
-func (g *Gateway) sealedCall(v *heldView, request read.Request, class fanout.Class, deadline time.Time) *fanout.Call {
-	s := &fanout.Call{Client: g.fanout, Kind: protocol.KindReadSealed, Class: class}
+func (h *Host) sealedCall(v *Routes, request read.Request, class fanout.Class, deadline time.Time) *fanout.Call {
+	s := &fanout.Call{Client: h.fanout, Kind: protocol.KindReadSealed, Class: class}
 	s.Encode = func(w *codec.Writer, parts []fanout.Part) {
 		m := protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request, Room: class.MaxReply}
 		if !deadline.IsZero() {
@@ -185,14 +185,14 @@ func (g *Gateway) sealedCall(v *heldView, request read.Request, class fanout.Cla
 	}
 	s.MayUseStore = request.WantVector && v.usesStore
 	if byKey(request.Filter) {
-		s.Keyed = g.metrics.keyedToQuery
+		s.Keyed = h.metrics.keyedToQuery
 	}
 	return s
 }
 
 // class says whether the search reads a few rows or all of them.
 func (s *search) class() fanout.Class {
-	few := s.approximate() || s.request.Approximate() && s.view.atlas.Table.Cells() <= smallCollection
+	few := s.approximate() || s.request.Approximate() && s.view.Atlas.Table.Cells() <= smallCollection
 	if !s.request.Filter.Costly() && !s.wantsManyVectors() && (byKey(s.request.Filter) || few && len(s.view.strays) == 0) {
 		return fanout.Interactive
 	}
@@ -212,11 +212,11 @@ func (s *search) wantsManyVectors() bool {
 	return !limited || len(keys) > quickVectors
 }
 
-// ReleaseSlot gives up the search's slot in Gateway.searches, if it has one. A search that proves
+// ReleaseSlot gives up the search's slot in Host.searches, if it has one. A search that proves
 // slow does so early, or a few hundred of them would keep every quick search waiting.
 func (s *search) ReleaseSlot() {
 	if s.hasSlot {
 		s.hasSlot = false
-		s.g.searches.Release()
+		s.host.searches.Release()
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"testing"
@@ -25,7 +25,8 @@ func TestAGetOfVectorsThatAreInTheStoreSaysSo(t *testing.T) {
 	get := read.Scan((*filter.Expr)(nil).Among(shopSchema, []schema.Key{{Int: 1}}), 1)
 	get.WantVector = true
 	for _, usesStore := range []bool{false, true} {
-		s := &search{collection: newCollection(t, nil), view: &heldView{View: &view.View{}, usesStore: usesStore}}
+		r, _ := newReader(t, nil)
+		s := &search{Reader: r, view: &Routes{View: &view.View{}, usesStore: usesStore}}
 		call := s.call(get, fanout.Interactive)
 		if call.MayUseStore != usesStore || call.Keyed == nil || call.Caller != s {
 			t.Errorf("the vectors are in the store: %t; the call is %+v", usesStore, call)

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ import (
 func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 	const limit, likeliest = 8, 1
 	for _, rowsOfLikeliest := range []int{limit, limit - 1} {
-		c := newCollection(t, nil)
+		c, _ := newReader(t, nil)
 		var parts []fanout.Part
 		ceilings := make([]chan read.Bound, 3)
 		for i := range ceilings {
@@ -37,12 +37,12 @@ func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 				}
 				r.Reply(codec.Marshal(&result))
 			})
-			owners := c.g.fanout.QueryNodes.Resolve([]transport.Addr{node.Self()})
+			owners := c.host.fanout.QueryNodes.Resolve([]transport.Addr{node.Self()})
 			parts = append(parts, fanout.Part{ID: view.RegionID(i + 1), Owners: owners, Cells: []uint32{0}, Benefit: worth})
 		}
 
 		request := read.Nearest(vector.L2, make([]float32, 1024), limit)
-		s := &search{collection: c, view: &heldView{View: &view.View{}}, request: request, patience: fanout.Scan.Timeout}
+		s := &search{Reader: c, view: &Routes{View: &view.View{}}, request: request, patience: fanout.Scan.Timeout}
 		results, err := s.askLikeliestFirst(t.Context(), s.call(request, fanout.Interactive), request, parts)
 		must(t, err)
 		if !wantsCeiling(&request) || len(results) != len(parts) {

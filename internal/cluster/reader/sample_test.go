@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	store := blob.NewMemory()
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
-	s.g.samples = make(chan sample, maxWaitingSamples)
+	s.host.samples = make(chan sample, maxWaitingSamples)
 	for query := range uint64(100) {
 		s.keys(read.Nearest(vector.L2, shopData.Query(query), 10), recall.Default)
 	}
@@ -28,8 +28,8 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	frontier := s.view.Frontier
 	for _, limit := range slices.Concat(slices.Repeat([]int{10}, 50), slices.Repeat([]int{100}, 2*maxWaitingSamples)) {
 		search := search{
-			collection: s.collection, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: fanout.Scan.Timeout,
-			snapshot: snapshotAt(frontier, growing.New(frontier)),
+			Reader: s.Reader, view: s.view, request: read.Nearest(vector.L2, shopData.Query(0), limit), patience: fanout.Scan.Timeout,
+			snapshot: SnapshotAt(frontier, growing.New(frontier)),
 		}
 		_, err := search.answer(t.Context(), recall.Default)
 		must(t, err)
@@ -39,9 +39,9 @@ func TestANewKindIsSampledThoughItAlwaysFindsTheSamplerBusy(t *testing.T) {
 	var sampler sync.WaitGroup
 	defer sampler.Wait()
 	defer stop()
-	sampler.Go(func() { s.g.takeSamples(ctx) })
+	sampler.Go(func() { s.host.TakeSamples(ctx) })
 	waittest.Until(t, "both kinds to have estimates, and the view to be released", func() bool {
-		return len(s.calibrator.Estimates()) == 2 && s.view.readers.Load() == 0
+		return len(s.calibrator.Estimates()) == 2 && s.view.Readers.Load() == 0
 	})
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"fmt"
@@ -110,8 +110,8 @@ func jitter(random *rand.Rand, vec []float32, spread float64) {
 // searchBothSides returns the hits of a search of the shop and of some growing rows.
 func (s *shopper) searchBothSides(mirror *growing.Segment, request read.Request) []read.Hit {
 	search := search{
-		collection: s.collection, view: s.view, request: request, patience: fanout.Scan.Timeout,
-		snapshot: snapshotAt(2, mirror),
+		Reader: s.Reader, view: s.view, request: request, patience: fanout.Scan.Timeout,
+		snapshot: SnapshotAt(2, mirror),
 	}
 	result, err := search.answerAbove(s.t.Context(), recall.Default)
 	must(s.t, err)

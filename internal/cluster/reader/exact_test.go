@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ func TestABoundFromAnApproximateSearchChangesNoExactAnswer(t *testing.T) {
 			}
 			newSearch := func() *search {
 				shards := []*growing.Segment{growing.New(v.Frontier)}
-				return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shards...), patience: fanout.Scan.Timeout}
+				return &search{Reader: s.Reader, view: s.view, request: request, snapshot: SnapshotAt(v.Frontier, shards...), patience: fanout.Scan.Timeout}
 			}
 			want, err := newSearch().answer(t.Context(), recall.Default)
 			must(t, err)
@@ -57,7 +57,7 @@ func TestAnExactSearchDropsABoundThatProvesTooSmall(t *testing.T) {
 	}
 	newSearch := func() *search {
 		s := newGatewayFor(t, store, v, vector.L2)
-		return &search{collection: s.collection, view: s.view, request: request, snapshot: snapshotAt(v.Frontier, shard), patience: fanout.Scan.Timeout}
+		return &search{Reader: s.Reader, view: s.view, request: request, snapshot: SnapshotAt(v.Frontier, shard), patience: fanout.Scan.Timeout}
 	}
 	nearest, err := newSearch().answer(t.Context(), recall.Default)
 	must(t, err)

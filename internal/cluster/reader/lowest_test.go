@@ -1,9 +1,8 @@
-package gateway
+package reader
 
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -18,8 +17,7 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 	store := blob.NewMemory()
 	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
 	frontier := s.view.Frontier
-	iterator := pin{view: s.view} // Its pages read a copy of the view.
-	iterator.detach(1, time.Now())
+	detached := s.view.Detach() // as an iterator's pages read it
 	// The second count is more than one round of keys can get past.
 	for _, deleted := range []int64{3000, 20_000} {
 		mirror, change := growing.New(frontier), &growing.Change{Time: frontier + 1}
@@ -30,13 +28,13 @@ func TestAScanWhoseLowestKeysWereJustDeletedReturnsWholeRows(t *testing.T) {
 		change.Rows.Append(schema.Row{Key: schema.Key{Int: replaced}, Vector: shopData.Row(0), Attrs: []byte{1}})
 		mirror.Append(change)
 		scan := search{
-			collection: s.collection, view: iterator.view, patience: fanout.Scan.Timeout,
+			Reader: s.Reader, view: detached, patience: fanout.Scan.Timeout,
 			request: read.Request{
 				Source:     read.Source{From: read.AllRows},
 				Collector:  read.Collector{Limit: 10},
 				Projection: read.Projection{WantAttrs: true, WantVector: true},
 			},
-			snapshot: snapshotAt(change.Time, mirror),
+			snapshot: SnapshotAt(change.Time, mirror),
 		}
 		result, err := scan.answer(t.Context(), recall.Default)
 		must(t, err)

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"encoding/json"
@@ -278,8 +278,8 @@ func TestCostOfFilters(t *testing.T) {
 	names := strings.Fields(*costFilters)
 	shoppers, all := make([]*shopper, len(names)), make([][]read.Request, len(names))
 	for i, name := range names {
-		c := newCollection(t, &fakeLogs{})
-		shoppers[i] = &shopper{c, t, c.hold(v, &catalog.Collection{Schema: *d.schema, Metric: d.metric}, cells)}
+		c, _ := newReader(t, &fakeLogs{})
+		shoppers[i] = &shopper{c, t, c.OpenView(v, &catalog.Collection{Schema: *d.schema, Metric: d.metric}, cells, nil)}
 		all[i] = make([]read.Request, costTimed+costWarmUps)
 		inParallel(len(all[i]), func(n int) {
 			e, err := filter.Parse(d.where(name, uint64(n)), d.schema, nil)

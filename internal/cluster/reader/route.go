@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"math"
@@ -26,23 +26,23 @@ type searchPlan struct {
 // plan decides whether the search can be approximate, and if so the size of its first round.
 func (s *search) plan(target float64) {
 	s.searchPlan = searchPlan{}
-	q, cells := &s.request, s.view.atlas.Table.Cells()
-	if !q.Approximate() || byKey(q.Filter) || q.Metric != s.view.metric {
+	q, cells := &s.request, s.view.Atlas.Table.Cells()
+	if !q.Approximate() || byKey(q.Filter) || q.Metric != s.view.Metric {
 		return
 	}
 	s.precise = target >= preciseTarget
 	if target < 1 && cells > exhaustiveCells {
-		kind := recall.Kind{Metric: q.Metric.String(), Filter: q.Filter.Shape(s.view.schema), Limit: q.Limit, Target: float32(target)}
+		kind := recall.Kind{Metric: q.Metric.String(), Filter: q.Filter.Shape(s.view.Schema), Limit: q.Limit, Target: float32(target)}
 		s.calibration = s.calibrator.Begin(kind, cells)
 		s.nprobe = s.calibration.NProbe
 	}
 }
 
 // cellsIn returns about how many cells a query node must search for some parts.
-func (v *heldView) cellsIn(parts []fanout.Part) (cells int) {
+func (v *Routes) cellsIn(parts []fanout.Part) (cells int) {
 	for i := range parts {
 		if p := &parts[i]; p.Cells == nil && p.IfCheap == 0 {
-			_, whole := v.atlas.Locate(p.ID)
+			_, whole := v.Atlas.Locate(p.ID)
 			cells += whole
 		} else {
 			cells += len(p.Cells)
@@ -54,19 +54,19 @@ func (v *heldView) cellsIn(parts []fanout.Part) (cells int) {
 // tag returns the cell for each of rows, or nil if the view has none. It is worked
 // out once, here, and travels with the write to the other gateways and the indexer.
 // It is also nil if this gateway lacks some cells, since those who have them would believe its tags.
-func (v *heldView) tag(rows *schema.Rows) []schema.Tag {
-	if v.atlas.Table.Cells() == 0 || len(v.atlas.Damaged) > 0 || rows.Len() == 0 {
+func (v *Routes) Tag(rows *schema.Rows) []schema.Tag {
+	if v.Atlas.Table.Cells() == 0 || len(v.Atlas.Damaged) > 0 || rows.Len() == 0 {
 		return nil
 	}
 	tags := make([]schema.Tag, rows.Len())
 	for i := range tags {
-		tags[i] = v.atlas.Tag(v.atlas.Table.Assign(rows.Row(i).Vector, rows.Keys[i].Hash()))
+		tags[i] = v.Atlas.Tag(v.Atlas.Table.Assign(rows.Row(i).Vector, rows.Keys[i].Hash()))
 	}
 	return tags
 }
 
 // parts groups probes by region.
-func (v *heldView) parts(probes []ivf.Probe) []fanout.Part {
+func (v *Routes) partsFor(probes []ivf.Probe) []fanout.Part {
 	type group struct{ region, cells int32 }
 	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
 	var hints [1024]uint16 // where a region's group may be, plus one

@@ -1,12 +1,9 @@
-package gateway
+package reader
 
 import (
 	"context"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -41,19 +38,19 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 		return
 	}
 	// The common kinds can keep the sampler busy, so the rest of the queue is kept for urgent samples.
-	waiting := len(s.g.samples)
-	if waiting == cap(s.g.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
+	waiting := len(s.host.samples)
+	if waiting == cap(s.host.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
 		return
 	}
-	reference := &search{collection: s.collection, view: s.view, snapshot: s.snapshot, request: s.request}
+	reference := &search{Reader: s.Reader, view: s.view, snapshot: s.snapshot, request: s.request}
 	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true}
 	reference.request.Vector = slices.Clone(s.request.Vector)
-	s.view.readers.Add(1)
+	s.view.Readers.Add(1)
 	select {
-	case s.g.samples <- sample{reference, slices.Clone(hits)}:
+	case s.host.samples <- sample{reference, slices.Clone(hits)}:
 		s.calibration.BeginSample(now)
 	default:
-		s.view.readers.Add(-1)
+		s.view.Readers.Add(-1)
 	}
 }
 
@@ -64,13 +61,13 @@ type sample struct {
 }
 
 // takeSamples checks one answer at a time, until ctx ends.
-func (g *Gateway) takeSamples(ctx context.Context) {
+func (h *Host) TakeSamples(ctx context.Context) {
 	for {
 		select {
-		case next := <-g.samples:
+		case next := <-h.samples:
 			next.take(ctx)
 			v := next.reference.view
-			_ = wait.Sleep(ctx, time.Duration(v.atlas.Table.Cells()*vector.Breadth(v.schema.Dim))*restPerCell)
+			_ = wait.Sleep(ctx, time.Duration(v.Atlas.Table.Cells()*vector.Breadth(v.Schema.Dim))*restPerCell)
 		case <-ctx.Done():
 			return
 		}
@@ -79,8 +76,8 @@ func (g *Gateway) takeSamples(ctx context.Context) {
 
 func (x sample) take(ctx context.Context) {
 	s, limit := x.reference, x.reference.request.Limit
-	defer s.view.readers.Add(-1)
-	defer s.recoverPanic("the sampling of recall", nil)
+	defer s.view.Readers.Add(-1)
+	defer s.recoverPanic("the sampling of recall")
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 
@@ -118,31 +115,4 @@ func missed(hits, truth []read.Hit, limit int) float64 {
 		}
 	}
 	return float64(max(lacking, 0)) / float64(wanted)
-}
-
-// recallCollector exports what the samples show, for each kind of search in each collection.
-type recallCollector struct{ g *Gateway }
-
-var (
-	kindLabels = []string{"collection", "metric", "filter", "limit", "target"}
-	recallDesc = prometheus.NewDesc("tidewater_search_recall",
-		"Measured recall of recent searches, by the shape of their filter, their limit rounded down to a power of two, and the recall asked for.", kindLabels, nil)
-	nprobeDesc = prometheus.NewDesc("tidewater_search_nprobe", "Mean number of cells that those searches probed.", kindLabels, nil)
-)
-
-// Describe implements prometheus.Collector.
-func (recallCollector) Describe(out chan<- *prometheus.Desc) {
-	out <- recallDesc
-	out <- nprobeDesc
-}
-
-// Collect implements prometheus.Collector.
-func (r recallCollector) Collect(out chan<- prometheus.Metric) {
-	for _, c := range *r.g.open.Load() {
-		for _, e := range c.calibrator.Estimates() {
-			labels := []string{c.name, e.Metric, e.Filter, strconv.Itoa(e.Limit), strconv.FormatFloat(float64(e.Target), 'g', -1, 32)}
-			out <- prometheus.MustNewConstMetric(recallDesc, prometheus.GaugeValue, e.Recall, labels...)
-			out <- prometheus.MustNewConstMetric(nprobeDesc, prometheus.GaugeValue, e.NProbe, labels...)
-		}
-	}
 }

@@ -1,14 +1,16 @@
-package gateway
+package reader
 
 import (
 	"context"
+	"log/slog"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -17,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/recall"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
@@ -28,19 +31,16 @@ func TestOnlyOneApproximateSearchStartsBeforeItsSnapshot(t *testing.T) {
 	where, err := filter.Parse("id > 0", shopSchema, nil)
 	must(t, err)
 	for name, c := range map[string]struct {
-		level    shardclient.Level
 		requests []read.Request
 		want     bool
 	}{
-		"plain":         {shardclient.Strong, []read.Request{{}}, true},
-		"bounded":       {shardclient.Bounded, []read.Request{{}}, true},
-		"two vectors":   {shardclient.Strong, []read.Request{{}, {}}, false},
-		"exact":         {shardclient.Strong, []read.Request{{Source: read.Source{Exact: true}}}, false},
-		"filtered":      {shardclient.Strong, []read.Request{{Filter: where}}, true},
-		"above a floor": {shardclient.Strong, []read.Request{{Source: read.Source{Floor: read.Bound{Set: true}}}}, false},
+		"plain":         {[]read.Request{{}}, true},
+		"two vectors":   {[]read.Request{{}, {}}, false},
+		"exact":         {[]read.Request{{Source: read.Source{Exact: true}}}, false},
+		"filtered":      {[]read.Request{{Filter: where}}, true},
+		"above a floor": {[]read.Request{{Source: read.Source{Floor: read.Bound{Set: true}}}}, false},
 	} {
-		q := Query{Freshness: shardclient.Freshness{Level: c.level}, Requests: c.requests}
-		if got := q.isLoneSearch(); got != c.want {
+		if got := isLoneSearch(c.requests); got != c.want {
 			t.Errorf("%s: starts early: %v", name, got)
 		}
 	}
@@ -64,19 +64,20 @@ func (l *fakeLogs) Acquire(context.Context, shardclient.Freshness) (shardclient.
 
 func (*fakeLogs) Epoch() catalog.Epoch { return 7 }
 
-// newCollection returns a collection with no views, on a gateway of its own.
-func newCollection(t testing.TB, logs readreplica.Logs) *collection {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil), samples: make(chan sample, 1)}
-	g.fanout = fanout.NewClient(g.Net, nil, nil)
-	return &collection{g: g, replica: readreplica.NewHost(g.Net).Attach(logs)}
+// newReader returns a reader on a host of its own, and that host's network.
+func newReader(t testing.TB, logs readreplica.Logs) (*Reader, *transport.Network) {
+	net := listen(t)
+	host := NewHost(fanout.NewClient(net, nil, nil), slog.Default(), nil, prometheus.NewCounter(prometheus.CounterOpts{}))
+	host.samples = make(chan sample, 1)
+	return host.Open(readreplica.NewHost(net).Attach(logs), func(_ string, recovered any) { panic(recovered) }), net
 }
 
 // earlyShop is one search of the shop.
 type earlyShop struct {
-	*collection
+	*Reader
 	logs  fakeLogs
 	def   *catalog.Collection
-	view  *heldView
+	view  *Routes
 	query Query
 }
 
@@ -88,34 +89,33 @@ func newEarlyShop(t *testing.T) *earlyShop {
 	must(t, err)
 	s := &earlyShop{
 		def:   &catalog.Collection{Schema: *shopSchema, Shards: make([]catalog.Shard, 1)},
-		query: Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, patience: fanout.Scan.Timeout},
+		query: Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}, Timeout: fanout.Scan.Timeout},
 	}
-	s.collection = newCollection(t, &s.logs)
-	s.view = s.hold(v, s.def, cells)
-	s.held.Store(&[]*heldView{s.view})
+	s.Reader, _ = newReader(t, &s.logs)
+	s.view = s.OpenView(v, s.def, cells, nil)
 	return s
 }
 
 // afterTakedown returns a snapshot at the view's frontier, after which some rows were taken down.
-func (s *earlyShop) afterTakedown(rows ...read.Hit) *snapshot {
+func (s *earlyShop) afterTakedown(rows ...read.Hit) *Snapshot {
 	mirror, takedown := growing.New(s.view.Frontier), &growing.Change{Time: s.view.Frontier + 1}
 	for _, hit := range rows {
 		takedown.Deletes = append(takedown.Deletes, hit.Key)
 	}
 	mirror.Append(takedown)
-	return snapshotAt(s.view.Frontier, mirror)
+	return SnapshotAt(s.view.Frontier, mirror)
 }
 
 // search answers the query. If late is set, it learns its snapshot only from the replica's first reply.
-func (s *earlyShop) search(t *testing.T, at *snapshot, late bool) Answer {
+func (s *earlyShop) search(t *testing.T, at *Snapshot, late bool) Answer {
 	s.calibrator = recall.Calibrator{} // so that every search probes the same cells
 	if late {
-		s.logs, at = fakeLogs{at: at.Snapshot}, &snapshot{}
+		s.logs, at = fakeLogs{at: at.Snapshot}, &Snapshot{}
 	}
-	answer, err := s.answer(t.Context(), at, s.query)
+	answer, err := s.Answer(t.Context(), s.view, at, s.query)
 	must(t, err)
-	if late && s.logs.acquired != 1 || s.g.searches.Running() != 0 || answer.Epoch != s.logs.Epoch() {
-		t.Errorf("it took %d snapshots, kept %d slots and reported epoch %d", s.logs.acquired, s.g.searches.Running(), answer.Epoch)
+	if late && s.logs.acquired != 1 || s.host.searches.Running() != 0 || answer.Epoch != s.logs.Epoch() {
+		t.Errorf("it took %d snapshots, kept %d slots and reported epoch %d", s.logs.acquired, s.host.searches.Running(), answer.Epoch)
 	}
 	return answer
 }
@@ -149,9 +149,8 @@ func testLateSnapshot(t *testing.T, s *earlyShop) {
 	})
 	t.Run("fails if there is none, and tries no other view", func(t *testing.T) {
 		s.logs = fakeLogs{err: failure.Unavailable.Errorf("a shard has no majority")}
-		s.held.Store(&[]*heldView{s.view, s.view})
-		at := &snapshot{}
-		if _, err := s.answer(t.Context(), at, s.query); err == nil || at.err != s.logs.err || s.logs.acquired != 1 {
+		at := &Snapshot{}
+		if _, err := s.Answer(t.Context(), s.view, at, s.query); err == nil || fanout.Retryable(err) || at.err != s.logs.err || s.logs.acquired != 1 {
 			t.Errorf("got %v and %v, after %d tries", err, at.err, s.logs.acquired)
 		}
 	})
@@ -162,12 +161,12 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 	sealedHits := s.search(t, s.afterTakedown(), false).Results[0].Hits
 	older, query := s.view, s.query.Requests[0].Vector
 	// The newer view has no regions, so any sealed row in an answer comes from the older one.
-	newer := s.hold(&view.View{Number: older.Number + 1, Frontier: older.Frontier + 3}, &catalog.Collection{Schema: *shopSchema}, &cellmap.Atlas{Table: older.atlas.Table})
-	newer.metric = vector.IP // It is searched whole, as after a change of metric.
+	newer := s.OpenView(&view.View{Number: older.Number + 1, Frontier: older.Frontier + 3}, &catalog.Collection{Schema: *shopSchema}, &cellmap.Atlas{Table: older.Atlas.Table}, nil)
+	newer.Metric = vector.IP // It is searched whole, as after a change of metric.
 	added, replaced, deleted, takenDown := schema.Key{Int: -1}, sealedHits[0].Key, sealedHits[1].Key, sealedHits[2].Key
 
 	// answer begins a search in the older view. The writes and the newer view arrive during its barrier.
-	answer := func(t *testing.T, floor hlc.Timestamp, held ...*heldView) Answer {
+	answer := func(t *testing.T, floor hlc.Timestamp, held ...*Routes) Answer {
 		mirror := growing.New(older.Frontier)
 		write := func(after hlc.Timestamp, key schema.Key, vec []float32) {
 			change := &growing.Change{Time: older.Frontier + after}
@@ -183,17 +182,15 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 		write(4, added, query)
 		write(5, takenDown, nil)
 		mirror.Trim(floor)
-		s.held.Store(&[]*heldView{older})
-		s.logs = fakeLogs{at: snapshotAt(older.Frontier+4, mirror).Snapshot, meanwhile: func() {
-			s.held.Store(&held)
+		s.logs = fakeLogs{at: SnapshotAt(older.Frontier+4, mirror).Snapshot, meanwhile: func() {
 			if !slices.Contains(held, older) {
-				s.replica.DropView(older.growing)
+				s.CloseView(older)
 			}
 		}}
-		at := &snapshot{}
-		got, err := s.answer(t.Context(), at, s.query)
-		if fanout.Retryable(err) { // as Read does
-			got, err = s.answer(t.Context(), at, s.query)
+		at := &Snapshot{}
+		got, err := s.Answer(t.Context(), older, at, s.query)
+		if fanout.Retryable(err) { // as a gateway does
+			got, err = s.Answer(t.Context(), newer, at, s.query)
 		}
 		must(t, err)
 		return got
@@ -212,10 +209,10 @@ func TestAnEarlyAnswerOutlivesItsView(t *testing.T) {
 	for _, c := range []struct {
 		name  string
 		floor hlc.Timestamp
-		held  []*heldView
+		held  []*Routes
 	}{
-		{"unless those writes have been trimmed", newer.Frontier, []*heldView{newer, older}},
-		{"unless the view has been released", older.Frontier, []*heldView{newer}},
+		{"unless those writes have been trimmed", newer.Frontier, []*Routes{newer, older}},
+		{"unless the view has been released", older.Frontier, []*Routes{newer}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			hits := answer(t, c.floor, c.held...).Results[0].Hits

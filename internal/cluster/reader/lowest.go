@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"context"
@@ -39,7 +39,7 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 		return nil
 	}
 	request := s.request
-	request.Filter, request.Collector = request.Filter.Among(s.view.schema, keys), read.Collector{Limit: len(keys)}
+	request.Filter, request.Collector = request.Filter.Among(s.view.Schema, keys), read.Collector{Limit: len(keys)}
 	found, err := s.askSealed(ctx, request)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"testing"
@@ -30,8 +30,8 @@ func BenchmarkAnswer(b *testing.B) {
 		b.Fatal(err)
 	}
 	logs := &fakeLogs{}
-	c := newCollection(b, logs)
-	c.g.samples = nil
+	c, net := newReader(b, logs)
+	c.host.samples = nil
 	var sealed read.Result
 	for n := range 13 {
 		hit := read.Hit{Row: schema.Row{Key: schema.Key{Int: int64(-1 - n)}}, Distance: float32(n+1) / 100, Residual: 0.01}
@@ -39,14 +39,13 @@ func BenchmarkAnswer(b *testing.B) {
 		sealed.Hits = append(sealed.Hits, hit)
 	}
 	reply := codec.Marshal(&sealed)
-	c.g.Net.Handle(protocol.KindReadSealed, func(r transport.Request) { r.Reply(reply) })
-	v := &view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "base", Owners: []transport.Addr{c.g.Net.Self()}}}}
+	net.Handle(protocol.KindReadSealed, func(r transport.Request) { r.Reply(reply) })
+	v := &view.View{Frontier: 1, Regions: []view.Region{{ID: 1, File: "base", Owners: []transport.Addr{net.Self()}}}}
 	atlas, err := cellmap.NewCache(store).Open(b.Context(), v.Regions, shopDim, vector.L2)
 	if err != nil {
 		b.Fatal(err)
 	}
-	held := c.hold(v, &catalog.Collection{Schema: *shopSchema, Shards: make([]catalog.Shard, shards)}, atlas)
-	c.held.Store(&[]*heldView{held})
+	held := c.OpenView(v, &catalog.Collection{Schema: *shopSchema, Shards: make([]catalog.Shard, shards)}, atlas, nil)
 	at := shardclient.Snapshot{Time: 2}
 	for shard := range shards {
 		mirror, change := growing.New(1), &growing.Change{Time: 2}
@@ -60,7 +59,7 @@ func BenchmarkAnswer(b *testing.B) {
 	q := Query{Requests: []read.Request{read.Nearest(vector.L2, shopData.Query(0), 10)}}
 	b.ReportAllocs()
 	for b.Loop() {
-		if answer, err := c.answer(b.Context(), &snapshot{}, q); err != nil || len(answer.Results[0].Hits) != 10 {
+		if answer, err := c.Answer(b.Context(), held, &Snapshot{}, q); err != nil || len(answer.Results[0].Hits) != 10 {
 			b.Fatal(answer, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package gateway
+package reader
 
 import (
 	"math/rand/v2"
@@ -42,7 +42,7 @@ func TestOnlyAShareOfUnlikelyCellsIsWeak(t *testing.T) {
 // Under IP the cell that a row goes to is often far down the list of its own vector's.
 func TestTheOwnerOfARowIsNeverLeftOutOfASearchForIt(t *testing.T) {
 	const regions, cells, rows = 100, 20, 200
-	held, pieces := &heldView{}, make([]*ivf.RegionCentroids, regions)
+	held, pieces := &Routes{}, make([]*ivf.RegionCentroids, regions)
 	for r := range pieces {
 		var centres []float32
 		for n := range cells {
@@ -55,7 +55,7 @@ func TestTheOwnerOfARowIsNeverLeftOutOfASearchForIt(t *testing.T) {
 		for n := range uint64(rows) {
 			row := shopData.AppendRow(nil, n)
 			home := table.Nearest(row)
-			if !slices.ContainsFunc(held.parts(table.Route(row, 32, nil)), func(p fanout.Part) bool {
+			if !slices.ContainsFunc(held.partsFor(table.Route(row, 32, nil)), func(p fanout.Part) bool {
 				return int(p.ID) == home.Region && slices.Contains(p.Cells, home.Cell) && !leftOut(p)
 			}) {
 				missed++
