@@ -103,7 +103,8 @@ func Of(ctx context.Context) SDK {
 // An SDK that never calls Connect looks the same. HTTP clients do not resend a POST.
 func isUnmarkedStub(ctx context.Context) bool {
 	_, isGRPC := grpc.Method(ctx)
-	return isGRPC && header(ctx, firstattempt.Header) != "true"
+	// One with an identifier is AsyncMilvusClient, which is known not to resend a delete.
+	return isGRPC && header(ctx, "identifier") == "" && header(ctx, firstattempt.Header) != "true"
 }
 
 // IsPython reports whether a call comes from either of pymilvus's clients.
