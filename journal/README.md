@@ -65,6 +65,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Cheaper searches of wide vectors, and of many rows](search/wide-searches.md)
 - [Why the log stalled during seals, compaction and trims](log/log-stalls.md)
 - [Synthetic rows with the spectrum of real embeddings](search/real-spectrum.md)
+- [Short codes on principal axes, and one table for a query](search/principal-axes.md)
+- [Second cells, batched routing and cheaper samples: measured, not built](search/next-steps-for-search.md)
 - [What probing lineages costs](search/cost-of-lineages.md)
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
