@@ -217,3 +217,22 @@ func TestATightCellFarFromTheOriginStillRulesRowsOut(t *testing.T) {
 		}
 	}
 }
+
+// Copies of one vector that fill the sample give axes whose measured error is almost zero.
+func TestAxesLearntFromCopiesStillServeOtherRows(t *testing.T) {
+	for _, dim := range []int{8, 128, wideFrom} {
+		rows := around(rand.New(rand.NewPCG(1, 2)), 1050, make([]float32, dim), 1)
+		trainer := new(Trainer)
+		teach(trainer, rows[:1], firstSample)
+		changed := trainer.Train(t.Context())
+		for _, metric := range metrics {
+			w := newWorld(t, metric, rows[50:])
+			if changed {
+				w.recode(t, trainer)
+			}
+			if recall, _ := w.measure(t, rows[:50], 10); recall < 0.98 {
+				t.Errorf("%v, %d dimensions: recall is %.3f", metric, dim, recall)
+			}
+		}
+	}
+}

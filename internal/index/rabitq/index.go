@@ -62,6 +62,7 @@ type Index struct {
 type cell struct {
 	rows, count atomic.Int32
 	misfits     atomic.Int32        // rows that the axes suit badly; see misfitShare
+	widening    atomic.Uint32       // the bits of a float32; see widenBelow
 	first       atomic.Pointer[run] // of count runs, in an array whose length is the next power of two
 	// These are set before the first row is counted, and never change. Each saves a probe a
 	// visit to another page, which in a virtual machine costs more than the cache miss does.

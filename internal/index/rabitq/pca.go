@@ -21,6 +21,9 @@ const (
 	powerIterations = 5
 	// A code has the fewest bits that bring its error down to targetError, as a share of the product of two lengths.
 	targetError = 0.043
+	// No code is trusted to err by less than leastError over the square root of the width, which is 40% of
+	// what plain signs do. A sample that is mostly copies of one vector would suggest no error at all.
+	leastError = 0.3
 	// trainedSigmas is below plainSigmas because the estimates of true neighbours lean low: they agree
 	// with the query more on the principal axes than on the rest.
 	trainedSigmas = 1.7
@@ -227,7 +230,7 @@ func (s *spectrum) measure(a *axes, residuals [][]float32) (deviation, captured 
 		captured += product
 	}
 	n := float32(len(residuals))
-	return sqrt(sum / n), captured / n
+	return max(sqrt(sum/n), leastError*captured/n/sqrt(float32(a.width))), captured / n
 }
 
 // errorOn returns the mean standard error of the codes of some residuals of unit length.

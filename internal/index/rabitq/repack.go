@@ -69,6 +69,7 @@ func (x *Index) copyCell(c int, old *Index, keep func(row uint32) bool) {
 	to.square, to.local = from.square, from.local
 	if x.axes == old.axes {
 		to.misfits.Store(from.misfits.Load())
+		to.widening.Store(from.widening.Load())
 	}
 	runs := from.runs()
 	for n := range rows {

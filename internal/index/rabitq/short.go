@@ -1,6 +1,8 @@
 package rabitq
 
 import (
+	"math"
+
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
@@ -27,6 +29,9 @@ const (
 	// A row is a misfit if the axes capture less than misfitShare of what they usually do. The errors of such
 	// rows are not those that were measured, so a cell is scanned thoroughly if over one row in misfitsIn is one.
 	misfitShare, misfitsIn = 0.6, 16
+	// If the axes capture less than widenBelow of that from a cell's worst row, its bounds widen in inverse
+	// proportion. So a cell that the axes cannot describe at all has every row reranked.
+	widenBelow = 0.4
 )
 
 // setShortCode derives a row's short code from its record, and stores it in a lane of a block.
@@ -42,8 +47,8 @@ func (x *Index) setShortCode(cell int, r *record, block []byte, lane int) {
 	// An extended code is a little longer than its residual, and scaling to the latter would bias the estimate.
 	length := sqrt(kernel.Dot(x.residual, x.residual))
 	captured := x.coder.encode(x.axes, x.residual, length)
-	if length > 0 && captured < misfitShare*x.axes.captured {
-		x.cells[cell].misfits.Add(1)
+	if length > 0 {
+		x.cells[cell].noteFit(captured / x.axes.captured)
 	}
 	scale := kernel.RoundScale(length / captured)
 	var shift float32 // c·d
@@ -59,6 +64,15 @@ func (x *Index) setShortCode(cell int, r *record, block []byte, lane int) {
 		bias = kernel.Dot(x.residual, x.centroid(cell)) - shift
 	}
 	kernel.SetBlock(block, lane, x.coder.signs, bias, scale)
+}
+
+// noteFit is told how much the axes capture of a new row, as a share of what they usually do.
+func (c *cell) noteFit(share float32) {
+	if share >= misfitShare {
+		return
+	}
+	c.misfits.Add(1)
+	c.widening.Store(max(c.widening.Load(), math.Float32bits(widenBelow/share))) // Positive floats sort as their bits do.
 }
 
 // lookupTable holds a vector's product with every four bits of a short code.
@@ -130,6 +144,7 @@ func (s *Searcher) aim(p *probe) {
 	if sc.thorough || misfitsIn*int(p.cell.misfits.Load()) > p.rows {
 		sigmas = thoroughSigmas
 	}
+	sigmas *= max(1, math.Float32frombits(p.cell.widening.Load()))
 	sc.table = s.tableFor(p, along)
 	noise := tableMargin * sc.table.noise
 	sc.estimate.Slope = -weight * sc.table.unit
