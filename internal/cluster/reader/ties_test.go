@@ -138,6 +138,9 @@ func TestRowsWithEqualScoresAreOrderedByKeyAtEveryLimit(t *testing.T) {
 					continue
 				}
 				t.Run(fmt.Sprintf("%s/%v/cache=%t", name, metric, vectorCache != 0), func(t *testing.T) {
+					if testing.Short() && shop.sealed > ordinaryRows && (metric != vector.L2 || vectorCache == 0) {
+						t.Skip("one variant of each large shop is enough for the race detector")
+					}
 					t.Parallel()
 					shop.check(t, metric, vectorCache)
 				})
