@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -30,7 +31,7 @@ func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error
 	if g.counts["answers"]%countEvery == 0 {
 		hidden := replica.Exclude(readreplica.NewMask(at, v.Frontier))
 		defer hidden.Release()
-		reads = append(reads, sealed.count(hidden))
+		reads = append(reads, sealed.count(hidden, at.Shards, v.Frontier))
 	}
 	reply, err := replica.Finish(context.Background(), &readreplica.Request{
 		At: at, View: readreplica.ViewID{Stamp: v.Stamp, Frontier: v.Frontier},
@@ -83,10 +84,25 @@ func (g *gatewayNode) list(v *view.View) readreplica.Read {
 }
 
 // count is like list, for a count of r under the whole mask.
-func (r rows) count(hidden readreplica.Exclusion) readreplica.Read {
+func (r rows) count(hidden readreplica.Exclusion, mirrors []*growing.Segment, frontier hlc.Timestamp) readreplica.Read {
 	request, visible := read.Count(nil), maps.Clone(r)
-	for _, key := range hidden.Exclude {
-		delete(visible, key)
+	hide := func(keys []schema.Key) {
+		for _, key := range keys {
+			delete(visible, key)
+		}
+	}
+	hide(hidden.Exclude)
+	// A large mask is only named, and a query node fetches its keys from the mirrors.
+	for _, named := range hidden.Masked {
+		i := slices.IndexFunc(mirrors, func(mirror *growing.Segment) bool { return mirror.ID() == named.Mirror })
+		for _, c := range mirrors[i].Since(frontier) {
+			if c.Time <= named.Through {
+				hide(c.Deletes)
+			}
+			if c.Time <= min(named.Snapshot, named.Through) {
+				hide(c.Rows.Keys)
+			}
+		}
 	}
 	return readreplica.Read{Request: request, Asked: request.FirstAsk(), Sealed: []read.Result{{Count: int64(len(visible))}}, Through: hidden.Through}
 }
