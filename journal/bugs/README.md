@@ -234,6 +234,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter misses a retry that ends within 200 ms | partly fixed |
 | [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | fixed |
 | [292](bug-292-axes-learnt-from-copies.md) | Axes learnt from copies of one vector lose other rows' neighbours | fixed |
+| [299](bug-299-principal-axes-lose-recall.md) | Short codes on principal axes lose neighbours that match off those axes | fixed |
 | [197](bug-197-read-falls-back-on-a-released-view.md) | A slow read fell back on a view that its gateway had released, and was refused | fixed |
 | [198](bug-198-no-service-on-saturated-cores.md) | With very small seals on saturated cores, sealing falls behind the writes and every call slows | fixed |
 | [199](bug-199-node-strong-search.md) | A Node search that named Strong by its enum was served at the collection's level | fixed |

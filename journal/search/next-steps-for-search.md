@@ -1,6 +1,6 @@
 # Second cells, batched routing and cheaper samples: measured, not built
 
-These follow [the principal axes](principal-axes.md). The shares are of all processor time, in one profile of 1.5M × 128 at 3,000 queries a second with deletes equal to inserts, which cost 760 µs a query.
+These follow [the principal axes](principal-axes.md). The shares are of all processor time, in one profile, with those axes, of 1.5M × 128 at 3,000 queries a second with deletes equal to inserts, which cost 760 µs a query.
 
 | Stage | Share |
 |---|---|
@@ -9,6 +9,10 @@ These follow [the principal axes](principal-axes.md). The shares are of all proc
 | Tagging new rows | 2.7% |
 | Growing rows | 2.1% |
 | Recall samples, partly within the first line | 2.3% |
+
+## Making the axes safe
+
+See [bug 299](../bugs/bug-299-principal-axes-lose-recall.md#what-would-make-them-safe). Any routing on leading axes, below, has the same weakness.
 
 ## Second cells
 

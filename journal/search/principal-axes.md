@@ -1,6 +1,7 @@
 # Short codes on principal axes, and one table for a query
 
-This supersedes the short code of [short-codes.md](short-codes.md), and the half of the signs in [wide-searches.md](wide-searches.md).
+**One table for a query is in use. The principal axes are not:** they lost recall on some data ([bug 299](../bugs/bug-299-principal-axes-lose-recall.md)).
+Query nodes scan plain signs, which are the untrained case of the same code. `searchbench -axes` still trains axes, and commit 01d786c shows how a query node trained and adopted them.
 
 ## The problem
 
@@ -51,7 +52,10 @@ Times on the shared machine varied twofold between cores, so they are left for a
 
 ## Recall and costs
 
-Counts and recall repeat, apart from which rows the trainer happens to sample.
+With plain signs and one table, recall and reranks are as they were: 0.9554 and 121 on the usual wide rows, 0.9534 and 361 on text, and 0.9596 and 192 on mpnet under L2, against 0.9590 and 200.
+A row takes 172 bytes at 128 dimensions and 390 at 768, against 169 and 346. Scanning a third of a wide row's signs, not half, would save 16 bytes, but took text from 361 reranks to 873.
+
+The rest of this section is with trained axes. Counts and recall repeat, apart from which rows the trainer happens to sample.
 
 | Data | Recall: before, after | Reranks | Bytes a row |
 |---|---|---|---|
@@ -71,11 +75,12 @@ and all 317 new rows were found. Neither run was long enough to compact.
 - We calculated that 128 bits on axes would be no better than 128 signs on the usual rows. They pass a quarter as many rows. The calculation gave every axis the same bits, and ignored that a true neighbour agrees with the query most on the leading axes.
 - A three-bit code is 2% longer than its residual. Scaling the short code to the residual's length biased every estimate, and recall at 4,096 dimensions fell to 0.943. An old test caught it.
 - We expected a large scale to be enough for rows that have drifted to another subspace. Under IP their recall was 0.944. A cell with many such rows is now scanned with a wider bound.
+- **We judged recall only on five data sets and the marketplace workload, and it held on all of them.** A review then tried other shapes of rows and queries, and found recalls of 0.64.
 - Axes learnt from copies of one vector lost other rows ([bug 292](../bugs/bug-292-axes-learnt-from-copies.md)).
 
 ## The roofline, and what is left
 
-At 5M × 128 a search reads 450 KB of short codes, 45 KB of centroids and 18 KB of records, and its routing about 200 KB. One core reads random pieces of that size at 12.5 GB/s, and streams at 27,
+With axes, a search of 5M × 128 reads 450 KB of short codes, 45 KB of centroids and 18 KB of records, and its routing about 200 KB. One core reads random pieces of that size at 12.5 GB/s, and streams at 27,
 so those bytes take 26 to 57 µs. The profile is flat: the scan is 20%, waiting on prefetches 17%, and routing a third. A much faster search must touch fewer bytes and pages.
 [The next steps](next-steps-for-search.md) are measured apart.
 

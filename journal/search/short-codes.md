@@ -1,4 +1,4 @@
-# Short codes: signs against 4-bit product quantisation (superseded in part by [principal axes](principal-axes.md))
+# Short codes: signs against 4-bit product quantisation (superseded in part by [one table for a query](principal-axes.md))
 
 A query at ten million rows looks at about 28,000 rows to return ten. What is
 read for each of those decides the cost of the sealed search, and what is kept

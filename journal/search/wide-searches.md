@@ -1,4 +1,4 @@
-# Cheaper searches of wide vectors, and of many rows (superseded in part by [principal axes](principal-axes.md))
+# Cheaper searches of wide vectors, and of many rows (superseded in part by [one table for a query](principal-axes.md))
 
 At a million rows of 768 dimensions, six cores served under 1,300 searches a second for 100 rows. At 300 a second for 500
 rows they answered almost none. [The first work on wide vectors](wide-vectors.md) was about memory, and timed only searches for ten rows

@@ -38,9 +38,9 @@ func buildCatalogue(d *data) *catalogue {
 	parallel(len(regions), func(r int) { regions[r].findCentres(d) })
 
 	c := &catalogue{data: d, table: d.tableOf(regions), indexes: make([]*rabitq.Index, len(regions))}
-	// The rows are encoded once to train the axes, as a node that has run for a while has done.
+	// The rows are encoded once to train the axes, and again to use them.
 	trainer := new(rabitq.Trainer)
-	if !*plain {
+	if *trainAxes {
 		parallel(len(regions), func(r int) { regions[r].encode(d, trainer).Close() })
 		start := time.Now()
 		trainer.Train(context.Background())

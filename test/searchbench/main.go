@@ -39,9 +39,9 @@ var (
 	// reason as -hard. Use them to judge any change to the codes. See journal/search/real-spectrum.md.
 	text = flag.Bool("text", false, "use the catalogue that has the spectrum of text embeddings")
 	file = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
-	// -plain shows what the principal axes gain, by doing without them as a small collection does. It is off because a
-	// node trains them from 20,000 rows. See journal/search/principal-axes.md.
-	plain       = flag.Bool("plain", false, "do not train principal axes")
+	// -axes scans codes on principal axes, which need fewer bits or fewer reranks. It is off because query nodes do not
+	// use them: they lose recall on some data. Turn it on to work on that. See journal/search/principal-axes.md.
+	trainAxes   = flag.Bool("axes", false, "train principal axes")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
 	queries     = flag.Int("queries", 2000, "held-out queries")

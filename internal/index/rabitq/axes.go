@@ -40,14 +40,14 @@ const (
 var plainAxesByWidth sync.Map
 
 // plainAxes returns the axes that need no training and suit any data: one bit for each rotated
-// coordinate, as in RaBitQ, or for the first third of a wide row's.
+// coordinate, as in RaBitQ, or for the first half of a wide row's.
 func plainAxes(width int) *axes {
 	if a, ok := plainAxesByWidth.Load(width); ok {
 		return a.(*axes)
 	}
 	bits := width
 	if width >= wideFrom {
-		bits = width / 3 &^ 31
+		bits = width / 2 &^ 31
 	}
 	captured := signCosine * signCosine * float32(bits) / float32(width)
 	a, _ := plainAxesByWidth.LoadOrStore(width, &axes{

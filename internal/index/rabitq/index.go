@@ -1,12 +1,12 @@
 // Package rabitq is the in-memory index of one region: its rows, grouped in cells.
 //
 // A row is kept as two codes of its residual, the rotated difference from its
-// cell's centroid. The short code, a few bits on each of the collection's principal
-// axes, is scanned for every row of a probed cell and gives a likely lower bound on the
-// distance, as in RaBitQ. The SQ8 code, one byte a dimension, is read only where that bound
+// cell's centroid. The short code, the residual's signs as in RaBitQ, is scanned
+// for every row of a probed cell and gives a likely lower bound on the
+// distance. The SQ8 code, one byte a dimension, is read only where that bound
 // beats the kth best so far. Wide vectors have an extended RaBitQ code of three bits a
 // dimension in its place, and are scored from disk. A short code is derived from the
-// other code, so it can be made again when a Trainer finds better axes.
+// other code, and so is never stored or sent.
 //
 // For filtered searches, Lists hold further short codes of the same rows, grouped
 // by the value of a field.

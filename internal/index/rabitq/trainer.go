@@ -25,9 +25,12 @@ const (
 )
 
 // Trainer learns the principal axes of one collection's residuals from the rows that its indexes
-// are given, and learns them again when the rows drift. Axes affect only the speed of a search: a row
-// that they suit badly gets a wide bound, and is reranked more often. So each node has a Trainer of
-// its own, and axes are never stored or sent.
+// are given, and learns them again when the rows drift. Axes are never stored or sent.
+//
+// Query nodes do not use a Trainer; only test/searchbench does. Its axes halve the reranks at 128
+// dimensions, and save a third to two thirds of the bits at 768. But a search loses the neighbours that
+// resemble its query mainly off those axes. Use it once a search can notice that, and widen its bounds.
+// See journal/search/principal-axes.md.
 //
 // The zero value is ready for use. It is safe for concurrent use, but only one Train may run at a time.
 type Trainer struct {

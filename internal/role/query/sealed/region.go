@@ -110,7 +110,6 @@ func (s *Shelf) newRegion(spec *view.Region, index *rabitq.Index) (*Region, erro
 		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: index.Metric(), originals: originals,
 		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
 	}
-	index.SetTrainer(&s.axes.trainer)
 	r.codes.Store(&codes{Index: index})
 	r.uniform.cells = make([]cellSummary, index.Cells())
 	return r, nil

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
 )
 
@@ -17,8 +16,6 @@ const (
 	shedShare = 25
 	// shedRows bounds the copying in one call, which the next view must wait for.
 	shedRows = 1 << 18
-	// Making a short code of 128 dimensions costs about as much as copying recodeCost rows.
-	recodeCost = 3
 )
 
 // codes is a region's index and its scalar indexes. The region's writer replaces it while searches
@@ -66,12 +63,10 @@ func (r *Region) pinCodes() *codes {
 func (c *codes) unpin() { c.pins.Add(-1) }
 
 // Shed frees the codes of rows that no view shows or ever will, where they are many,
-// moves codes into the gaps that closed regions have left, joins up fragmented cells, and keeps
-// the short codes on the best axes. It must be given every
+// moves codes into the gaps that closed regions have left, and joins up fragmented cells. It must be given every
 // snapshot that can still be read, and must not race with Advance. It reports whether
 // a later call may have more to do.
 func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
-	s.axes.startIfDue(s.IndexWanted)
 	shown := map[*Region][]*version{}
 	for _, snapshot := range snapshots {
 		for _, p := range snapshot.parts {
@@ -83,15 +78,10 @@ func (s *Shelf) Shed(regions []*Region, snapshots []*Snapshot) (more bool) {
 		more = r.closeSpent() || more
 		// The first test spares most regions the union of their bitmaps.
 		wasteful := r.wastes(r.settled.count) && r.wastes(r.needed(shown[r]).count())
-		index := r.codes.Load().Index
-		if copied >= shedRows || !(wasteful || index.Outdated() || r.slowedByFragments() || mark.Strands(index)) {
-			continue
+		if copied < shedRows && (wasteful || r.slowedByFragments() || mark.Strands(r.codes.Load().Index)) {
+			r.repack(r.needed(shown[r]), &pacer)
+			mark, copied, more = rabitq.FindHighWaterMark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
 		}
-		if index.Outdated() {
-			copied += recodeCost * r.coded() * vector.Breadth(s.schema.Dim)
-		}
-		r.repack(r.needed(shown[r]), &pacer)
-		mark, copied, more = rabitq.FindHighWaterMark(), copied+r.coded()*(1+len(r.codes.Load().scalars)), true
 	}
 	return more
 }

@@ -64,8 +64,7 @@ func (h *Host) newPath() string {
 type Shelf struct {
 	// Courier may be set before the shelf is used.
 	Courier Courier
-	// IndexWanted may be too. A read calls it when it has given Index something new to do, and
-	// the training of axes when it has given Shed something.
+	// IndexWanted may be too. A read calls it when it has given Index something new to do.
 	IndexWanted func()
 
 	host   *Host
@@ -73,7 +72,6 @@ type Shelf struct {
 	keys   keyIndex
 	steps  atomic.Uint64
 	demand demand
-	axes   axesTraining
 	// cachedBytes is how much of Host.VectorCache the regions use.
 	cachedBytes atomic.Int64
 	ownedBytes  atomic.Int64 // what the owned regions would use; see SetOwned
@@ -90,14 +88,13 @@ func (h *Host) NewShelf(s *schema.Schema) *Shelf {
 }
 
 // Bytes returns the memory that the shelf holds, apart from its regions'.
-func (s *Shelf) Bytes() int64 { return s.keys.bytes() + s.axes.trainer.Bytes() }
+func (s *Shelf) Bytes() int64 { return s.keys.bytes() }
 
 // Steps counts the regions loaded and the deltas applied, to show that a long load is alive.
 func (s *Shelf) Steps() uint64 { return s.steps.Load() }
 
 // Close frees the shelf and its remaining regions, which nothing may be using.
 func (s *Shelf) Close(regions []*Region) {
-	defer s.axes.stop()
 	s.keys.clear() // at once, which is quicker than region by region
 	for _, r := range regions {
 		r.free()
