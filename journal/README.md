@@ -153,6 +153,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of the fixes of bugs 185 to 189](reviews/review-of-bugs-185-to-189.md)
 - [What clients send, and the guard that is built on it](api/what-clients-send.md)
 - [Guarding callers that we do not know](api/unknown-callers.md)
+- [Charging a conflict once](api/charging-a-conflict-once.md)
 - [The record of last writes](log/record-of-last-writes.md)
 - [A horizon for deletes and calls](log/horizon.md)
 - [Review of the challenge and of gaps in that record](reviews/review-of-the-challenge.md)
