@@ -26,7 +26,8 @@ class Forward(http.server.BaseHTTPRequestHandler):
         reply = b""
         if not (first and proxy.fate == "lost"):
             with socket.create_connection((proxy.target.hostname, proxy.target.port)) as gateway:
-                request = f"POST {self.path} HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+                headers = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+                request = f"POST {self.path} HTTP/1.0\r\n{headers}\r\n".encode() + body
                 if first and proxy.fate == "closed":  # The end of the connection arrives with the request.
                     gateway.sendall(request, socket.MSG_MORE)
                     gateway.shutdown(socket.SHUT_WR)
