@@ -76,6 +76,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The read replica's call](cluster/read-replica-call.md)
 - [The object store, and ledgers in it](cluster/object-store.md)
+- [Retries to S3, and what check-store proves](cluster/s3-retries.md)
 - [An etcd that can be thrown away](cluster/metadata.md)
 - [Messages between nodes](cluster/transport.md)
 - [Letting binary formats gain fields](cluster/extensions.md)

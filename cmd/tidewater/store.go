@@ -10,9 +10,10 @@ func checkStoreCommand() *cobra.Command {
 	var races int
 	cmd := &cobra.Command{
 		Use:   "check-store STORE",
-		Short: "Check that an object store lets only one of several racing puts succeed",
+		Short: "Check that an object store lets only one of several racing puts succeed, and checks digests",
 		Long: "Race puts of one name against each other, across all of a store's endpoints. Tidewater's\n" +
-			"safety rests on exactly one winning, and not every S3 server sees to that.",
+			"safety rests on exactly one winning, and not every S3 server sees to that.\n" +
+			"Each S3 endpoint must also refuse an upload whose Content-MD5 is wrong.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			store, err := blob.Open(args[0])

@@ -8,23 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"github.com/parcelbright/tidewater/internal/base/wait"
 )
-
-// s3Attempts is how often a request is made before its error is returned, each
-// time at the next endpoint. Callers retry too, so it is small.
-const s3Attempts = 3
 
 // s3Store keeps objects in a bucket. It needs a server with read-after-write
 // consistency that honours If-None-Match, as Amazon's and SeaweedFS do.
@@ -62,9 +53,13 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", address)
 	}
-	if e.transport, err = minio.DefaultTransport(u.Scheme == "https"); err != nil {
+	pooled, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
 		return nil, err
 	}
+	unpooled := pooled.Clone()
+	unpooled.DisableKeepAlives = true
+	e.transport, e.unpooled = pooled, unpooled
 	return minio.New(u.Host, &minio.Options{
 		Transport:  e,
 		Secure:     u.Scheme == "https",
@@ -74,46 +69,6 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
 		}),
 	})
-}
-
-// s3Request is one attempt, at one endpoint.
-type s3Request func(context.Context, *endpoint) error
-
-// do makes a request, and repeats it while the failure may be the endpoint's.
-func (s *s3Store) do(ctx context.Context, name string, request s3Request) (err error) {
-	endpoints, delivered := s.inOrder(), false
-	for attempt := range s3Attempts {
-		ctx, e := context.WithValue(ctx, attemptKey{}, attempt), endpoints[attempt%len(endpoints)]
-		if err = s.identifyUnlessRecent(ctx, e); err != nil {
-			continue // The request has not been sent.
-		}
-		if err = request(ctx, e); err == nil {
-			return nil
-		}
-		switch reply := minio.ToErrorResponse(err); {
-		case saysMissing(err, minio.NoSuchKey) || saysMissing(err, minio.NoSuchBucket):
-			return notFound(name)
-		case reply.StatusCode == http.StatusNotFound && !fromS3(reply):
-			err = errors.New("the reply was 404 without an S3 error code, so it may be a proxy's")
-		case errors.Is(err, ErrShort) || reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-			return fmt.Errorf("%s: %w", name, ErrShort)
-		case reply.Code == badDigest:
-			continue // The bytes changed on the way, and nothing was stored.
-		case reply.Code == minio.PreconditionFailed && !delivered:
-			return exists(name)
-		case reply.Code == minio.PreconditionFailed:
-			return fmt.Errorf("%s exists, perhaps from an attempt whose reply was lost", name)
-		case reply.StatusCode/100 == 4 && reply.StatusCode != http.StatusConflict && reply.StatusCode != http.StatusTooManyRequests:
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" {
-			delivered = true
-		}
-		if wait.Sleep(ctx, time.Duration(attempt)*100*time.Millisecond) != nil {
-			return ctx.Err()
-		}
-	}
-	return fmt.Errorf("%s: %w", name, err)
 }
 
 // fromS3 reports whether an error's code was in the reply's body. The client library

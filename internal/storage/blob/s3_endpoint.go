@@ -34,6 +34,7 @@ var errSilent = errors.New("the endpoint has stopped answering")
 type endpoint struct {
 	minio.Core
 	transport http.RoundTripper
+	unpooled  http.RoundTripper // opens a connection for each request
 	timeouts  *timeouts
 	slow      atomic.Bool // its last request failed, or fell silent
 	probing   atomic.Bool
@@ -109,7 +110,7 @@ func (s *s3Store) identifyUnlessRecent(ctx context.Context, e *endpoint) error {
 	return s.identify(ctx, e)
 }
 
-// attemptKey is the context key of an attempt's number, from 0.
+// attemptKey is the context key of how many attempts have failed, not counting throttled ones.
 type attemptKey struct{}
 
 // RoundTrip implements http.RoundTripper.
@@ -131,7 +132,11 @@ func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = watchedBody{request.Body, w}
 	}
-	reply, err := e.transport.RoundTrip(request)
+	transport := e.transport
+	if attempt > 0 { // The pool may hold more dead connections: MinIO closes one after each 412.
+		transport = e.unpooled
+	}
+	reply, err := transport.RoundTrip(request)
 	if err != nil {
 		if ctx.Err() == nil {
 			e.slow.Store(true)

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,6 +33,20 @@ func inParts(ctx context.Context, data []byte, transfer func(ctx context.Context
 // putInParts is Put as a multipart upload. The object appears whole or not at
 // all, at the last step, which is the one that is conditional.
 func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAbsent minio.PutObjectOptions) (err error) {
+	for range s3Attempts {
+		err = s.uploadParts(ctx, name, data, ifAbsent)
+		if !errors.Is(err, errUploadConflict) {
+			break
+		}
+	}
+	return err
+}
+
+// errUploadConflict means that an upload stored nothing and can no longer be completed, so it must begin again.
+var errUploadConflict = errors.New("the multipart upload conflicted with another request")
+
+// uploadParts makes one multipart upload, and aborts it if it fails.
+func (s *s3Store) uploadParts(ctx context.Context, name string, data []byte, ifAbsent minio.PutObjectOptions) (err error) {
 	key, upload := s.prefix+name, ""
 	if err := s.do(ctx, name, s.withBucket(func(ctx context.Context, c *endpoint) (err error) {
 		upload, err = c.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
@@ -61,7 +76,11 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte, ifAb
 		return err
 	}
 	return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
-		if _, err := c.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, ifAbsent); err != nil {
+		_, err := c.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, ifAbsent)
+		if isConflict(minio.ToErrorResponse(err)) {
+			return errUploadConflict
+		}
+		if err != nil {
 			return err
 		}
 		return s.identify(ctx, c)
