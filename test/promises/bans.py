@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from apis import Raw, Rest, Stock
 
 GROUP = 40
-BANNED_CODE = 1100
+CODES = {"refused": 1100, "unknown": 5}
 
 
 def moderator(c):
     r, rest, raw = c.random, c.connect(Rest), c.connect(Raw)
+    probers = raw + rest + c.connect(Stock)
+    # Each of these has a thread, and a REST connection cannot be shared.
     writers, pool = [raw, c.connect(Rest), c.connect(Stock)], ThreadPoolExecutor()
     earlier, lifts = [], []
 
@@ -32,7 +34,7 @@ def moderator(c):
             c.put(r.choice(apis), GROUP, r.sample(keys, r.choice([1, 1, len(keys)])))
 
     def probe(keys):
-        c.put(r.choice(r.choice(writers)), GROUP, keys)
+        c.put(r.choice(probers), GROUP, keys)
         c.call(r.choice(raw), "query", among=keys, level=r.choice(["Strong", "Bounded"]))
 
     while c.running(0.1):
@@ -113,7 +115,7 @@ def judge(verdict, config, calls):
             if surely:
                 verdict.judge("P103", call["outcome"] != "ok", f"a write of the banned keys {surely} was acknowledged", call)
             if blames_a_ban and call["code"] is not None:
-                verdict.judge("P105", call["code"] == BANNED_CODE and call["banned"] and set(call["banned"]) <= maybe, "the code or the keys named are wrong", call)
+                verdict.judge("P105", call["code"] == CODES.get(call["outcome"]) and call["banned"] and set(call["banned"]) <= maybe, "the code or the keys named are wrong", call)
             if not maybe and (blames_a_ban or any(key in bans for key in call["keys"])):
                 verdict.judge("P106", not blames_a_ban, "a write was refused for a ban that was lifted or never made", call)
         for key in call["keys"] if call["op"] == "bans" and call["outcome"] == "ok" else []:

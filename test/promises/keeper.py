@@ -197,6 +197,8 @@ class Keeper:
         try:
             done = subprocess.run([os.environ["TIDEWATER"], *args, "--node", self.c.config["data"]], text=True, capture_output=True, timeout=30)
             error = done.returncode and (done.stderr[-300:] or "failed")
+            if args[0] == "restore":
+                self.judge("P114", done.returncode != 3, lambda: f"rows were left out for another collection's deletes: {error}")
         except subprocess.TimeoutExpired:
             error = "did not end"
         self.note(args[0], api="tool", sent=sent, args=args, **({"outcome": "unknown", "error": error} if error else {"said": done.stdout[-600:]}))
