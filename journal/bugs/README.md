@@ -323,3 +323,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [282](bug-282-retry-in-the-same-entry.md) | A retry that shared a log entry with its first attempt was applied too | fixed |
 | [283](bug-283-retries-of-unlisted-sdks.md) | A retry by any SDK but three undid takedowns and later writes | fixed |
 | [284](bug-284-slow-node-clock-at-a-new-gateway.md) | A Node client with a slow clock had a new insert refused by a gateway that had not seen it | fixed |
+| [302](bug-302-stored-put-reported-as-lost.md) | A conditional put that was stored could be reported as lost to another writer | fixed |
