@@ -77,6 +77,9 @@ func eachMetricAndWidth(t *testing.T, run func(t *testing.T, metric vector.Metri
 }
 
 func TestPrincipalAxes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it checks thousands of searches by brute force, on one goroutine")
+	}
 	rows, trainers := map[int][][]float32{}, map[int]*Trainer{}
 	eachMetricAndWidth(t, func(t *testing.T, metric vector.Metric, dim int) {
 		r := rand.New(rand.NewPCG(1, 2))

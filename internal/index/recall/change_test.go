@@ -7,7 +7,10 @@ import (
 )
 
 // meanOverSeeds returns the mean of a figure over eight runs of the model.
-func meanOverSeeds(figure func(tr *traffic) float64) (mean float64) {
+func meanOverSeeds(t *testing.T, figure func(tr *traffic) float64) (mean float64) {
+	if testing.Short() {
+		t.Skip("it runs millions of searches, on one goroutine")
+	}
 	const seeds = 8
 	for seed := range uint64(seeds) {
 		mean += figure(&traffic{random: rand.New(rand.NewPCG(seed, 0))}) / seeds
@@ -16,7 +19,7 @@ func meanOverSeeds(figure func(tr *traffic) float64) (mean float64) {
 }
 
 func TestTwiceTheMissesAreNoticedThoughSamplesAreScarce(t *testing.T) {
-	got := meanOverSeeds(func(tr *traffic) float64 {
+	got := meanOverSeeds(t, func(tr *traffic) float64 {
 		tr.sampleTakes = 200 * time.Millisecond
 		tr.run(300_000, usual, 0.3, 1)
 		recall, _ := tr.run(60_000, usual, 0.3, 2)
@@ -38,7 +41,7 @@ func TestMissesThatMoreCellsCannotCureRaiseNProbeSlowly(t *testing.T) {
 
 func TestASteadyClassIsSeldomSampled(t *testing.T) {
 	const searches = 300_000
-	samples := meanOverSeeds(func(tr *traffic) float64 {
+	samples := meanOverSeeds(t, func(tr *traffic) float64 {
 		tr.run(200_000, usual, 0.3, 1)
 		tr.samples = 0
 		tr.run(searches, usual, 0.3, 1)
