@@ -49,7 +49,7 @@ Gateways would hold different axes, and a new market may lie outside them, so th
 ## Cheaper recall samples
 
 A sample searches every cell, so its cost grows with the collection. Most samples could search eight times the cells of the answer, with every eighth one searching all, and all of them doing so whenever the two have lately disagreed.
-That would keep the metric's view of rows that routing cannot reach, at about a sixth of the cost. It would also allow more samples: young classes deliver 0.967 to 0.975, which takes about a third more cells than 0.96 does.
+That would keep the metric's view of rows that routing cannot reach, at about a sixth of the cost. It would also allow more samples: young classes deliver 0.967 to 0.975, which by our estimate takes a third more cells than 0.96 does.
 
 ## Compaction's search for strays
 
