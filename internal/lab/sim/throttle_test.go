@@ -15,7 +15,7 @@ func TestAThrottledShardDelaysInsertsAndNeverDeletes(t *testing.T) {
 		w.runFor(100 * time.Millisecond)
 		for _, n := range w.streams {
 			for _, r := range n.replicas {
-				r.LimitInserts(n.clocks(), 1)
+				r.LimitInserts(n.clocks(), 80) // An insert of a few rows then takes a second or two.
 			}
 		}
 		l.stop()

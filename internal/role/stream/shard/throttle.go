@@ -10,15 +10,15 @@ const (
 	throttleLife = 5 * time.Second
 	// throttleBurst is how far inserts may run ahead of the rate. It covers the time that a gateway takes to hear of a change.
 	throttleBurst = 250 * time.Millisecond
-	// maxThrottleDelay bounds the wait that any burst of inserts can cause for the next.
-	maxThrottleDelay = 2 * time.Second
 )
 
-// insertThrottle is a leaky bucket on the replica's elapsed time.
+// insertThrottle is a leaky bucket on the replica's elapsed time. Held calls all start
+// together, so it counts a burst in full: that is what keeps many large callers to the rate.
 type insertThrottle struct {
-	rate    int // bytes a second
+	rate    float64 // bytes a second
 	expires time.Duration
-	drained time.Duration // when the inserts so far would have ended at that rate
+	level   float64 // bytes, as of updated
+	updated time.Duration
 }
 
 // LimitInserts sets the bytes of inserts that this replica should take in a second while it leads. Zero lifts the limit.
@@ -27,14 +27,20 @@ func (r *Replica) LimitInserts(now Now, rate int) {
 		r.throttle = insertThrottle{}
 		return
 	}
-	r.throttle.rate, r.throttle.expires = rate, now.Elapsed+throttleLife
+	r.throttle = insertThrottle{rate: float64(rate), expires: now.Elapsed + throttleLife, level: r.throttle.levelAt(now.Elapsed), updated: now.Elapsed}
+}
+
+func (t *insertThrottle) levelAt(now time.Duration) float64 {
+	if now >= t.expires {
+		return 0
+	}
+	return max(0, t.level-t.rate*(now-t.updated).Seconds())
 }
 
 func (t *insertThrottle) charge(now time.Duration, bytes int) {
-	if now < t.expires {
-		cost := time.Duration(bytes) * time.Second / time.Duration(t.rate)
-		t.drained = min(max(t.drained, now)+cost, now+maxThrottleDelay)
-	}
+	t.level, t.updated = t.levelAt(now)+float64(bytes), now
 }
 
-func (t *insertThrottle) exceeded(now time.Duration) bool { return t.drained > now+throttleBurst }
+func (t *insertThrottle) exceeded(now time.Duration) bool {
+	return t.levelAt(now) > t.rate*throttleBurst.Seconds()
+}
