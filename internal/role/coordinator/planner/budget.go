@@ -8,7 +8,7 @@ import (
 
 // Compaction takes processor time from searches and from seals, on index nodes and on the query nodes that
 // load its outputs. So it yields to late seals, and while the collection is being searched it may rewrite only
-// a multiple of what is being written. If that is not enough, the throttle slows the inserts instead.
+// a multiple of what is being written. If the debt grows all the same, the budget is lifted, and then inserts are slowed.
 // journal/handoff/compaction-budget.md has the measurements.
 const (
 	// The budget is usualRewrites bytes for each one written, which is just above what steady churn needs. It
@@ -77,9 +77,10 @@ func (c *compactor) freeSlots() int {
 	return free
 }
 
-// mayStartRoutine reports whether a compaction that has no deadline may start now.
-func (c *compactor) mayStartRoutine() bool {
-	return !c.yieldsToSeals() && (!c.ingest.searched || c.reachedOrWake(c.budget.freeAt()))
+// budgeted reports whether a compaction must wait for the budget, and is charged to it. Repairs need not. Nor does any
+// once the debt nears its limit: the budget follows the inserts, so slowing those would starve the work that they wait for.
+func (c *compactor) budgeted(next candidate) bool {
+	return c.ingest.searched && !next.urgent && !next.repairs && c.pressure() < warningPressure
 }
 
 // yieldsToSeals reports whether compaction should leave the processors to seals that are late.

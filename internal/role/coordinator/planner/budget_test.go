@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -122,17 +124,34 @@ func TestErasureKeepsItsDeadlineAtTheDebtLimit(t *testing.T) {
 	const limit = 4 * time.Minute
 	w.planner().policy.EraseWithin = limit
 	w.write(-1, marker)
-	w.untilSealed(2 * time.Second)
-	home := w.nearestRegion(w.view().Regions, marker).ID
-	for i := range w.view().Regions { // Every other region now has a far higher score, and the budget pays for none.
-		if r := &w.view().Regions[i]; r.ID != home {
-			r.AddedBytes = 100 << 20
+	w.planner().policy.leastBudget = 0
+	w.compactAll(time.Minute) // In a delta, the row would be erased by a merge.
+	w.planner().policy.leastBudget = 1
+	var home view.RegionID
+	for _, r := range w.view().Regions {
+		if data, _ := w.store.Get(t.Context(), r.File); bytes.Contains(data, codec.FloatBytes(marker)) {
+			home = r.ID
 		}
 	}
+	w.delay(protocol.KindCompactJob, "", 4*time.Second)
 	w.write(-1, nil)
-	w.run(limit / 4)
-	w.expect(w.stores(marker) && w.insertLimit() == minInsertRate/len(w.logs), "the debt is not at its limit, so this proves nothing")
-	w.until("the row is gone", limit*3/4, func() bool { return !w.stores(marker) })
+	seconds, throttled := 0, 0
+	for ; w.stores(marker); seconds++ {
+		w.expect(seconds < int(limit.Seconds()), "the row has outlived its deadline")
+		// Every other region always has a far higher score, however often it is compacted.
+		for i := range w.view().Regions {
+			if r := &w.view().Regions[i]; r.ID != home {
+				r.AddedBytes = max(r.AddedBytes, 100<<20)
+			}
+		}
+		w.planner().compactor.debt = debt{}
+		w.think(w.planner())
+		if w.planner().InsertLimit() > 0 {
+			throttled++
+		}
+		w.run(time.Second)
+	}
+	w.expect(throttled == seconds && seconds >= int(limit.Seconds())/2, "it took %d s, and the debt was at its limit for only %d", seconds, throttled)
 }
 
 func TestTheLimitOnInsertsFollowsTheDebtAndTheBacklog(t *testing.T) {
@@ -168,4 +187,12 @@ func TestTheLimitOnInsertsFollowsTheDebtAndTheBacklog(t *testing.T) {
 	expect("until it is small", 0, backlogShare*rate)
 	in.searched = false
 	expect("in a bulk load", 0, 0)
+}
+
+func TestANewPlannerJustOverTheDebtLimitHardlySlowsInserts(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner().policy, w.collection.Schema.Dim = DefaultPolicy, 128
+	var throttle throttle
+	throttle.update(w.planner().ingest, 1.01)
+	w.expect(throttle.limit > 30<<20, "the limit is %d bytes a second", throttle.limit)
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -138,33 +139,48 @@ func (c *compactor) compact() {
 		c.notBefore = c.now.Add(scanEvery)
 	}
 	due := c.dueRegions()
-	// Erasure has a budget of its own, and goes first so that no amount of debt can keep it from a slot.
-	due = slices.DeleteFunc(due, func(next candidate) bool {
-		if free == 0 || !next.erases || !c.reachedOrWake(c.erasureBudget.freeAt()) {
-			return false
-		}
-		if !c.hasMemoryFor(*next.region) {
-			free = 0 // Smaller regions must not keep taking the memory that it waits for.
-			return false
-		}
-		if !c.tryBegin(next) {
-			return false
-		}
-		c.erasureBudget.owed += float64(liveBytes(next.region, next.stats))
-		free--
-		return true
-	})
+	free = c.beginErasures(due, free)
+	busy := c.inputs()
+	due = slices.DeleteFunc(due, func(next candidate) bool { return busy[next.region.ID] })
 	for _, next := range due {
-		if free == 0 || !c.hasMemoryFor(*next.region) || !next.urgent && !c.mayStartRoutine() {
+		if free == 0 || !c.hasMemoryFor(*next.region) || !next.urgent && c.yieldsToSeals() {
 			return
 		}
-		if c.tryBegin(next) {
-			free--
+		budgeted := c.budgeted(next)
+		if budgeted && !c.reachedOrWake(c.budget.freeAt()) {
+			return
+		}
+		if !c.tryBegin(next) {
+			continue
+		}
+		free--
+		if budgeted {
+			c.budget.owed += float64(liveBytes(next.region, next.stats))
 		}
 	}
 }
 
-// tryBegin starts a compaction and charges it to the budget, unless the store or the region's owners are not ready for it.
+// beginErasures spends erasure's own budget, and returns how many of the free slots are left. It goes
+// before all other compactions, and by age instead of score, so that no amount of debt can delay it.
+func (c *compactor) beginErasures(due []candidate, free int) int {
+	erasures := slices.DeleteFunc(slices.Clone(due), func(next candidate) bool { return !next.erases })
+	slices.SortStableFunc(erasures, func(a, b candidate) int { return cmp.Compare(a.region.Base, b.region.Base) })
+	for _, next := range erasures {
+		if free == 0 || !c.reachedOrWake(c.erasureBudget.freeAt()) {
+			break
+		}
+		if !c.hasMemoryFor(*next.region) {
+			return 0 // Smaller regions must not keep taking the memory that it waits for.
+		}
+		if c.tryBegin(next) {
+			c.erasureBudget.owed += float64(liveBytes(next.region, next.stats))
+			free--
+		}
+	}
+	return free
+}
+
+// tryBegin starts a compaction, unless the store or the region's owners are not ready for it.
 func (c *compactor) tryBegin(next candidate) bool {
 	r := *next.region
 	if !c.hasRoom(c.compactionBytes(r)) && !c.freesRoom(r) {
@@ -178,9 +194,6 @@ func (c *compactor) tryBegin(next candidate) bool {
 		return false
 	}
 	c.begin(r)
-	if c.ingest.searched && !next.urgent {
-		c.budget.owed += float64(liveBytes(&r, next.stats))
-	}
 	return true
 }
 

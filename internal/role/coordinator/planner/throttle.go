@@ -10,7 +10,7 @@ import (
 // leaders to slow inserts down instead. Deletes are never slowed.
 const (
 	// Inserts are slowed from a pressure of 1, and are down to minInsertRate at 2. From
-	// warningPressure, compaction stops yielding to seals and its slow jobs are hedged.
+	// warningPressure, compaction has no budget, stops yielding to seals, and has its slow jobs hedged.
 	warningPressure = 0.5
 	// minInsertRate is in bytes a second. It is 4,000 rows of 128 dimensions, so light traffic never waits.
 	minInsertRate = 2 << 20
@@ -45,7 +45,9 @@ func (t *throttle) debtLimit(in *ingest, pressure float64) float64 {
 		t.debtBaseline = 0
 		return math.Inf(1)
 	}
-	t.debtBaseline = max(t.debtBaseline, in.writeRate())
+	// A new planner has seen no writes, and a limit that began at the minimum would keep it from ever seeing more.
+	oneFullSeal := float64(in.sealBytes()) / in.policy.SealAge.Seconds()
+	t.debtBaseline = max(t.debtBaseline, in.writeRate(), oneFullSeal)
 	return t.debtBaseline * (2 - pressure)
 }
 
