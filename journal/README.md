@@ -29,6 +29,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [Handoff, and what may be deleted](handoff/handoff.md)
 - [Deletes and compaction](handoff/deletes-and-compaction.md)
+- [A budget for compaction, and seals that never wait](handoff/compaction-budget.md)
 - [Cheaper compaction](handoff/cheaper-compaction.md)
 - [Mending a damaged region when its owners disagree](handoff/damaged-and-disputed.md)
 - [The files in the object store](handoff/segment-files.md)

@@ -56,7 +56,9 @@ It is filed here because small writes waited for a large insert on shared cores,
 
 ## Fix
 
-None has been tried, since no defect was found, and what remains is work on speed. The pace could fall while searches are slow, or query nodes on one machine could take turns at their upkeep.
+The gateway now [halves the pace](../../internal/cluster/admission/feedback.go) in any half second in which bulk inserts make 1% more of its reads take 40 ms, down to an eighth, and regains the old pace in 14 s.
+Reads that are slow anyway, such as scans, set a baseline and do not count. A unit test shows the control loop. Its gain on a cluster has not been measured, because the test below passes without it,
+and it cannot foresee a compaction that earlier inserts have already made due. So the bug stays open until the `loads` profile has been repeated.
 
 ## Tests
 
@@ -66,4 +68,4 @@ So it measures the right thing, but has not yet been seen to show the bug. The b
 
 ## Cost
 
-None, since nothing in the server has changed.
+A backfill on a cluster with nothing to spare takes up to eight times as long.

@@ -65,6 +65,9 @@ The scenario is unchanged, and showed the bug in some runs on three cores. It ta
 
     cd test/faults && taskset -c 0-2 go test -timeout 20m -suite full -run TestFaults/zone-long-outage -seed 10720801711297281000
 
+With this fix alone it was run once and **failed**, on a shared disk that took 213 ms over a sync. Up to sixteen intervals were then sealed at a time, but 144 compactions were in flight, and each view took seconds to load.
+With [the budget for compaction](../handoff/compaction-budget.md) too, and its folders in memory, it was run once and passed. Two things changed between those runs, so they do not show which one mattered.
+
 ## Cost
 
 None.

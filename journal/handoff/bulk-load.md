@@ -1,4 +1,4 @@
-# Bulk load
+# Bulk load (its later splits and its waiting seals are superseded by [the budget](compaction-budget.md))
 
 A bulk load is ordinary inserts, ordered through the log. The aim is 300M rows in 20 minutes, compaction included. It began at 30,000 to 85,000 rows a
 second, with idle CPUs. The first half of this entry took it to 87,000 on real machines, and [the second](#on-real-machines) to 262,000.
