@@ -66,7 +66,7 @@ The first version read the age from the gateway's table of clients, which passed
 | A log's records of members | Two for each change | The last 16 changes are kept, and every forced recovery |
 
 Tombstones stop a coordinator that has slept from winning an old view's number. Larger blocks would only slow the growth, and reusing a ring of names needs an overwrite, which the store's interface lacks.
-Since blocks are pruned in order, a listing of the newest tombstone says as much as all of them. A publisher now lists where it used to read one, so its safety rests on no clock.
+Since blocks are pruned in order, a listing of the newest tombstone says as much as all of them. A publisher now lists where it used to read one, so its safety was meant to rest on no clock. It does need one to [time the listing](../bugs/bug-295-paused-listing-of-tombstones.md).
 Readers poll too often for that, at a dozen reads' price on S3, and list once a minute.
 
 Three things still grow, with operators' actions and not with rows: the catalog's short entry for each dropped collection, from which restores warn; an empty object for each forced recovery that lost writes;

@@ -13,7 +13,7 @@ import (
 // A busy ledger would gain hundreds of tombstones a day for ever. Blocks are pruned in order, so the newest tombstone implies
 // the others, and they are deleted once it has stood for tombstoneLife. Only a listing finds it, though, and that costs
 // a dozen reads. So a reader lists once in floorLife, and meanwhile looks for a block's own tombstone, which
-// cannot have come and gone in that time. A publisher always lists, so that who wins a number rests on no clock.
+// cannot have come and gone in that time. A publisher always lists, so that it needs a clock only to time that listing.
 
 const (
 	floorLife, tombstoneLife = time.Minute, 2 * time.Minute
@@ -71,10 +71,14 @@ func (l *Ledger) isPruned(ctx context.Context, n uint64, maxAge time.Duration) (
 
 // listTombstones returns them, and the number below which all are pruned.
 func (l *Ledger) listTombstones(ctx context.Context) (tombstones []Object, below uint64, err error) {
-	began := time.Now()
-	tombstones, err = l.store.List(ctx, l.folder+"/pruned/")
-	if err != nil {
-		return nil, 0, err
+	// A listing is not atomic. One that was held up may lack both the tombstones that have gone and those that replaced them.
+	var listing sighting
+	for listing.olderThan(floorLife) {
+		listing.at = time.Now()
+		tombstones, err = l.store.List(ctx, l.folder+"/pruned/")
+		if err != nil {
+			return nil, 0, err
+		}
 	}
 	for _, tombstone := range tombstones {
 		if n, err := strconv.ParseUint(path.Base(tombstone.Name), 10, 64); err == nil {
@@ -83,7 +87,7 @@ func (l *Ledger) listTombstones(ctx context.Context) (tombstones []Object, below
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.floor = sighting{below, began}
+	l.floor = sighting{below, listing.at}
 	return tombstones, below, nil
 }
 

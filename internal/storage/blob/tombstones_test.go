@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -56,5 +57,41 @@ func TestTombstonesLevelOffAndStillFenceSleepers(t *testing.T) {
 		for _, l := range []*Ledger{reader, publisher, frozen, NewLedger(store, "v/")} {
 			wantLatest(t, l, last)
 		}
+	})
+}
+
+// slowLister runs a function in the middle of its first listing of tombstones. As in a folder, that listing
+// then lacks both the objects that were added meanwhile and those that were deleted.
+type slowLister struct {
+	Store
+	stall func()
+}
+
+func (s *slowLister) List(ctx context.Context, folder string) ([]Object, error) {
+	objects, err := s.Store.List(ctx, folder)
+	if stall := s.stall; stall != nil && strings.HasSuffix(folder, "/pruned/") {
+		s.stall = nil
+		stall()
+	}
+	return slices.DeleteFunc(objects, func(o Object) bool {
+		_, err := s.Get(ctx, o.Name)
+		return err != nil
+	}), err
+}
+
+// Bug 295.
+func TestAPublisherThatIsPausedWhileItListsIsFenced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const asleepAt = alwaysMarked + 70
+		lister := &slowLister{Store: NewMemory()}
+		stalling := &stallingStore{Store: lister}
+		writer, sleeper := NewLedger(lister.Store, "v/"), NewLedger(stalling, "v/")
+		churn(t, writer, asleepAt)
+		wantLatest(t, sleeper, asleepAt)
+		stalling.stall = func() {
+			churn(t, writer, asleepAt+2*pruneBlock)
+			lister.stall = func() { churn(t, writer, asleepAt+8*pruneBlock) }
+		}
+		wantError(t, sleeper.Publish(t.Context(), asleepAt+1, []byte("stale")), ErrPruned)
 	})
 }
