@@ -44,4 +44,8 @@ func TestAnImportResumesOnlyAfterTheRowsThatItWrote(t *testing.T) {
 	s.check(parquet.WriteFile(file, listings, parquet.MaxRowsPerRowGroup(77)))
 	s.run("import", "listings", file, "--skip", skip[1])
 	s.expect("listings", want)
+
+	// Another collection lacks the rows that would be skipped (bug 296).
+	s.create("other")
+	s.refuses("another collection", "import", "other", file, "--skip", skip[1])
 }

@@ -10,10 +10,11 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// ErrFileChanged means that an import was resumed on a file that does not begin with the rows already done.
-var ErrFileChanged = errors.New("the file does not begin with the rows that --skip stands for; " +
+// ErrFileChanged means that an import was resumed on a file that does not begin with the rows already done in that collection.
+var ErrFileChanged = errors.New("the file does not begin with the rows that --skip stands for, or they went to another collection; " +
 	"put those back as they were and edit only later ones, or import the file without --skip")
 
 // ResumePoint is how far an import has got. Its text is one number: the count of rows done, and then twelve digits
@@ -58,8 +59,9 @@ type importProgress struct {
 	unwritten []ResumePoint // the end of each batch between the two; guarded by mu
 }
 
-func newImportProgress(skip ResumePoint) *importProgress {
-	return &importProgress{skip: skip, done: skip, hash: xxhash.New()}
+// newImportProgress seeds the checksum with the collection, since one that has taken its name lacks the rows that were done.
+func newImportProgress(into catalog.ID, skip ResumePoint) *importProgress {
+	return &importProgress{skip: skip, done: skip, hash: xxhash.NewWithSeed(uint64(into))}
 }
 
 // read takes the file's next batch, and passes to write the rows that are not skipped.

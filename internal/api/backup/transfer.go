@@ -87,7 +87,7 @@ func (j Job) Import(ctx context.Context, file *parquetio.File, skip ResumePoint,
 	if err != nil {
 		return skip, err
 	}
-	progress := newImportProgress(skip)
+	progress := newImportProgress(def.ID, skip)
 	source := func(write func(*schema.Rows) error) error {
 		err := file.Read(&def.Schema, func(rows *schema.Rows) error { return progress.read(rows, write) })
 		return cmp.Or(err, progress.end())
