@@ -34,7 +34,7 @@ func (s *Server) horizon(ctx context.Context, r horizonRequest, out reply) error
 		return failure.Invalid.Errorf("the horizon must be at least %v, not %v", catalog.MinHorizon, *r.Set)
 	}
 	return s.State.Update(ctx, func(c *catalog.Catalog) error {
-		c.HorizonSetting = *r.Set
+		c.SetHorizon(*r.Set, time.Now())
 		return nil
 	})
 }

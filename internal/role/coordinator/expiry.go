@@ -20,8 +20,7 @@ const expiryTimeout = time.Hour
 // than the horizon. A live shard's record of last writes is left to its replicas.
 func (s *Server) expireRecords(ctx context.Context) {
 	clock := horizon.Clock{Store: s.node.Store}
-	current := func() time.Duration { return s.node.State.Catalog().Horizon() }
-	horizon.EveryStep(ctx, current, func(keep time.Duration) {
+	horizon.EveryStep(ctx, s.horizon, func(keep time.Duration) {
 		round, cancel := context.WithTimeout(ctx, expiryTimeout)
 		defer cancel()
 		if err := s.expireOnce(round, &clock); err != nil && ctx.Err() == nil {
@@ -30,6 +29,8 @@ func (s *Server) expireRecords(ctx context.Context) {
 	})
 }
 
+func (s *Server) horizon() time.Duration { return s.node.State.Catalog().Horizon() }
+
 func (s *Server) expireOnce(ctx context.Context, clock *horizon.Clock) error {
 	if err := s.node.State.Refresh(ctx); err != nil { // The horizon may have been raised.
 		return err
@@ -37,7 +38,7 @@ func (s *Server) expireOnce(ctx context.Context, clock *horizon.Clock) error {
 	c := s.node.State.Catalog()
 	mark := horizon.Mark{Wall: hlc.At(failpoint.Wall()), Catalog: c.Version, Frontiers: s.frontiers(c)}
 	unmarked := clock.Advance(ctx, mark, c.Horizon()) // What is already old can go without a new mark.
-	expired, err := horizon.OlderThan(ctx, s.node.Store, c.Horizon())
+	expired, err := horizon.Expired(ctx, s.node.Store, s.horizon, s.node.State.Refresh)
 	if err != nil || expired.Catalog == 0 {
 		return errors.Join(unmarked, err)
 	}

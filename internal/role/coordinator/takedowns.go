@@ -14,8 +14,7 @@ import (
 // mergeTakedowns merges the small files that each seal adds to the record of takedowns.
 // It runs apart from expireRecords, so that a long round does not hold up the horizon's clock.
 func (s *Server) mergeTakedowns(ctx context.Context) {
-	current := func() time.Duration { return s.node.State.Catalog().Horizon() }
-	horizon.EveryStep(ctx, current, func(keep time.Duration) {
+	horizon.EveryStep(ctx, s.horizon, func(keep time.Duration) {
 		round, cancel := context.WithTimeout(blob.Gently(ctx), expiryTimeout)
 		defer cancel()
 		if err := takedown.Merge(round, s.node.Store, keep/4, s.publishedThrough()); err != nil && ctx.Err() == nil {

@@ -57,6 +57,7 @@ func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.expiry.Store, s.expiry.Horizon = node.Store, func() time.Duration { return node.State.Catalog().Horizon() }
+	s.expiry.RefreshHorizon = node.State.Refresh
 	s.gateways.Store(new([]transport.Addr))
 	s.backlogLimit.Store(firstBacklog)
 	s.room.Store(s.roomForInserts())

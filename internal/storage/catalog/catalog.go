@@ -47,6 +47,8 @@ type Catalog struct {
 	NextAutoID int64
 	// HorizonSetting is the Horizon that an operator has set, or 0 for the default.
 	HorizonSetting time.Duration
+	// HorizonRaise is the last rise in the Horizon, or zero.
+	HorizonRaise HorizonRaise
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version

@@ -35,7 +35,8 @@ type record struct {
 	NextAutoID  int64            `json:"NextAutoID,omitempty"`
 	Horizon     time.Duration    `json:"Horizon,omitempty"`
 
-	ForgottenDrops uint64 `json:"ForgottenDrops,omitempty"`
+	ForgottenDrops uint64       `json:"ForgottenDrops,omitempty"`
+	HorizonRaise   HorizonRaise `json:"HorizonRaise,omitzero"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
@@ -99,7 +100,7 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	}
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
-		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon,
+		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
 		ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
@@ -108,7 +109,7 @@ func (c *Catalog) encode() ([]byte, error) {
 	return json.Marshal(record{
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks,
-		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting,
+		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
 	})
 }
 

@@ -72,6 +72,24 @@ func (c *Clock) Advance(ctx context.Context, mark Mark, horizon time.Duration) e
 	return blob.DeleteAll(ctx, c.Store, marks[:needed])
 }
 
+// Expired is OlderThan for the cluster's horizon, of which current returns a copy that refresh brings up to date.
+// A process that was paused may have missed a rise, so the copy is checked after the marks have been read.
+func Expired(ctx context.Context, store blob.Store, current func() time.Duration, refresh func(context.Context) error) (Mark, error) {
+	for {
+		horizon := current()
+		mark, err := OlderThan(ctx, store, horizon)
+		if err != nil || mark.Catalog == 0 {
+			return Mark{}, err
+		}
+		if err := refresh(ctx); err != nil {
+			return Mark{}, err
+		}
+		if current() <= horizon {
+			return mark, nil
+		}
+	}
+}
+
 // OlderThan returns the newest mark that is known to be older than age, or the zero Mark if there is none.
 func OlderThan(ctx context.Context, store blob.Store, age time.Duration) (Mark, error) {
 	for tries := 1; ; tries++ {

@@ -1,6 +1,7 @@
 package horizon
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -69,6 +70,26 @@ func TestADamagedMarkIsNotBelievedAndStopsNothing(t *testing.T) {
 		mark, readErr := OlderThan(ctx, store, testHorizon)
 		if err != nil || readErr != nil || mark.Through(1) != hlc.Max || mark.Through(3) != 1 || mark.Through(4) != 0 {
 			t.Errorf("got %v: %v, %v", mark, err, readErr)
+		}
+	})
+}
+
+// Bug 294.
+func TestNothingExpiresByAHorizonThatHasBeenRaised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock, known := &Clock{Store: blob.NewMemory()}, time.Minute
+		for range 2 * testHorizon / Step(testHorizon) {
+			time.Sleep(Step(testHorizon))
+			if err := clock.Advance(t.Context(), markNow(), testHorizon); err != nil {
+				t.Fatal(err)
+			}
+		}
+		mark, err := Expired(t.Context(), clock.Store, func() time.Duration { return known }, func(context.Context) error {
+			known = testHorizon
+			return nil
+		})
+		if kept := time.Since(mark.Through(2).Time()); err != nil || kept < testHorizon || kept > 2*testHorizon {
+			t.Errorf("writes expired after %v: %v", kept, err)
 		}
 	})
 }

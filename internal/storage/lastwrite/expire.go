@@ -30,6 +30,8 @@ const (
 type Expiry struct {
 	Store   blob.Store
 	Horizon func() time.Duration
+	// RefreshHorizon brings Horizon up to date with the store.
+	RefreshHorizon func(context.Context) error
 
 	marks atomic.Pointer[expiryMarks]
 }
@@ -55,7 +57,7 @@ func (e *Expiry) refresh(ctx context.Context) (horizon.Mark, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	expired, err := horizon.OlderThan(ctx, e.Store, e.Horizon())
+	expired, err := horizon.Expired(ctx, e.Store, e.Horizon, e.RefreshHorizon)
 	if err != nil {
 		return horizon.Mark{}, err
 	}

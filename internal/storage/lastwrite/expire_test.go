@@ -1,6 +1,7 @@
 package lastwrite
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -25,7 +26,8 @@ type ageing struct {
 
 func newAgeing(t *testing.T, keep time.Duration) *ageing {
 	store := blob.NewMemory()
-	return &ageing{t: t, clock: horizon.Clock{Store: store}, expiry: &Expiry{Store: store, Horizon: func() time.Duration { return keep }}}
+	expiry := &Expiry{Store: store, Horizon: func() time.Duration { return keep }, RefreshHorizon: context.Context.Err}
+	return &ageing{t: t, clock: horizon.Clock{Store: store}, expiry: expiry}
 }
 
 func (a *ageing) wall() hlc.Timestamp { return hlc.At(failpoint.Wall()) }
