@@ -324,3 +324,9 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [283](bug-283-retries-of-unlisted-sdks.md) | A retry by any SDK but three undid takedowns and later writes | fixed |
 | [284](bug-284-slow-node-clock-at-a-new-gateway.md) | A Node client with a slow clock had a new insert refused by a gateway that had not seen it | fixed |
 | [302](bug-302-stored-put-reported-as-lost.md) | A conditional put that was stored could be reported as lost to another writer | fixed |
+| [293](bug-293-raised-horizon.md) | Raising the horizon let in a request whose takedown had expired | fixed |
+| [294](bug-294-expiry-by-an-old-horizon.md) | A paused replica expired deletes by a horizon that had been raised | fixed |
+| [295](bug-295-paused-listing-of-tombstones.md) | A publisher that was paused in a listing won a pruned number | fixed |
+| [296](bug-296-import-resumed-into-another-collection.md) | An import that was resumed into another collection left out its first rows | fixed |
+| [297](bug-297-catalog-summaries-grow.md) | The catalog's summaries grow for ever | open |
+| [298](bug-298-retry-after-another-threads-challenge.md) | A retry replaces a relisting once another thread has passed a challenge | open |

@@ -4,7 +4,7 @@ import time
 import grpc
 import pytest
 
-from conftest import attempt, create, ids, row
+from conftest import attempt, bug, create, ids, row
 from test_late_calls import Swallower
 
 
@@ -61,3 +61,25 @@ def test_a_client_that_has_passed_is_still_guarded(up, case):
     assert ids(moderator) == ([2] if case == "still down" else [1]), "a retry undid the takedown"
     prices = [r["price"] for r in moderator.query("c", "id == 1", ["price"], consistency_level="Strong")]
     assert 2 not in prices, "a retry from before the takedown replaced the relisting"
+
+
+@bug(298)
+def test_a_retry_after_another_thread_has_listed_the_key_again(up):
+    k = up()
+    create(moderator := k.client(1))
+    proxy = Swallower(k.gateways)
+    seller = k.client(url="http://" + proxy.address)
+    seller.upsert("c", [row(1, price=1)])
+
+    def meanwhile(_):
+        proxy.hold = None
+        time.sleep(0.5)
+        moderator.delete("c", ids=[1])
+        seller.upsert("c", [row(1, price=3)])
+        time.sleep(0.3)
+
+    proxy.hold, proxy.failure = meanwhile, grpc.StatusCode.ABORTED
+    attempt(seller.upsert, "c", [row(1, price=2)])
+    proxy.server.stop(0)
+    prices = [r["price"] for r in moderator.query("c", "id == 1", ["price"], consistency_level="Strong")]
+    assert prices == [3], "a retry from before the takedown replaced the relisting"

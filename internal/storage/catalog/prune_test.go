@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func must(t *testing.T, err error) {
@@ -139,5 +140,19 @@ func TestAWriterThatSleepsThroughPruning(t *testing.T) {
 		if failure.CodeOf(err) != failure.Unknown || edits != 1 || c.Version < PruneBlock || (c.NextAutoID == 1) != afterItsWrite {
 			t.Errorf("asleep after its write: %v; it made %d edits and got %v; the catalog is %+v", afterItsWrite, edits, err, c)
 		}
+	}
+}
+
+func TestThePrunedCatalogLevelsOff(t *testing.T) {
+	summaries := func(blocks int) int {
+		store := blob.NewMemory()
+		churn(t, store, blocks*PruneBlock)
+		must(t, NewLedger(store).Prune(t.Context(), uint64(blocks*PruneBlock)))
+		objects, err := store.List(t.Context(), "catalog/summaries/")
+		must(t, err)
+		return len(objects)
+	}
+	if early, late := summaries(10), summaries(30); late > 2*early {
+		regression.Fatalf(t, 297, "the summaries grew from %d objects to %d", early, late)
 	}
 }
