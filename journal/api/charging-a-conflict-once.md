@@ -1,5 +1,7 @@
 # Charging a conflict once
 
+Reverted: this design is in 941da70, and [lost on safety](#why-it-was-reverted).
+
 ## The problem
 
 An independent trial deleted one key and listed it again. Every later pymilvus batch that held the key was several times slower, for an hour.
@@ -26,10 +28,18 @@ The client's home gateway now reports the time in the reply that every pymilvus 
 
 pymilvus 3.0.5 upserted 1,000 rows of 384 dimensions. Both clusters and the client shared four cores, with the logs in memory. The builds ran alternately, three times each, and each figure is a median of seven batches.
 
-| Milliseconds | ef1d3e8 | Now |
+| Milliseconds | ef1d3e8 | 941da70 |
 |---|--:|--:|
 | A batch with the relisted key | 260, 252, 250 | 59, 51, 37 |
 | A batch without it | 57, 48, 53 | 62, 50, 47 |
 | The relisting itself, one row and one call | 123, 126, 126 | 128, 126, 127 |
 
 `test_relisted_keys.py` counts the attempts, and plays the histories that must still be stopped. A client whose every batch relists another key still pays each time, and should send retry IDs.
+
+## Why it was reverted
+
+An independent review played the history with two threads on real processes. ef1d3e8 stopped the retry, and this design put back the content that had been taken down ([bug 298](../bugs/bug-298-retry-after-another-threads-challenge.md)).
+Web servers commonly share one client between threads, and a takedown outranks speed. So every such batch pays again ([bug 301](../bugs/bug-301-relisted-key-slows-batches.md)), unless it has a retry ID.
+
+A narrower option was not tried: give the discount only on the direct connection on which the client called `Connect`. With no proxy, an attempt should be lost only with its connection, so its retry would come on another.
+That needs a sure way to tell that no proxy is in between.

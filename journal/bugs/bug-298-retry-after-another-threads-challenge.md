@@ -1,6 +1,6 @@
-# Bug 298: a retry replaces a relisting once another thread has passed a challenge
+# Bug 298: a retry replaced a relisting once another thread had passed a challenge
 
-State: open
+State: fixed
 
 Found by: an independent review.
 
@@ -10,17 +10,16 @@ One thread's upsert was lost on its way. The key was taken down, and another thr
 
 ## Cause
 
-To charge a relisted key once, the gateway takes a client's earlier calls to be over when it passes a challenge. That holds only for a client with one call at a time.
+To charge a relisted key once, 941da70 took a client's earlier calls to be over when it passed a challenge. That holds only for a client with one call at a time.
 
 ## Fix
 
-None yet. The retry is the same, to the byte, as the next batch of the thread that passed, so only a challenge tells them apart. Removing the test of `passed` from `WorstCase` closes it, and makes each such batch pay for a challenge again.
-A row that is still down stays down, and the retry's caller was still waiting and is told that its write applied.
+That commit is reverted. The retry is the same, to the byte, as the next batch of the thread that passed, so only a challenge tells them apart. See [the decision](../api/charging-a-conflict-once.md).
 
 ## Tests
 
-`test_a_retry_after_another_thread_has_listed_the_key_again`, which is expected to fail.
+`test_a_retry_after_another_thread_has_listed_the_key_again`.
 
 ## Cost
 
-None.
+Each batch with a relisted key is challenged again, as in ef1d3e8 (bug 301).

@@ -1,4 +1,4 @@
-"""A key that was taken down and listed again costs each client one challenge, and is as well protected as before."""
+"""What a key that was taken down and listed again costs, and which retries must still be stopped."""
 import time
 
 import grpc
@@ -19,6 +19,7 @@ class RoundRobin(Swallower):
         return super().service(details)
 
 
+@bug(301)
 @pytest.mark.parametrize("gateways", [1, 2])
 def test_a_relisted_key_is_charged_once(up, gateways):
     k = up()

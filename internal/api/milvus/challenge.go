@@ -72,12 +72,8 @@ func (c *writeCall) takeRecord(ctx context.Context) {
 	}
 	go func() { // The gateway bounds each wait.
 		ctx := context.WithoutCancel(ctx)
-		asked := time.Now()
-		ask.Ago = asked.Sub(c.opened)
+		ask.Ago = time.Since(c.opened)
 		found := c.server.gateway.Challenge(ctx, ask)
-		if found.SincePass > 0 {
-			c.server.callers.NotePass(c.Client.Key, asked.Add(-found.SincePass))
-		}
 		c.record <- found
 		if ask.Op != protocol.NoteArrival || !found.Found {
 			return
@@ -168,7 +164,6 @@ func (c *writeCall) awaitRuling(ctx context.Context) protocol.Ruling {
 		}
 		found := c.server.gateway.Challenge(ctx, ask)
 		if found.Ruling == protocol.Pass {
-			c.server.callers.NotePass(c.Client.Key, time.Now())
 			found.Challenge.Reason, found.Challenge.Refusal = c.challenge.Reason, c.challenge.Refusal
 			c.challenge, c.absence = found.Challenge, found.Absence+c.Arrived.Sub(c.opened)
 		}

@@ -96,6 +96,4 @@ type ChallengeFound struct {
 	// Absence is at least the time from the answer to the arrival of the attempt.
 	Absence time.Duration
 	Ruling  Ruling
-	// SincePass, unless zero, is how long ago any call of this client last passed. NoteArrival reports it.
-	SincePass time.Duration
 }

@@ -68,7 +68,6 @@ func (g *Gateway) serveChallenge(ctx context.Context, ask protocol.AskChallenge)
 type ChallengeTable struct {
 	mu           sync.Mutex // guards the maps, and what they point to
 	newer, older map[challengeKey]*identicalCalls
-	passed       map[uint64]time.Time // when each client last had the ruling Pass
 }
 
 type challengeKey struct{ client, request uint64 }
@@ -124,19 +123,10 @@ func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Tim
 		if calls.test != nil && calls.test.count(ask.Attempt, arrived, now) != nil {
 			found = protocol.ChallengeFound{Found: true, Challenge: calls.test.Challenge}
 		}
-		if passed, ok := t.passed[ask.Client]; ok {
-			found.SincePass = now.Sub(passed)
-		}
 	case protocol.NoteDeparture:
 		calls.depart(ask.Attempt)
 	case protocol.AwaitRuling:
 		found, due = calls.await(ask, arrived, now)
-		if found.Ruling == protocol.Pass {
-			if t.passed == nil || len(t.passed) == maxChallengedRequests {
-				t.passed = map[uint64]time.Time{} // Each client is then challenged once more.
-			}
-			t.passed[ask.Client] = now
-		}
 		if found.Ruling == protocol.Undecided {
 			if calls.changed == nil {
 				calls.changed = make(chan struct{})

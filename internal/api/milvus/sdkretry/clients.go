@@ -36,9 +36,8 @@ type clientTable struct {
 }
 
 type clientState struct {
-	peer   net.Addr
-	clock  clientClock
-	passed time.Time // when one of its calls last showed by its backoff that it was new
+	peer  net.Addr
+	clock clientClock
 }
 
 // clientClock relates a client's wall clock to this process's monotonic clock.
@@ -64,7 +63,6 @@ type ClientFacts struct {
 	slack         time.Duration // see clientClock
 	SentAgo       time.Duration // the best estimate of the delay, however short
 	Sent          hlc.Timestamp // the send time, corrected if possible; for use unless ClockMeasured
-	passed        time.Time     // see clientState
 }
 
 // A client repeats its identifier to every gateway, so the identifier carries the offset of its
@@ -208,9 +206,6 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	if byAddress && state.peer != from { // Each connection has one address value.
 		state = clientState{peer: from} // A proxy may have given the port to another client.
 	}
-	if !byAddress { // Behind a proxy, many clients share an address.
-		facts.passed = state.passed
-	}
 	if sent != 0 {
 		facts.delay = state.clock.observe(sent.Time(), facts.Sent.Time(), now)
 		facts.ClockMeasured = state.clock.measured
@@ -229,15 +224,6 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 	}
 	t.clients.Put(facts.Key, state)
 	return facts
-}
-
-func (t *clientTable) notePass(client uint64, at time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if state, known := t.clients.Take(client); known {
-		state.passed = later(state.passed, at)
-		t.clients.Put(client, state)
-	}
 }
 
 // behindWallClock returns how far a send time is behind this process's wall clock, if that is more than clocks

@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 )
@@ -83,12 +82,6 @@ func (c *Age) WorstCase() shardclient.Retry {
 		retry.ResentSince, retry.AnyAge = c.MayBeResentSince, c.anyAge
 	}
 	retry.GapsSince = c.connected
-	passed := c.Client.passed
-	if retry.AnyAge && !c.Takedown && passed.After(retry.ResentSince) && passed.Before(c.Arrived.Add(-c.Client.PossibleDelay)) {
-		// A thread's earlier calls had ended by the time it passed a challenge. So a delete from before then no longer
-		// counts once its key has been written again. Keys that are still down, repeats and gaps count as before.
-		retry.ResentSince, retry.GapsSince = passed, hlc.At(retry.ResentSince)
-	}
 	if !c.lateSince.IsZero() {
 		retry.Earliest, retry.Late = earlier(retry.Earliest, c.lateSince), true
 	}

@@ -30,9 +30,6 @@ func (t *Tracker) Connect(ctx context.Context, sdkType, localTime string) int64 
 // Measure takes the clock of a client that has no identifier yet from a call that is not a write.
 func (t *Tracker) Measure(ctx context.Context) { t.clients.measureConnection(ctx, t.arrivalNow()) }
 
-// NotePass records that a call of the client with some ClientFacts.Key has passed a challenge.
-func (t *Tracker) NotePass(client uint64, at time.Time) { t.clients.notePass(client, at) }
-
 // header returns one value of a call's metadata, or "".
 func header(ctx context.Context, key string) string {
 	if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
