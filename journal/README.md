@@ -162,5 +162,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Review of the fixes of bugs 32, 127, 128, 130, 131 and 148](reviews/review-of-identical-calls.md)
 - [Review of the fixes for outages](reviews/review-of-outages.md)
 - [An independent review of the fixes for bugs 68, 157, 158, 168 and 170](reviews/review-of-placement-and-indexes.md)
+- [An independent review of the horizon, pruning, the upgrade and the guard](reviews/review-of-the-horizon.md)
 - [An independent review of security](reviews/review-of-security.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
