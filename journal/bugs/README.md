@@ -331,3 +331,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [297](bug-297-catalog-summaries-grow.md) | The catalog's summaries grow for ever | open |
 | [298](bug-298-retry-after-another-threads-challenge.md) | A retry replaced a relisting once another thread had passed a challenge | fixed |
 | [301](bug-301-relisted-key-slows-batches.md) | One relisted key slows every pymilvus batch that holds it | open |
+| [303](bug-303-banned-keys-of-a-partly-applied-call.md) | A ban that stopped a partly applied call did not list its keys | fixed |

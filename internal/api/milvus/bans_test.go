@@ -2,8 +2,11 @@ package milvus
 
 import (
 	"context"
+	"testing"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -23,4 +26,14 @@ func (*stub) Lift(context.Context, *catalog.Collection, []schema.Key, []ban.ID, 
 
 func (*stub) Bans(_ context.Context, name string) (ban.Snapshot, error) {
 	return ban.Snapshot{Ledger: ban.NewLedger(blob.NewMemory(), name)}, nil
+}
+
+func TestABanThatStopsAPartlyAppliedCallListsItsKeys(t *testing.T) {
+	var call writeCall
+	call.challenge.Partial = true
+	refusal := failure.Invalid.Errorf("%w", &shardclient.BannedError{Keys: []schema.Key{{Int: 7}}})
+	info := statusOf(call.report(t.Context(), refusal), true).ExtraInfo
+	if info["outcome"] != "unknown" || info[infoBannedKeys] != "[7]" {
+		t.Errorf("the reply says %v", info)
+	}
 }

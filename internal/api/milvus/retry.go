@@ -179,7 +179,7 @@ func dependsOnTiming(err error) bool {
 func (c *writeCall) report(ctx context.Context, err error) error {
 	if !dependsOnTiming(err) {
 		if err != nil && c.challenge.Partial {
-			return errResent(err.Error())
+			return inDoubt(err)
 		}
 		return err
 	}
@@ -221,17 +221,22 @@ func reportUnread(ctx context.Context, err error) error {
 	return inDoubt(err)
 }
 
-// inDoubt turns a refusal of one attempt into an unknown outcome of its call. A rate limit keeps its code.
+// inDoubt turns a refusal of one attempt into an unknown outcome of its call. A rate limit keeps its code, and a ban its keys.
 func inDoubt(err error) error {
+	if banned, ok := errors.AsType[*shardclient.BannedError](err); ok {
+		return failure.Unknown.Errorf("%s: %w", resentText, banned)
+	}
 	if failure.CodeOf(err) == failure.Overloaded {
 		return coded{errResent(err.Error()), milvusCodes[failure.Overloaded]}
 	}
 	return errResent(err.Error())
 }
 
+const resentText = "an earlier attempt at this call may have been applied, and this one was stopped"
+
 // errResent reports an attempt that was turned down. It is no refusal, since another may have applied.
 func errResent(reason string) error {
-	return failure.Unknown.Errorf("an earlier attempt at this call may have been applied, and this one was stopped: %s", reason)
+	return failure.Unknown.Errorf("%s: %s", resentText, reason)
 }
 
 // hashKeys hashes a list of keys in a collection. It goes by the name, since a retry can reach a later collection that has it.
