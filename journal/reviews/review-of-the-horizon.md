@@ -18,10 +18,14 @@ The reviewer wrote none of the code, read it for holes, and then played them. Ea
 |---|---|
 | The coordinator, two gateways, a shard's leader and a query node are paused for five minutes, with a horizon of 20 s. About 4,000 views and 1,600 catalogs pass, and their tombstones are deleted | Reads that waited in the paused gateways had all 2,876 rows and none of 1,438 deleted ones, and followed a collection that had been created anew. So did all gateways after a full restart. One waiting create was refused as possibly late |
 | Upgrades from ef1d3e8 and 624ed7e after a kill, with three replicas of which one has an empty disk. Seven collections have named and dropped indexes, releases, defaults, nulls and auto IDs | All 70 descriptions and answers were unchanged, also after another restart. Late upserts of keys that the old build had deleted were refused |
+| Written keys are thinned, by marks that say that 26 hours have passed | A plain gRPC caller's retries were stopped, and new calls applied. This is `test_retries_after_thinning` |
 | 36 deletes by misspelt fields and paths | None removed a row |
 | A client has cached a schema in which `status` was dynamic, and the new collection declares it with a default | Its value was stored in the declared field |
 | 1,200 imports with one bit flipped, half of them near the footer, in three layouts with page checksums | 949 were refused and 251 gave the right rows. None panicked or stored a wrong row |
 | Four goroutines call `InsertNew` while gateways and stream nodes are killed and paused | All 43,420 acknowledged rows were under the keys returned. None was stored twice, and no refused one at all |
+
+Two of the reviewer's own runs misled at first. Forged marks alone left the keys unthinned, since with no gap in log time the old runs were merged with new ones; the test now moves the logs' clocks too, and its marks cover the seals made before that.
+And a paused node died of SIGHUP when the shell that had started its test exited.
 
 S3, and SDKs that Tidewater does not know, were only read about in the code.
 
