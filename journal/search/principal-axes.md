@@ -48,18 +48,19 @@ Shorter codes were worse than they looked: with a target error of 0.058 and a bo
 
 ## What each change gained
 
-These are µs for a search in `searchbench`, routing included. The builds ran side by side on four cores of a busy Zen 5 virtual machine, four times, changing cores each time. Every run is shown.
-Routing did not change, so it serves as a control: the figure in brackets is the total over the routing, and lower is better.
+These are µs for a search in `searchbench`, routing included, at a recall of 0.953 to 0.957. The builds took turns three times on an otherwise idle 32-core EPYC virtual machine, with the three sets side by side.
+Every run is shown. Each of the first four columns includes those before it.
 
-| Data | Before | **One table, and the int8 rerank** | That with AVX2 | With principal axes too |
-|---|---|---|---|---|
-| Usual, 5M × 128 | 89, 105, 106, 114 (3.4) | 82, 82, 102, 114 (3.4) | 99, 106, 112, 140 | 70, 71, 80, 99 (3.1) |
-| Usual, 1M × 768 | 124, 148, 160, 162 (4.2) | 126, 129, 131, 155 (3.8) | 134, 136, 139, 189 | 92, 98, 104, 106 (3.1) |
-| Text, 1M × 768 | 311, 336, 339, 376 (6.2) | 258, 288, 331, 368 (5.2) | 275, 354, 362, 470 | 230, 261, 261, 271 (4.4) |
-| mpnet, 71,000 × 768 | 97, 113, 116, 125 (8.7) | 98, 98, 105, 124 (7.7) | 92, 114, 119, 130 | 84, 86, 87, 92 (6.6) |
+| Data | Before | One table | **And the int8 rerank: in use** | And principal axes | AVX-512 off: before; in use |
+|---|---|---|---|---|---|
+| Usual, 5M × 128 | 125, 126, 127 | 114, 140, 178 | 122, 125, 139 | 102, 107, 124 | 120, 128, 134; 115, 122, 124 |
+| Usual, 1M × 768 | 189, 194, 200 | 171, 173, 176 | 147, 160, 166 | 118, 119, 164 | 185, 186, 190; 148, 153, 154 |
+| Text, 1M × 768 | 436, 448, 492 | 386, 396, 417 | 360, 374, 386 | 295, 295, 311 | 452, 455, 461; 359, 372, 382 |
 
-**What is in use gains nothing measurable at 128 dimensions, and 10 to 16% at 768,** for 13% more memory there. The ranges overlap, so a quiet machine should confirm it. The axes would take a further 10 to 20% off.
-The aim was half the time, and it is missed. The int8 rerank (8e1f598) was timed by itself, and its gain was lost in the noise. The builds were not compared in a cluster, where setting up for a cell cost four times as much as here.
+At 128 dimensions the second and third columns run the same code, so they show the noise. On a busy machine, four runs on the 71,000 mpnet rows took 97 to 125 before, 98 to 124 now, and 84 to 92 with axes.
+
+**What is in use gains nothing measurable at 128 dimensions, and 17% at 768,** for 13% more memory there. The axes would take a further 15 to 25% off. The aim was half the time, and it is missed.
+The builds were not compared in a cluster, where setting up for a cell costs several times as much as here.
 
 ## Recall and costs
 
