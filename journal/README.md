@@ -160,6 +160,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A horizon for deletes and calls](log/horizon.md)
 - [Review of the challenge and of gaps in that record](reviews/review-of-the-challenge.md)
 - [Review of the fixes of bugs 32, 127, 128, 130, 131 and 148](reviews/review-of-identical-calls.md)
+- [An independent review of the restore rule and of bans](reviews/review-of-the-restore-rule-and-bans.md)
 - [Review of the fixes for outages](reviews/review-of-outages.md)
 - [An independent review of the fixes for bugs 68, 157, 158, 168 and 170](reviews/review-of-placement-and-indexes.md)
 - [An independent review of the horizon, pruning, the upgrade and the guard](reviews/review-of-the-horizon.md)

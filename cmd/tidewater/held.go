@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -33,7 +34,7 @@ func addHeldFlags(cmd *cobra.Command) *heldFlags {
 
 func (f *heldFlags) given() bool { return f.list || len(f.keys) > 0 || len(f.deletedIn) > 0 }
 
-func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, backups []*backup.Manifest) error {
+func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, backups []*backup.Manifest, accepted bool) error {
 	list, err := job.OpenHeld(cmd.Context(), store, backups)
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 	if f.list {
 		return list.Each(func(row backup.HeldRow) { printHeld(cmd, row) })
 	}
-	choice := backup.Choice{DeletedIn: f.deletedIn}
+	choice := backup.Choice{DeletedIn: f.deletedIn, AcceptGaps: accepted}
 	for _, text := range f.keys {
 		key := schema.Key{Str: text}
 		if list.Target.Schema.Key.Type == schema.Int64 {
@@ -55,6 +56,10 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 		choice.Keys = append(choice.Keys, key)
 	}
 	released, err := list.Release(cmd.Context(), choice)
+	describeGaps(cmd, released.Gaps)
+	if errors.Is(err, backup.ErrNewGaps) {
+		return fmt.Errorf("%w; close the gaps above, or give --accept-missing-takedowns and then repeat those deletes", err)
+	}
 	if err == nil || released.Written > 0 {
 		say(cmd, "Released %d rows to %s.", released.Written, job.Collection)
 	}

@@ -54,9 +54,6 @@ func restoreCommand() *cobra.Command {
 		}
 		target, err := job.Gateway.Describe(cmd.Context(), cmp.Or(*as, job.Collection))
 		if err == nil && target.CatchingUp() && target.Origin.CatchUp.Name == job.Collection && !*dry && !held.given() {
-			if err := job.ResumeBans(cmd.Context(), store, target); err != nil {
-				return err
-			}
 			return resumeRestore(cmd, job.Gateway, target, *accepted)
 		}
 		backups, unreadable, err := backup.List(cmd.Context(), store, job.Collection)
@@ -65,7 +62,7 @@ func restoreCommand() *cobra.Command {
 		}
 		job.Collection = cmp.Or(*as, job.Collection)
 		if held.given() && !*dry {
-			return held.run(cmd, job, store, backups)
+			return held.run(cmd, job, store, backups, *accepted)
 		}
 		chosen, err := chooseBackup(backups, unreadable, *which)
 		if err != nil {
@@ -181,7 +178,7 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	}
 	describeDoubts(cmd, p)
 	if p.Until != hlc.Max {
-		say(cmd, "WARNING: as you asked, rows deleted after %s come back.", when(p.Until))
+		say(cmd, "WARNING: as you asked, rows deleted after %s come back. So do any that another cluster has banned since its last backup or sync.", when(p.Until))
 	}
 	for _, name := range p.Ignore {
 		say(cmd, "WARNING: as you asked, rows deleted only in a restored copy named %s come back.", name)
@@ -218,8 +215,12 @@ func describeGaps(cmd *cobra.Command, gaps []admin.Gap) {
 		}
 		collection := fmt.Sprintf("%s (ID %d)", gap.Name, gap.ID)
 		if gap.ID == 0 {
-			collection = "a collection that this backup descends from"
+			collection = cmp.Or(gap.Name, "a collection that this backup descends from")
 		}
-		say(cmd, "WARNING: rows deleted in %s %s may come back:\n  %s.", collection, interval, gap.Reason)
+		how := "deleted"
+		if gap.OfBans {
+			how = "banned"
+		}
+		say(cmd, "WARNING: rows %s in %s %s may come back:\n  %s.", how, collection, interval, gap.Reason)
 	}
 }

@@ -332,3 +332,11 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [298](bug-298-retry-after-another-threads-challenge.md) | A retry replaced a relisting once another thread had passed a challenge | fixed |
 | [301](bug-301-relisted-key-slows-batches.md) | One relisted key slows every pymilvus batch that holds it | open |
 | [303](bug-303-banned-keys-of-a-partly-applied-call.md) | A ban that stopped a partly applied call did not list its keys | fixed |
+| [285](bug-285-bans-as-a-copy-opens.md) | A ban made just before a restored collection opened might never reach it | fixed |
+| [286](bug-286-resume-with-banned-strings.md) | A stuck restore with string keys could not be resumed after a ban | fixed |
+| [287](bug-287-release-ignores-gaps.md) | A release of held rows undid takedowns that it could not read | fixed |
+| [288](bug-288-replay-until-and-stalled-bans.md) | `--replay-until` brought back a banned row while its collection was stalled | fixed |
+| [289](bug-289-place-without-its-bans.md) | A restore from a place that had lost `bans/` had no bans, and said nothing | fixed |
+| [290](bug-290-damaged-manifest-of-another-cluster.md) | A damaged manifest hid another cluster's takedowns | fixed |
+| [291](bug-291-copy-under-its-originals-name.md) | A copy restored under its original's name undid a later namesake's takedowns | fixed |
+| [300](bug-300-second-restore-after-staging-bans.md) | After a staging copy was emptied by bans, a second restore succeeded with no rows | fixed |

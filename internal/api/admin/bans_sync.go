@@ -82,14 +82,19 @@ func (c Client) exportedBans(request exportRequest) ban.Source {
 	}
 }
 
+// bansWithin is Gateway.Bans with a time limit. After an error, the snapshot still has the sealed records.
+func (s *Server) bansWithin(ctx context.Context, name string, timeout time.Duration) (ban.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.Gateway.Bans(ctx, name)
+}
+
 func (s *Server) exportBans(ctx context.Context, r exportRequest, out reply) error {
 	timeout := writePatience
 	if r.OrSealed {
 		timeout = stalledAfter
 	}
-	logs, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	snapshot, err := s.Gateway.Bans(logs, r.Name)
+	snapshot, err := s.bansWithin(ctx, r.Name, timeout)
 	if err != nil && (!r.OrSealed || errors.Is(err, failure.Invalid)) {
 		return err
 	}

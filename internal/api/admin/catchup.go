@@ -24,6 +24,8 @@ type Gap struct {
 	Relative
 	takedown.Interval
 	Reason string
+	// OfBans says that bans are what may be missing.
+	OfBans bool `json:",omitempty"`
 }
 
 // Unreplayed describes the deletes that cannot be applied to a restored collection as it opens.
@@ -97,7 +99,7 @@ func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, req
 		return Unreplayed{}, err
 	}
 	f.Positions = from.Positions
-	unreplayed, err := s.replayRecorded(ctx, f, request != nil)
+	unreplayed, err := s.catchUpFromStore(ctx, def, f, request != nil)
 	if errors.Is(err, errCaughtUp) {
 		return Unreplayed{}, nil
 	}
@@ -110,16 +112,33 @@ func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, req
 	return unreplayed, err
 }
 
-// catchUp applies the deletes that were made before the target opened, and then lets reads in.
+// catchUpFromStore applies the bans and deletes that catchUp could not, and returns those that it cannot either.
+func (s *Server) catchUpFromStore(ctx context.Context, def *catalog.Collection, f Finish, forOperator bool) (Unreplayed, error) {
+	gaps, err := s.catchUpBans(ctx, def, f, true)
+	if err != nil {
+		return Unreplayed{}, err
+	}
+	unreplayed, err := s.replayRecorded(ctx, f, forOperator)
+	unreplayed.Gaps = append(unreplayed.Gaps, gaps...)
+	return unreplayed, err
+}
+
+// catchUp applies the bans and deletes that were made before the target opened, and then lets reads in.
 // The caller must have seen the target open. Any number of gateways may do this at once.
 func (s *Server) catchUp(ctx context.Context, f Finish) error {
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
-	defer cancel()
 	def := s.State.Catalog().Get(f.Target)
 	if def == nil || !def.CatchingUp() {
 		return nil
 	}
-	_, err := s.replayRecent(ctx, f)
+	gaps, err := s.catchUpBans(ctx, def, f, false) // This has no time limit, since a ledger has no limit on its size.
+	if len(gaps) > 0 {
+		return errBehind
+	}
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	if err == nil {
+		_, err = s.replayRecent(ctx, f)
+	}
 	if err == nil {
 		err = s.endCatchUp(ctx, def)
 	}
@@ -191,7 +210,7 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool)
 				reason = "the collection is stalled; bring back its stream nodes"
 			}
 			if gap.After < f.Until {
-				u.Gaps = append(u.Gaps, Gap{r, gap, reason})
+				u.Gaps = append(u.Gaps, Gap{Relative: r, Interval: gap, Reason: reason})
 			}
 		}
 	}
@@ -199,7 +218,7 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool)
 	if err != nil || len(deleted) == 0 || len(u.Gaps) > 0 && !forOperator {
 		return u, err
 	}
-	keys, err := s.keysWithDigests(ctx, f.Target, deleted)
+	keys, err := s.findKeys(ctx, f.Target, 0, func(key schema.Key) bool { return deleted[takedown.DigestOf(key)] })
 	if err != nil {
 		return u, err
 	}
@@ -215,17 +234,18 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool)
 	return u, nil
 }
 
-// keysWithDigests returns the keys of a collection's rows that have some digests. It reads all the collection's files.
-func (s *Server) keysWithDigests(ctx context.Context, id catalog.ID, wanted map[takedown.Digest]bool) ([]schema.Key, error) {
+// findKeys returns the wanted keys among those of the rows written to a collection after some time, and perhaps among older ones.
+// Unless the mirrors reach back to that time, it reads all the collection's files.
+func (s *Server) findKeys(ctx context.Context, id catalog.ID, after hlc.Timestamp, wanted func(schema.Key) bool) ([]schema.Key, error) {
 	found := map[schema.Key]bool{}
 	visit := func(key schema.Key) {
-		if wanted[takedown.DigestOf(key)] {
+		if wanted(key) {
 			key.Str = strings.Clone(key.Str)
 			found[key] = true
 		}
 	}
 	// The unsealed rows come first. Whatever is sealed meanwhile is then in the view.
-	recent, err := s.Gateway.ChangesAfter(ctx, id, 0)
+	recent, err := s.Gateway.ChangesAfter(ctx, id, after)
 	if err != nil {
 		return nil, err
 	}
@@ -233,6 +253,9 @@ func (s *Server) keysWithDigests(ctx context.Context, id catalog.ID, wanted map[
 		for _, key := range change.Rows.Keys {
 			visit(key)
 		}
+	}
+	if recent.After <= after {
+		return slices.Collect(maps.Keys(found)), nil
 	}
 	v, err := view.Latest(ctx, s.Store, id)
 	if err != nil {

@@ -108,10 +108,11 @@ func beginBackup(ctx context.Context, records records, store blob.Store, def *ca
 		d.Sequence = sameName[len(sameName)-1].Sequence + 1
 	}
 	// What a backup cannot read, it does not know of. That can only make its restore hold more rows.
-	d.earlier, _, err = listRelated(ctx, store, admin.Snapshot{Cluster: cluster, Collection: def})
+	place, err := listRelated(ctx, store, admin.Snapshot{Cluster: cluster, Collection: def}.RelatedTo)
 	if err != nil {
 		return nil, err
 	}
+	d.earlier = place.backups
 	for _, m := range d.earlier {
 		d.Earlier = append(d.Earlier, m.path(""))
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,15 +9,17 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
-// saveBans gives the place the bans under the name of every related collection.
+// saveBans gives the place the bans under the name of every related collection, and reads them back to set m.BanRecords.
 func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error {
 	saved := map[string]bool{"": true}
+	m.BanRecords = map[string]int{}
 	for _, r := range m.Related {
 		if saved[r.Name] {
 			continue
@@ -26,8 +29,16 @@ func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error 
 		if r.Name != m.Collection.Name { // A stalled copy must not stop the backup. A restore reports what is missing as a gap.
 			source = j.Gateway.ReachableBansOf(r.Name)
 		}
-		if _, err := ban.NewLedger(store, r.Name).Save(ctx, source); err != nil {
+		ledger := ban.NewLedger(store, r.Name)
+		if _, err := ledger.Save(ctx, source); err != nil {
 			return fmt.Errorf("cannot copy the bans of %q: %w", r.Name, err)
+		}
+		copied, err := ledger.Load(ctx, ban.All)
+		if err != nil {
+			return fmt.Errorf("the bans of %q cannot be read back: %w", r.Name, err)
+		}
+		if !copied.Empty() {
+			m.BanRecords[r.Name] = copied.Len()
 		}
 	}
 	return nil
@@ -50,38 +61,32 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 		if name == p.Collection.Name || name == p.target {
 			own = append(own, source)
 		} else {
-			others = append(others, bansInForce(source, p.subject().Root))
+			others = append(others, source.InForce(string(p.subject().Root)))
 		}
 	}
 	return own, others
 }
 
-// bansInForce returns a source's unlifted bans of the rows of one root. A name such as "staging" may also
-// have held copies of other collections, and a lift that was made in a copy must not reach its original.
-func bansInForce(source ban.Source, root catalog.GlobalID) ban.Source {
-	return func(ctx context.Context, visit func([]ban.Record) error) error {
-		all, err := source.Load(ctx)
-		if err != nil || all.Empty() {
-			return err
-		}
-		return source(ctx, func(records []ban.Record) error {
-			return visit(slices.DeleteFunc(records, func(r ban.Record) bool {
-				return r.Lifted || r.Note.Root != string(root) || all.Has(ban.Record{Key: r.Key, ID: r.ID, Lifted: true})
-			}))
-		})
-	}
-}
-
-// eachBanned passes to visit each of the backup's rows whose key is banned, and whether only other names ban it.
+// eachBanned passes to visit each of the backup's rows whose key is banned, and whether all its bans were made in related collections of other names.
 func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers bool) error) error {
 	ownSources, otherSources := j.banSources(p)
-	own, err := ban.Concat(ownSources...).Load(ctx)
-	if err != nil {
-		return fmt.Errorf("cannot read the bans: %w", err)
-	}
 	others, err := ban.Concat(otherSources...).Load(ctx)
 	if err != nil {
 		return fmt.Errorf("cannot read the bans of a related collection: %w", err)
+	}
+	own, root := new(ban.Set), string(p.subject().Root)
+	err = ban.Concat(ownSources...)(ctx, func(records []ban.Record) error {
+		for _, r := range records {
+			if r.Note.Root == root && r.Note.Collection != p.Collection.Name && r.Note.Collection != p.target {
+				others.Add(r) // An earlier restore may have brought it here.
+			} else {
+				own.Add(r)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("cannot read the bans: %w", err)
 	}
 	if own.Empty() && others.Empty() {
 		return nil
@@ -148,25 +153,57 @@ func (j Job) deleteBanned(ctx context.Context, def *catalog.Collection, p *Plan)
 	return deletes.flush(ctx)
 }
 
-// importLastBans gives the open target the bans that were made as it opened. Unless the
-// operator chose to disregard some deletes, the rows that the restore wrote have gone already.
+// importLastBans gives the open target the bans that have been made or synced since it opened, and counts the rows of all the last ones.
 func (j Job) importLastBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	own, others := j.banSources(p)
-	_, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...)
-	return err
+	if _, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...); err != nil {
+		return err
+	}
+	p.Uncounted = cmp.Or(p.Uncounted, j.countLastBans(ctx, def, p))
+	return nil
 }
 
-// ResumeBans gives a collection whose restore was interrupted as it opened the bans that have been made since.
-func (j Job) ResumeBans(ctx context.Context, store blob.Store, def *catalog.Collection) error {
-	from := def.Origin.CatchUp
-	backedUp := &catalog.Collection{ID: from.ID, Name: from.Name, Origin: &catalog.Origin{Root: def.Origin.Root}}
-	p := &Plan{Manifest: &Manifest{Snapshot: admin.Snapshot{Cluster: from.Cluster, Collection: backedUp}}, store: store, target: def.Name}
-	_, relatives, err := j.Gateway.Relatives(ctx, p.Snapshot)
+// countLastBans counts and lists the rows whose bans the target got as it opened. Its sources may have had more since.
+func (j Job) countLastBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
+	imported, err := j.Gateway.BansOf(def.Name).Load(ctx)
+	if err != nil || imported.Empty() {
+		return err
+	}
+	err = j.eachBanned(ctx, p, func(r row, byOthers bool) error {
+		if !(ban.Union{imported}).Banned(r.key) {
+			return nil
+		}
+		return p.leaveBanned(r, byOthers)
+	})
 	if err != nil {
 		return err
 	}
-	for _, r := range relatives {
-		p.addSource(r, true).abandoned = true // If one is stalled, the resumed restore asks for consent.
+	return j.storeSettled(ctx, def, p)
+}
+
+// checkLedgers adds a gap for each related name that has fewer records than a backup left in the place.
+func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
+	expected := map[string]int{}
+	for _, m := range p.backups {
+		for name, records := range m.BanRecords {
+			expected[name] = max(expected[name], records)
+		}
 	}
-	return j.importLastBans(ctx, def, p)
+	for _, s := range slices.Backward(p.sources.all) {
+		want := expected[s.Name]
+		if want == 0 {
+			continue
+		}
+		delete(expected, s.Name)
+		found, err := ban.Concat(ban.NewLedger(p.store, s.Name).Source(), j.Gateway.ReachableBansOf(s.Name)).Load(ctx)
+		if err != nil {
+			return fmt.Errorf("cannot read the bans of %q: %w", s.Name, err)
+		}
+		if found.Len() < want {
+			reason := fmt.Sprintf("a backup left %d bans and lifts under %s%s in this place, but the place and the cluster have only %d; "+
+				"put that folder back", want, ban.Folder, s.Name, found.Len())
+			p.Gaps = append(p.Gaps, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
+		}
+	}
+	return nil
 }

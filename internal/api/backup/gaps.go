@@ -17,6 +17,10 @@ func (p *Plan) gapsIn(s *source, reading admin.Reading) (gaps []admin.Gap) {
 		for _, gap := range p.uncovered(s, missing) {
 			gaps = append(gaps, admin.Gap{Relative: s.Relative, Interval: gap, Reason: explainGap(reading, gap, missing.Through == hlc.Max)})
 		}
+		stalled := missing.Through == hlc.Max && reading.Through != hlc.Max
+		if stalled && p.Until != hlc.Max && !s.abandoned { // Until excuses deletes, but not bans.
+			gaps = append(gaps, admin.StalledBans(s.Relative, missing.After))
+		}
 	}
 	for _, lost := range reading.Lost {
 		for _, missing := range lost.Without(s.lost) {

@@ -44,6 +44,8 @@ type Manifest struct {
 	Known []Part `json:",omitempty"`
 	// Earlier has the folders of the related backups that were in the place when this one began.
 	Earlier []string `json:",omitempty"`
+	// BanRecords says how many bans and lifts the place had, once this backup had added its own, under each related name that had any.
+	BanRecords map[string]int `json:",omitempty"`
 	// Quiet is only in manifests of version 2. It has intervals in which the collection certainly had no delete, oldest first.
 	Quiet []takedown.Interval `json:",omitempty"`
 }
@@ -210,24 +212,37 @@ func List(ctx context.Context, store blob.Store, collection string) (backups []*
 	return backups, unreadable, err
 }
 
-// listRelated returns the backups, under any name, of the collections related to one, oldest first. It skips damaged
-// manifests: a restore reports what they alone covered as a gap. If it could not even fetch one, unfetched says why.
-func listRelated(ctx context.Context, store blob.Store, to admin.Snapshot) (backups []*Manifest, unfetched, err error) {
+// listing is what a place has of some collections.
+type listing struct {
+	backups []*Manifest // oldest first
+	// damaged has the manifests, of any collection, that cannot be parsed. If one could not even be fetched, unfetched says why.
+	damaged   []damagedManifest
+	unfetched error
+}
+
+// listRelated lists the backups, under any name, of the collections that are related.
+func listRelated(ctx context.Context, store blob.Store, related func(admin.Relative) bool) (l listing, err error) {
 	objects, err := store.List(ctx, "")
 	for _, object := range objects {
 		if path.Base(object.Name) != manifestFile {
 			continue
 		}
 		text, err := store.Get(ctx, object.Name)
-		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
-			unfetched = fmt.Errorf("cannot read %s: %w", object.Name, err)
+		if errors.Is(err, blob.ErrNotFound) {
+			continue
 		}
-		if m, err := parseManifest(object.Name, text); err == nil && to.RelatedTo(m.subject()) {
-			backups = append(backups, m)
+		if err != nil && !errors.Is(err, blob.ErrDamaged) {
+			l.unfetched = fmt.Errorf("cannot read %s: %w", object.Name, err)
+		}
+		m, err := parseManifest(object.Name, text)
+		if err != nil {
+			l.damaged = append(l.damaged, damagedManifest{path.Dir(object.Name), text, err})
+		} else if related(m.subject()) {
+			l.backups = append(l.backups, m)
 		}
 	}
-	slices.SortFunc(backups, func(a, b *Manifest) int { return cmp.Compare(a.Time, b.Time) })
-	return backups, unfetched, cmp.Or(err, ctx.Err())
+	slices.SortFunc(l.backups, func(a, b *Manifest) int { return cmp.Compare(a.Time, b.Time) })
+	return l, cmp.Or(err, ctx.Err())
 }
 
 // restoredFrom returns the one of some backups that a collection was restored from, or nil.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +57,8 @@ type Plan struct {
 	deletes *deleteSet   // those that have been read, and are not in the target's list yet
 	leftOut rowSet       // held or banned
 	refused []schema.Key // by the target, as banned, during the load
+	// replacesOriginal says that the backup is of a copy, and the target has the name under which its rows were first written.
+	replacesOriginal bool
 }
 
 // Close frees the plan's temporary files.
@@ -87,6 +88,9 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	}
 	p := newPlan(j.Gateway, store, backup, keys, j.Collection, options)
 	err = p.readDeletes(ctx)
+	if err == nil {
+		err = j.checkLedgers(ctx, p)
+	}
 	if err == nil {
 		err = j.eachBanned(ctx, p, p.leaveBanned)
 	}
@@ -130,16 +134,17 @@ func (p *Plan) holdRows() error {
 
 // readDeletes gathers every related delete that the place or the cluster has, and sets Gaps.
 func (p *Plan) readDeletes(ctx context.Context) error {
-	cluster, relatives, err := p.records.Relatives(ctx, p.Snapshot)
+	relatives, place, err := p.findRelated(ctx)
+	if err == nil && p.target != p.Collection.Name && p.originalName(relatives, place.backups) == p.target {
+		p.replacesOriginal = true
+		relatives, place, err = p.findRelated(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	backups, unfetched, err := listRelated(ctx, p.store, p.Snapshot)
-	if err := cmp.Or(err, unfetched); err != nil {
-		return err
-	}
-	p.cluster, p.backups = cluster, backups
+	p.backups = place.backups
 	p.findSources(relatives)
+	p.Gaps = p.gapsOfDamage(place.damaged)
 	if err := p.readKnown(ctx); err != nil {
 		return err
 	}
@@ -203,7 +208,7 @@ func (p *Plan) adder(s *source, in collection) func(takedown.Entry) error {
 // readCluster reads the deletes of the cluster's related collections, and returns the gaps among those.
 // Once there is a target, it leaves that out, and reads only what has been deleted since the last call.
 func (p *Plan) readCluster(ctx context.Context, target catalog.ID) (gaps []admin.Gap, err error) {
-	_, relatives, err := p.records.Relatives(ctx, p.Snapshot)
+	relatives, err := p.relatives(ctx)
 	if err != nil {
 		return nil, err
 	}

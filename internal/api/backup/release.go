@@ -109,7 +109,12 @@ type Choice struct {
 	Keys []schema.Key
 	// DeletedIn chooses the rows in doubt that are held only for the deletes of collections with these names.
 	DeletedIn []string
+	// AcceptGaps lets the release go ahead although some deletes since the restore cannot be read.
+	AcceptGaps bool
 }
+
+// ErrNewGaps means that nothing was released, because some deletes since the restore cannot be read.
+var ErrNewGaps = errors.New("nothing was released, because rows that were taken down since the restore could come back")
 
 // Released counts the chosen rows.
 type Released struct {
@@ -119,6 +124,8 @@ type Released struct {
 	Changed int64
 	// Banned rows are not either.
 	Banned int64
+	// Gaps are the intervals since the restore whose deletes cannot be read.
+	Gaps []admin.Gap
 }
 
 // Release writes the chosen rows to the collection. It may be repeated after an error, and uses up the list.
@@ -126,6 +133,11 @@ func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error)
 	r := &release{HeldList: l, pending: newRowSet(l.plan.Rows), written: newRowSet(l.plan.Rows), checked: l.Target.Origin.Opened}
 	if err := l.plan.readDeletes(ctx); err != nil {
 		return Released{}, err
+	}
+	var needsConsent bool
+	r.Gaps, needsConsent = l.gapsSinceRestore()
+	if needsConsent && !choice.AcceptGaps {
+		return r.Released, ErrNewGaps
 	}
 	bannedRows := newRowSet(l.plan.Rows)
 	err := Job{Gateway: l.gateway}.eachBanned(ctx, l.plan, func(row row, _ bool) error {
@@ -140,6 +152,20 @@ func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error)
 	}
 	err = r.writePending(ctx)
 	return r.Released, errors.Join(err, r.markWritten(ctx))
+}
+
+// gapsSinceRestore returns the plan's gaps that may hide a delete made since the restore. Only those of the cluster's own
+// collections need consent: another cluster's latest deletes can never be read. The target's own record is checked by dropChanged.
+func (l *HeldList) gapsSinceRestore() (gaps []admin.Gap, needsConsent bool) {
+	opened := l.Target.Origin.Opened
+	for _, gap := range l.plan.Gaps {
+		s := l.plan.sources.find(gap.Relative)
+		local := s != nil && s.local
+		if gap.Through > opened && !(local && (s.ID == l.Target.ID || s.Dropped && s.DroppedAt <= opened)) {
+			gaps, needsConsent = append(gaps, gap), needsConsent || local
+		}
+	}
+	return gaps, needsConsent
 }
 
 const (

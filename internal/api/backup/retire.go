@@ -36,12 +36,12 @@ func Retire(ctx context.Context, store blob.Store, collection, cluster string) e
 		return fmt.Errorf("that place has no backup of %q", collection)
 	}
 	newest := backups[len(backups)-1]
-	related, unfetched, err := listRelated(ctx, store, newest.Snapshot)
-	if err := cmp.Or(err, unfetched); err != nil {
+	place, err := listRelated(ctx, store, newest.RelatedTo)
+	if err := cmp.Or(err, place.unfetched); err != nil {
 		return err
 	}
 	r, clusters := retirement{Root: newest.subject().Root}, map[string]bool{}
-	for _, m := range related {
+	for _, m := range place.backups {
 		for _, id := range m.clusters() {
 			clusters[id] = true
 		}

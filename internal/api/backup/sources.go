@@ -91,7 +91,7 @@ func (p *Plan) findSources(relatives []admin.Relative) {
 			earlier = append(earlier, m)
 		}
 		for _, r := range m.Related {
-			if !p.RelatedTo(r.Relative) {
+			if !p.isRelated(r.Relative) {
 				continue
 			}
 			s := p.sources.find(r.Relative)

@@ -29,7 +29,7 @@ func (m *Mutation) bans(parts []schema.Write, c *collection) (records [][]ban.Re
 		return nil, protocol.RefuseBanned
 	}
 	order := *m.Ban
-	order.Note.Root = string(c.def.Load().Root(c.g.Net.Cluster()))
+	order.Note.Root, order.Note.Collection = string(c.def.Load().Root(c.g.Net.Cluster())), c.name
 	for _, part := range parts {
 		records = append(records, order.Records(part.Deletes))
 	}

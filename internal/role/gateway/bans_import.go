@@ -44,7 +44,8 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 	return g.addBans(ctx, def.ID, records, def.Schema.Key.Type != schema.String)
 }
 
-func (g *Gateway) banSource(name string) ban.Source {
+// BanSource is Bans as a source.
+func (g *Gateway) BanSource(name string) ban.Source {
 	return func(ctx context.Context, visit func([]ban.Record) error) error {
 		snapshot, err := g.Bans(ctx, name)
 		if err != nil {
@@ -61,7 +62,7 @@ func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool
 	if err != nil || !owed && !always {
 		return 0, err
 	}
-	set, err := g.banSource(name).Load(ctx)
+	set, err := g.BanSource(name).Load(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -75,10 +76,6 @@ func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool
 }
 
 func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, bans ban.Union) (deleted int, err error) {
-	c, err := g.collection(ctx, def.ID)
-	if err != nil {
-		return 0, err
-	}
 	request := read.Scan(nil, min(read.MaxLimit, scanPageBytes/max(def.Schema.Key.MaxLength, 1)))
 	for {
 		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{request}})
@@ -92,19 +89,29 @@ func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, ba
 				keys = append(keys, hit.Key)
 			}
 		}
-		for len(keys) > 0 {
-			// The shard spares a key whose ban has been lifted since the scan began.
-			n := banBatch(keys)
-			parts := split(Mutation{Deletes: keys[:n]}, len(def.Shards))
-			_, spared, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
-			if err != nil {
-				return deleted, g.explain(def.ID, err)
-			}
-			deleted, keys = deleted+n-len(spared), keys[n:]
-		}
-		if len(hits) < request.Limit {
-			return deleted, nil
+		n, err := g.DeleteIfBanned(ctx, def.ID, keys) // A ban may have been lifted since the scan began.
+		deleted += n
+		if err != nil || len(hits) < request.Limit {
+			return deleted, err
 		}
 		request.Filter = (*filter.Expr)(nil).After(&def.Schema, hits[len(hits)-1].Key)
 	}
+}
+
+// DeleteIfBanned deletes those of some keys that are banned, and returns how many they are.
+func (g *Gateway) DeleteIfBanned(ctx context.Context, id catalog.ID, keys []schema.Key) (deleted int, err error) {
+	c, err := g.awaitCollection(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	for len(keys) > 0 {
+		n := banBatch(keys)
+		parts := split(Mutation{Deletes: keys[:n]}, len(c.def.Load().Shards))
+		_, spared, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
+		if err != nil {
+			return deleted, g.explain(id, err)
+		}
+		deleted, keys = deleted+n-len(spared), keys[n:]
+	}
+	return deleted, nil
 }

@@ -124,8 +124,8 @@ type Note struct {
 	Time   hlc.Timestamp // by the gateway's clock
 	Caller string
 	Reason string
-	// Root is the catalog.Collection.Root of the collection in which a ban was made. It is empty for a lift.
-	Root string
+	// Root and Collection are the catalog.Collection.Root and the name of the collection in which a ban was made. They are empty for a lift.
+	Root, Collection string
 }
 
 // MaxReason is the length of the longest reason, in bytes.
@@ -140,7 +140,8 @@ func CheckReason(reason string) error {
 }
 
 func (n *Note) compare(other *Note) int {
-	return cmp.Or(cmp.Compare(n.Time, other.Time), cmp.Compare(n.Caller, other.Caller), cmp.Compare(n.Reason, other.Reason), cmp.Compare(n.Root, other.Root))
+	return cmp.Or(cmp.Compare(n.Time, other.Time), cmp.Compare(n.Caller, other.Caller), cmp.Compare(n.Reason, other.Reason),
+		cmp.Compare(n.Root, other.Root), cmp.Compare(n.Collection, other.Collection))
 }
 
 // Record says that a key was banned under an ID, or that this ban was lifted.

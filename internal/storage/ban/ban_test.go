@@ -43,7 +43,7 @@ func must(t testing.TB, err error) {
 func TestTheStoredFormatIsFixed(t *testing.T) {
 	key := schema.Key{Str: "listing-7"}
 	name, _ := encodeFile(normalize(append(bans(5, key, schema.Key{Int: -3}), lift(5, key))))
-	if want := "0000000003-1530a8f4452503cf-ab26ce3911998676-f8f9e35ff47cf3fcb65e07ad1f808ee4"; name != want {
+	if want := "0000000003-1530a8f4452503cf-ab26ce3911998676-c2644a24a23d84846a67dbf7bec93f93"; name != want {
 		t.Errorf("the file is %s, want %s", name, want)
 	}
 }

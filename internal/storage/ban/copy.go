@@ -1,6 +1,9 @@
 package ban
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // copyBatch is how many records Copy gathers before it passes them on. In a ledger they make about one full file.
 const copyBatch = 1 << 17
@@ -18,6 +21,22 @@ func (s Source) Load(ctx context.Context) (*Set, error) {
 		set.Add(records...)
 		return nil
 	})
+}
+
+// InForce returns the source's unlifted bans of the rows of one root. A name such as "staging" may also
+// have held copies of other collections, and a lift that was made in a copy must not reach its original.
+func (s Source) InForce(root string) Source {
+	return func(ctx context.Context, visit func([]Record) error) error {
+		all, err := s.Load(ctx)
+		if err != nil || all.Empty() {
+			return err
+		}
+		return s(ctx, func(records []Record) error {
+			return visit(slices.DeleteFunc(records, func(r Record) bool {
+				return r.Lifted || r.Note.Root != root || all.Has(Record{Key: r.Key, ID: r.ID, Lifted: true})
+			}))
+		})
+	}
 }
 
 // AddAndCompact is Add, for a ledger that no replica keeps compact.

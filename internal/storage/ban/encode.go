@@ -18,7 +18,7 @@ func Size(records []Record) int {
 	var last *Note
 	for i := range records {
 		if note := records[i].Note; note != last {
-			size += len(note.Caller) + len(note.Reason) + len(note.Root)
+			size += len(note.Caller) + len(note.Reason) + len(note.Root) + len(note.Collection)
 			last = note
 		}
 	}
@@ -52,6 +52,7 @@ func Encode(w *codec.Writer, records []Record) {
 			w.Text(r.Note.Caller)
 			w.Text(r.Note.Reason)
 			w.Text(r.Note.Root)
+			w.Text(r.Note.Collection)
 		}
 	}
 }
@@ -65,11 +66,12 @@ type detail bool
 const withNotes, withoutNotes detail = true, false
 
 func decodeNote(r *codec.Reader, wanted detail) *Note {
-	at, caller, reason, root := hlc.Timestamp(r.Uint64()), r.Take(r.Count(1)), r.Take(r.Count(1)), r.Take(r.Count(1))
+	at, caller, reason := hlc.Timestamp(r.Uint64()), r.Take(r.Count(1)), r.Take(r.Count(1))
+	root, collection := r.Take(r.Count(1)), r.Take(r.Count(1))
 	if wanted == withoutNotes {
 		return nil
 	}
-	return &Note{at, string(caller), string(reason), string(root)}
+	return &Note{at, string(caller), string(reason), string(root), string(collection)}
 }
 
 func decode(r *codec.Reader, wanted detail) []Record {

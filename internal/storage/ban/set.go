@@ -1,6 +1,10 @@
 package ban
 
-import "github.com/parcelbright/tidewater/internal/data/schema"
+import (
+	"math/bits"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
 
 // Set holds records without their notes, and says quickly whether a key is banned.
 // The zero value is empty. A Set is not safe for concurrent use.
@@ -35,6 +39,17 @@ func (s *Set) Empty() bool { return len(s.first)+len(s.more) == 0 }
 
 // Keys returns about how many keys have ever been banned.
 func (s *Set) Keys() int { return len(s.first) }
+
+// Len returns how many different bans and lifts the set has.
+func (s *Set) Len() int {
+	n := len(s.first)
+	for _, h := range s.more {
+		for _, flag := range h.ids {
+			n += bits.OnesCount8(uint8(flag))
+		}
+	}
+	return n
+}
 
 // Add adds records, in any order and any number of times.
 func (s *Set) Add(records ...Record) {
