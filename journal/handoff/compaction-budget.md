@@ -73,3 +73,9 @@ These were fixed after the measurements.
 
 The first fix undid the set-up of the test of erasure at the debt limit, which had relied on that starvation. In its replacement the debt never ends, and it fails without erasure's own budget.
 That budget now goes to the oldest bases, whose deadline is nearest, and not to the highest scores. That is a precaution: the test passes with either order.
+
+## What is still open
+
+**Splitting keeps up no better than before, and in a small load it may be worse.** Single runs of 2M rows on three cores had 16 regions at the last acknowledgement with the old planner, 13 with the new, and 9 after the review's fixes, of 44 to 49 at rest.
+The least limit on excess, 320 MiB, is 600,000 such rows, and the logs hold 500,000 more. A lower limit has not been tried.
+The same runs cleared the backlog in 5.6, 4.0 and 3.5 s, and failed 648, 369 and 309 queries.
