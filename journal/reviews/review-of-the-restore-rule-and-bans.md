@@ -30,13 +30,17 @@ Each run ended with two emptied replicas and `force-recover`, and then the colle
 | Restores that finished | 24, each with exact counts, all 500 untouched rows, and every earlier ban and delete |
 | Restores and backups that failed with an error | 12 and 7 |
 
+Both runs were repeated at 915f882, with all the fixes, and passed: 80 faults, 4,311 bans, 6,293 writes of banned keys, and 28 finished restores beside 16 that failed with an error.
+
 These held too, each played once:
 
 - Four clients added to a counter with `if_unchanged_since` while each stream node lost its disk. It reached 818, with 818 acknowledgements. A snapshot from before a delete was refused after a seal, a restore in place, and a new collection of the name.
 - A read token can make no call about bans. A write token cannot lift or sync them, or change the property.
 - A ban that a rollback of the store had lost was in the next restore, and `bans sync` gave it back to the live collection.
+- Keys were banned throughout a release and an import of 15,000 rows. No banned row was stored, and no other was lost. One ban stopped the release with an error, and repeating the command finished it.
+- Fourteen restores ran during 1,514 deletes, while nodes were killed and takedown files were merged under a horizon of four minutes. Each had the right rows.
 
-The merging of takedown files, imports and a ban during a release were only read. No link was cut.
+These runs cut no link.
 
 ## Limits that are now in the manual
 
