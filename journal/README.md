@@ -166,3 +166,4 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the horizon, pruning, the upgrade and the guard](reviews/review-of-the-horizon.md)
 - [An independent review of security](reviews/review-of-security.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
+- [The stages of CI, and the data of earlier releases](testing/ci-stages.md)
