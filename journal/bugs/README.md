@@ -340,3 +340,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [290](bug-290-damaged-manifest-of-another-cluster.md) | A damaged manifest hid another cluster's takedowns | fixed |
 | [291](bug-291-copy-under-its-originals-name.md) | A copy restored under its original's name undid a later namesake's takedowns | fixed |
 | [300](bug-300-second-restore-after-staging-bans.md) | After a staging copy was emptied by bans, a second restore succeeded with no rows | fixed |
+| [304](bug-304-a-load-shuts-out-new-listings.md) | Under the limit on inserts, a load shut out new listings | fixed |

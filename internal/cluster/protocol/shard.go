@@ -128,6 +128,9 @@ func (m *Request) Decode(r *codec.Reader) {
 	}
 }
 
+// SmallInsertBytes is the most that an insert can give one shard and still count as live traffic, and not as a load.
+const SmallInsertBytes = 64 << 10
+
 // Reply is all that a replica has to say to one gateway at one moment.
 type Reply struct {
 	Shard  catalog.ShardID
@@ -148,7 +151,8 @@ type Reply struct {
 	// DiskFull asks the same, because no majority of the replicas has room for them.
 	DiskFull bool
 	// Throttled asks the gateway to hold inserts back until a later reply no longer does.
-	Throttled bool
+	// LargeThrottled asks the same only for those of over SmallInsertBytes.
+	Throttled, LargeThrottled bool
 	// MayHaveBans says that the leader might refuse an insert because of a ban.
 	MayHaveBans bool
 	Grant       Grant
@@ -208,6 +212,7 @@ func (m *Reply) Encode(w *codec.Writer) {
 	w.Bool(m.Full)
 	w.Bool(m.DiskFull)
 	w.Bool(m.Throttled)
+	w.Bool(m.LargeThrottled)
 	w.Bool(m.MayHaveBans)
 	w.Int(int64(m.Grant.Probe))
 	w.Uint64(uint64(m.Grant.Newest))
@@ -226,7 +231,8 @@ func (m *Reply) Decode(r *codec.Reader) {
 	*m = Reply{
 		Shard: decodeShard(r), Holder: Holder(r.Uint64()), Leader: transport.Addr(r.Text()), Term: r.Uint(), LogEpoch: r.Uint(),
 		Epoch: catalog.Epoch(r.Uint()),
-		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(), Throttled: r.Bool(), MayHaveBans: r.Bool(),
+		Clock: hlc.Timestamp(r.Uint64()), Full: r.Bool(), DiskFull: r.Bool(),
+		Throttled: r.Bool(), LargeThrottled: r.Bool(), MayHaveBans: r.Bool(),
 		Grant:    Grant{time.Duration(r.Int()), hlc.Timestamp(r.Uint64()), r.Bool()},
 		Outcomes: make([]Outcome, r.Count(10)),
 	}

@@ -52,18 +52,19 @@ type link struct {
 	members []transport.Addr
 	former  []transport.Addr // before the last change; they vote until their successors can
 
-	leader    transport.Addr   // who sent grant, unless it has since denied leading
-	hint      transport.Addr   // who else is said to lead
-	hinters   []transport.Addr // who have named a leader since the last search for one
-	unheard   int              // searches that had hinters, since a leader last replied
-	term      uint64
-	full      bool
-	diskFull  bool
-	throttled bool
-	clock     hlc.Timestamp // the leader's, at clockAt
-	clockAt   time.Duration
-	leaps     []leap        // of clock, oldest first
-	watched   hlc.Timestamp // the reading of clock from which leaps is complete
+	leader   transport.Addr   // who sent grant, unless it has since denied leading
+	hint     transport.Addr   // who else is said to lead
+	hinters  []transport.Addr // who have named a leader since the last search for one
+	unheard  int              // searches that had hinters, since a leader last replied
+	term     uint64
+	full     bool
+	diskFull bool
+	clock    hlc.Timestamp // the leader's, at clockAt
+	clockAt  time.Duration
+	leaps    []leap        // of clock, oldest first
+	watched  hlc.Timestamp // the reading of clock from which leaps is complete
+
+	throttled, largeThrottled bool // as in the leader's last reply
 
 	probed   time.Duration  // when the last probe left
 	awaiting time.Duration  // since when a grant has been due; 0 if none is
@@ -208,7 +209,8 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 		}
 	}
 	if from == l.leader {
-		l.full, l.diskFull, l.throttled = reply.Full, reply.DiskFull, reply.Throttled
+		l.full, l.diskFull = reply.Full, reply.DiskFull
+		l.throttled, l.largeThrottled = reply.Throttled, reply.LargeThrottled
 		l.setClock(now, reply.Clock)
 		l.noteBans(reply.MayHaveBans)
 	}

@@ -186,7 +186,7 @@ func (c *Call) start(now time.Duration) bool {
 		case p.link.full:
 			c.Abandon(p.link.errBusy())
 			return true
-		case p.link.throttled && !p.Guard.DryRun:
+		case p.throttled():
 			if now-c.started < maxThrottleWait {
 				return false
 			}
@@ -200,6 +200,10 @@ func (c *Call) start(now time.Duration) bool {
 		p.enqueue()
 	}
 	return true
+}
+
+func (p *part) throttled() bool {
+	return !p.Guard.DryRun && (p.link.throttled || p.link.largeThrottled && p.size > protocol.SmallInsertBytes)
 }
 
 func (m *Machine) startHeld(now time.Duration) {

@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+)
 
 // When sealing or compaction falls behind, the coordinator gives each leader a rate of inserts. The leader
 // refuses nothing on that account. While it is over the rate, it asks the gateways to hold new inserts back,
@@ -12,9 +16,20 @@ const (
 	throttleBurst = 250 * time.Millisecond
 )
 
-// insertThrottle is a leaky bucket on the replica's elapsed time. Held calls all start
+// insertThrottle lets small inserts use the rate first, so that a load cannot shut out new listings.
+// Those wait only for each other, and large ones get what is left.
+type insertThrottle struct{ small, all leakyBucket }
+
+func (t *insertThrottle) charge(now time.Duration, bytes int) {
+	t.all.charge(now, bytes)
+	if bytes <= attemptBytes+protocol.SmallInsertBytes {
+		t.small.charge(now, bytes)
+	}
+}
+
+// leakyBucket runs on the replica's elapsed time. Held calls all start
 // together, so it counts a burst in full: that is what keeps many large callers to the rate.
-type insertThrottle struct {
+type leakyBucket struct {
 	rate    float64 // bytes a second
 	expires time.Duration
 	level   float64 // bytes, as of updated
@@ -27,20 +42,25 @@ func (r *Replica) LimitInserts(now Now, rate int) {
 		r.throttle = insertThrottle{}
 		return
 	}
-	r.throttle = insertThrottle{rate: float64(rate), expires: now.Elapsed + throttleLife, level: r.throttle.levelAt(now.Elapsed), updated: now.Elapsed}
+	r.throttle.small.renew(now.Elapsed, rate)
+	r.throttle.all.renew(now.Elapsed, rate)
 }
 
-func (t *insertThrottle) levelAt(now time.Duration) float64 {
+func (t *leakyBucket) renew(now time.Duration, rate int) {
+	*t = leakyBucket{rate: float64(rate), expires: now + throttleLife, level: t.levelAt(now), updated: now}
+}
+
+func (t *leakyBucket) levelAt(now time.Duration) float64 {
 	if now >= t.expires {
 		return 0
 	}
 	return max(0, t.level-t.rate*(now-t.updated).Seconds())
 }
 
-func (t *insertThrottle) charge(now time.Duration, bytes int) {
+func (t *leakyBucket) charge(now time.Duration, bytes int) {
 	t.level, t.updated = t.levelAt(now)+float64(bytes), now
 }
 
-func (t *insertThrottle) exceeded(now time.Duration) bool {
+func (t *leakyBucket) exceeded(now time.Duration) bool {
 	return t.levelAt(now) > t.rate*throttleBurst.Seconds()
 }

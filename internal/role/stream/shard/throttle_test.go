@@ -10,7 +10,7 @@ func TestABurstOfInsertsCountsInFullAgainstTheLimit(t *testing.T) {
 	r.LimitInserts(Now{}, 2<<20)
 	r.throttle.charge(0, 80<<20)
 	now := time.Duration(0)
-	for ; r.throttle.exceeded(now); now += time.Second {
+	for ; r.throttle.all.exceeded(now); now += time.Second {
 		r.LimitInserts(Now{Elapsed: now}, 2<<20)
 	}
 	if now != 40*time.Second {
