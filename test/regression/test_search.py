@@ -400,3 +400,21 @@ def test_vectors_with_one_hash_are_told_apart(without_vector_cache, up):
     got = {r["id"]: np.array(r["vector"], "f4") for r in client.get("c", [0, 1], ["vector"], consistency_level="Strong")}
     wrong = [key for key in (0, 1) if got[key].tobytes() != rows[key].tobytes()]
     assert not wrong, f"rows {wrong} came back with the other row's vector"
+
+
+@bug(305)
+def test_recall_of_a_rare_and_harder_kind_of_vector(up):
+    """A tenth of the rows and of the queries have a rare attribute. Those queries have the default recall too."""
+    k, rng = up(), np.random.default_rng(1)
+
+    def draw(n):
+        vectors = rng.normal(size=(n, 128)) * np.where(np.arange(128) < 16, 1, 0.03)
+        vectors[np.arange(0, n, 10), rng.integers(16, 128, n // 10)] += 3
+        return (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).astype("f4")
+    rows, queries, client = draw(100_000), draw(3000), k.client()
+    create(client, dimension=128, shards=0)
+    k.load("c", rows)
+    found = [{hit["id"] for hit in client.search("c", [query.tolist()], limit=10)[0]} for query in queries]
+    recall = lambda first: np.mean([len(found[j] & set(np.argpartition(-(rows @ queries[j]), 10)[:10])) / 10 for j in range(first, 3000, 10)])
+    assert recall(1) >= 0.9, "set-up: recall is low for the common kind too"
+    assert (got := recall(0)) >= 0.94, f"the rare kind's recall is {got:.3f}"
