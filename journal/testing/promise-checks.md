@@ -672,3 +672,56 @@ These are the profiles nearest to [those fixes](testers.md), for 90 s each, on f
 | 8646de7 | `strings` | 604967 | 24,072 | 23 | held |
 | 8646de7 | `catalog` | 984285 | 26,732 | 15 | held |
 | 8646de7 | `keepers` | 50214 | 13,708 | 19 | held |
+
+## With bans, compare-and-set and the order of ties
+
+An independent review added P103 to P123 and the three `bans` profiles. These are all of its runs, of 90 s each on fresh seeds.
+Two or three ran at once on four cores that other tests shared, so many could not judge their times, and count as failed. None broke a limit on time that it could judge.
+The runs before `steps` had no `nft`, and so dropped no real packets. The rule for P112 came after the first two.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| a5864c4 | `takedowns` | 179014 | 31,150 | 26 | held |
+| a5864c4 | `operations` | 718401 | 19,930 | 9 | held |
+| a5864c4 | `retries` | 444076 | 17,873 | 20 | No wrong answer. **Times not judged** in 11 faults: the p99 was 0.27 s with no fault |
+| a5864c4 | `bans` | 32120 | 20,040 | 18 | **P58** (46), **P105** (12) and **P107** (760), from errors in the new checker |
+| a5864c4 | `keepers` | 988181 | 13,279 | 26 | held |
+| a5864c4 | `bans-operations` | 286 | 27,286 | 11 | **A client crashed**, from the shared connection |
+| a5864c4 | `twins` | 434794 | 18,204 | 23 | held |
+| a5864c4 | `bans` | 13164 | 25,394 | 19 | **P58** (3), from the shared connection |
+| 83961d9 | `storms` | 18780 | 18,381 | 44 | No wrong answer. **Times not judged** in 2 faults: the p99 was 0.29 s with no fault |
+| 83961d9 | `bans-harsh` | 1216 | 23,071 | 15 | **P105** (1): [bug 303](../bugs/bug-303-banned-keys-of-a-partly-applied-call.md), since fixed |
+| 83961d9 | `erasure` | 16079 | 44,006 | 30 | held |
+| 83961d9 | `catalog` | 664 | 17,826 | 16 | No wrong answer. **Times not judged** in 7 faults: the p99 was 0.37 s with no fault |
+| 83961d9 | `steps` | 6601 | 13,437 | 12 | held |
+| 83961d9 | `late-dated` | 4989 | 18,513 | 19 | held |
+| 83961d9 | `wide` | 13159 | 16,133 | 18 | held |
+| 78bd0ca | `bans-harsh` | 26399 | 23,288 | 11 | held |
+| 78bd0ca | `bans` | 16384 | 27,686 | 18 | held |
+| 78bd0ca | `bans-operations` | 190 | 25,370 | 13 | No wrong answer. **Times not judged** in 3 faults: the p99 was 0.79 s with no fault |
+| 78bd0ca | `metrics` | 5861 | 17,169 | 23 | No wrong answer. **Times not judged** in 5 faults: the p99 was 0.83 s with no fault |
+| 78bd0ca | `auto` | 24342 | 19,866 | 15 | held |
+| 78bd0ca | `harsh` | 30867 | 18,150 | 9 | held |
+| 78bd0ca | `durability` | 31965 | 42,581 | 16 | No wrong answer. **Times not judged** in 9 faults: the p99 was 0.39 s with no fault |
+| 78bd0ca | `damage` | 15519 | 29,202 | 17 | No wrong answer. **Times not judged** in 12 faults: the p99 was 0.50 s with no fault |
+| 78bd0ca | `balancer` | 11393 | 15,559 | 18 | No wrong answer. **Times not judged** in 1 fault: the p99 was 0.22 s with no fault |
+| 78bd0ca | `machines` | 25562 | 24,378 | 10 | No wrong answer. **Times not judged** in 6 faults: the p99 was 1.16 s with no fault |
+| 78bd0ca | `callers` | 20410 | 23,828 | 21 | held |
+| 78bd0ca | `security` | 15953 | 26,650 | 17 | held |
+| 78bd0ca | `bulk` | 23616 | 15,991 | 22 | No wrong answer. **Times not judged** in 15 faults: the p99 was 0.49 s with no fault |
+| e105694 | `bans-operations` | 18149 | 18,008 | 6 | No wrong answer. **Times not judged** in 2 faults: the p99 was 0.35 s with no fault |
+| c3451cb | `takedowns` | 31788 | 37,954 | 22 | held |
+| c3451cb | `keepers-harsh` | 26828 | 11,621 | 16 | held |
+| c3451cb | `clocks` | 31011 | 18,370 | 5 | held |
+| c3451cb | `programs` | 28399 | 20,894 | 21 | No wrong answer. **The drills of iterators and builds could not run**, because the check had been copied out of the repository |
+| c3451cb | `bans` | 7003 | 21,610 | 15 | No wrong answer. **Times not judged** in 6 faults: the p99 was 0.44 s with no fault |
+| c3451cb | `retries` | 32052 | 18,347 | 18 | held |
+| c3451cb | `network` | 2784 | 19,675 | 18 | held |
+| c3451cb | `s3` | 345 | 21,978 | 14 | **P58 vectors** (1,717), as always with the vector cache at zero. **Times not judged** in 2 faults: the p99 was 0.38 s with no fault |
+
+These were not run: `calm`, `strings`, `auto-strings`, `store`, `zones`, `slow`, `late`, `back-to-back`, `slow-bulk`, `busy`, `balancer-auto`, `long-no-meta`, `long-outage`, `loads`, `spares`, `limits`, `timing`.
+Since `late` is among them, and the runs are of several commits, the list of promises keeps its earlier results for P1 to P102.
+
+The new checks began with four errors of their own. They took a lifted ban in a lookup for one in force, which the guide had not explained. They wanted code 1100 for an unknown outcome, which has code 5.
+They counted a refusal for a ban or a failed condition as a failure to serve during an outage. And two threads shared a REST connection.
+Each of the seven new ways to falsify a record was caught.
