@@ -95,6 +95,8 @@ func checkField(f *schemapb.FieldSchema) error {
 		return unsupported("a partition or clustering key (field %.80q)", f.Name)
 	case f.AutoID && !f.IsPrimaryKey:
 		return invalid("field %.80q has auto_id but is not the primary key", f.Name)
+	case strings.HasPrefix(f.Name, "$"): // as the hidden fields do
+		return schema.CheckName("field", f.Name)
 	case filter.IsReserved(f.Name):
 		return invalid("a field cannot be named %q, which is a keyword in filters", f.Name)
 	}

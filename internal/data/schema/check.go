@@ -2,7 +2,6 @@ package schema
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 )
@@ -30,13 +29,24 @@ func (s *Schema) Check() error {
 		return failure.Invalid.Errorf("primary key %q cannot be nullable", s.Key.Name)
 	case s.Dim < 1 || s.Dim > MaxDim:
 		return failure.Invalid.Errorf("field %q has dimension %d, outside 1 to %d", s.Vector, s.Dim, MaxDim)
-	case 2+len(s.Attrs) > MaxFields:
-		return failure.Invalid.Errorf("the schema has %d fields, over the limit of %d", 2+len(s.Attrs), MaxFields)
+	case !s.Precision.Known():
+		return failure.Invalid.Errorf("field %q has an unknown type of vector", s.Vector)
 	}
-	named := append([]Field{s.Key, {Name: s.Vector}}, s.Attrs...)
-	if s.Dynamic {
-		dynamic := 2 + s.DynamicAttr()
-		named = slices.Delete(named, dynamic, dynamic+1)
+	if _, err := LoadZone(s.Timezone); err != nil {
+		return err
+	}
+	named, count := []Field{s.Key, {Name: s.Vector}}, 2
+	for i, f := range s.Attrs {
+		if f.Hidden() {
+			continue
+		}
+		count++
+		if !s.Dynamic || i != s.DynamicAttr() {
+			named = append(named, f)
+		}
+	}
+	if count > MaxFields {
+		return failure.Invalid.Errorf("the schema has %d fields, over the limit of %d", count, MaxFields)
 	}
 	seen := make(map[string]bool)
 	for _, f := range named {
@@ -47,9 +57,21 @@ func (s *Schema) Check() error {
 			return failure.Invalid.Errorf("duplicate field name %q", f.Name)
 		}
 		seen[f.Name] = true
-		if f.Type == String && (f.MaxLength < 1 || f.MaxLength > MaxString) {
-			return failure.Invalid.Errorf("field %q needs a max_length from 1 to %d", f.Name, MaxString)
+		if err := f.checkLimits(); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (f *Field) checkLimits() error {
+	switch {
+	case f.Type == Array && !f.Element.CanBeElement():
+		return failure.Invalid.Errorf("array field %q needs an element_type of Bool, Int8 to Int64, Float, Double or VarChar", f.Name)
+	case f.Type == Array && (f.MaxCapacity < 1 || f.MaxCapacity > MaxCapacity):
+		return failure.Invalid.Errorf("array field %q needs a max_capacity from 1 to %d", f.Name, MaxCapacity)
+	case (f.Type == String || f.Element == String) && (f.MaxLength < 1 || f.MaxLength > MaxString):
+		return failure.Invalid.Errorf("field %q needs a max_length from 1 to %d", f.Name, MaxString)
 	}
 	return nil
 }
@@ -75,6 +97,9 @@ func (f *Field) Check(v Value) error {
 			return failure.Invalid.With("the value is null, and the field is not nullable")
 		}
 		return nil
+	}
+	if f.Type == Array {
+		return f.checkArray(v)
 	}
 	if check := types[f.Type].check; check != nil {
 		return check(f, v)

@@ -16,14 +16,40 @@ type Field struct {
 	ID        FieldID `json:"ID"`
 	Name      string  `json:"Name"`
 	Type      Type    `json:"Type"`
-	MaxLength int     `json:"MaxLength,omitempty"` // of a String, in bytes
+	MaxLength int     `json:"MaxLength,omitempty"` // of a String, or of each String in an Array, in bytes
+	// Element is the type of an Array's elements, and MaxCapacity is the most that it can have.
+	Element     Type `json:"Element,omitempty"`
+	MaxCapacity int  `json:"MaxCapacity,omitempty"`
+	// Backfill is the encoded value that a null in this field is read as. It is set if the field was added, with a
+	// default, to a collection that may have had rows. Those rows are never rewritten. See Filled.
+	Backfill []byte `json:"Backfill,omitempty"`
 	// Nullable lets a row have no value for the field; no gain was measured. It is off unless the client's schema asks
 	// for it, since the schema is the client's to choose. Set it for optional fields. No journal entry discusses the
 	// choice; journal/bugs/bug-018-null-json-field.md shows how filters treat a null.
 	Nullable bool `json:"Nullable,omitempty"`
 }
 
-// Schema never changes once its collection exists.
+// Filled returns what a value that is stored in f stands for.
+func (f *Field) Filled(stored Value) Value {
+	if stored.Null() {
+		return Attr(f.Backfill, 0)
+	}
+	return stored
+}
+
+// Hidden reports whether f is one of Tidewater's own fields, which clients neither write nor read.
+func (f *Field) Hidden() bool { return f.Name == PartitionField || f.Name == WrittenField }
+
+// The hidden fields. A collection gains each when it first needs it.
+const (
+	// PartitionField is an Int64 with the ID of a row's partition, or null for the default partition.
+	PartitionField = "$partition"
+	// WrittenField is the Timestamp from which a row's time to live is counted.
+	WrittenField = "$written"
+)
+
+// Schema is immutable. A later definition of its collection may have more Attrs, other limits on
+// their values and another Timezone. A row that is stored is valid under each later schema.
 type Schema struct {
 	Key Field `json:"Key"` // Int64 or String
 	// AutoID spares clients from making unique keys; no gain was measured. It is off unless the client's schema asks
@@ -33,6 +59,10 @@ type Schema struct {
 	Vector   string  `json:"Vector"`
 	VectorID FieldID `json:"VectorID"`
 	Dim      int     `json:"Dim"`
+	// Precision is the type of the vector's elements.
+	Precision Precision `json:"Precision,omitempty"`
+	// Timezone is the IANA name of the zone in which times are shown, and read if they have no offset. Empty means UTC.
+	Timezone string `json:"Timezone,omitempty"`
 	// Attrs are the other fields, in the order in which a row encodes them. A field keeps its position
 	// for good. A row that ends early has null in the rest, so appending a nullable field changes no stored row.
 	Attrs []Field `json:"Attrs"`

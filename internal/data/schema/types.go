@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"unicode/utf8"
+
+	"github.com/parcelbright/tidewater/internal/data/geo"
 )
 
 // Type is the type of a key or an attribute. Its number is stored, in the catalog and with each value.
@@ -22,6 +24,9 @@ const (
 	Double
 	String
 	JSON
+	Array     // see ArrayValue
+	Timestamp // an Int64 of microseconds since 1970
+	Geometry  // well-known binary; see package geo
 )
 
 // types says what each type is. The row of an unknown type is zero.
@@ -41,6 +46,10 @@ var types = [math.MaxUint8 + 1]struct {
 	Double: {"Double", Double, Double, checkFinite},
 	String: {"VarChar", String, String, checkString},
 	JSON:   {"JSON", JSON, JSON, checkJSON},
+
+	Array:     {"Array", Array, Array, nil}, // Field.Check checks each element.
+	Timestamp: {"Timestamptz", Int64, Timestamp, checkTimestamp},
+	Geometry:  {"Geometry", Geometry, Geometry, checkGeometry},
 }
 
 // String returns the name by which Milvus clients know t.
@@ -92,4 +101,20 @@ func checkJSON(_ *Field, v Value) error {
 		return invalid("the value is not valid JSON")
 	}
 	return nil
+}
+
+func checkGeometry(_ *Field, v Value) error {
+	if err := geo.Check(v.Bytes); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+// ParseGeometry reads well-known text, such as POINT (-0.12 51.5).
+func ParseGeometry(text string) (Value, error) {
+	wkb, err := geo.Parse(text)
+	if err != nil {
+		return Value{}, invalid("%v", err)
+	}
+	return Value{Type: Geometry, Bytes: wkb}, nil
 }

@@ -4,10 +4,10 @@ import "github.com/parcelbright/tidewater/internal/base/codec"
 
 // Value is what one row holds in one field. The zero value is null.
 type Value struct {
-	Type  Type    // Bool, Int64 for every integer, Float, Double, String, JSON, or 0 for null
+	Type  Type    // Bool, Int64 for every integer and Timestamp, Float, Double, String, JSON, Array, Geometry, or 0 for null
 	Int   int64   // an integer, or a Bool as 0 or 1
 	Float float64 // a Float or a Double
-	Bytes []byte  // a String, or the text of a JSON value; never written to
+	Bytes []byte  // a String, the text of a JSON value, an Array or a Geometry; never written to
 }
 
 // BoolValue returns b as a Value.

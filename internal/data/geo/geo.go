@@ -1,0 +1,88 @@
+// Package geo reads, writes and compares the values of Geometry fields. They are stored as
+// two-dimensional well-known binary (WKB), and clients see well-known text (WKT).
+//
+// Relations are those of the OGC's simple features, on a flat plane. Distances are in metres
+// on a sphere, with x as the longitude and y as the latitude, in degrees.
+package geo
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/peterstace/simplefeatures/geom"
+)
+
+const (
+	// MaxBytes bounds a stored geometry. It has room for about 4,000 vertices.
+	MaxBytes = 65536
+	// maxText has room for that many vertices with all their digits.
+	maxText = 4 * MaxBytes
+	// maxCollections bounds how deeply a geometry can nest.
+	maxCollections = 32
+)
+
+// Parse turns WKT into WKB. It refuses an invalid shape, such as a polygon that crosses itself.
+func Parse(text string) ([]byte, error) {
+	if len(text) > maxText {
+		return nil, fmt.Errorf("the geometry's text is %d bytes, over the limit of %d", len(text), maxText)
+	}
+	if strings.Count(strings.ToUpper(text), "GEOMETRYCOLLECTION") > maxCollections {
+		return nil, fmt.Errorf("the geometry has over %d collections", maxCollections)
+	}
+	g, err := geom.UnmarshalWKT(text)
+	if err != nil {
+		return nil, fmt.Errorf("%.60q is not a valid geometry in WKT, such as POINT (-0.12 51.5): %.200v", text, err)
+	}
+	wkb := g.AsBinary()
+	return wkb, checkLimits(g, len(wkb))
+}
+
+// Check says why some bytes cannot be stored as a geometry.
+func Check(wkb []byte) error {
+	if x, y, ok := Point(wkb); ok && !math.IsInf(x, 0) && !math.IsInf(y, 0) {
+		return nil
+	}
+	if err := checkLimits(geom.Geometry{}, len(wkb)); err != nil {
+		return err
+	}
+	g, err := geom.UnmarshalWKB(wkb)
+	if err != nil {
+		return fmt.Errorf("the value is not a valid geometry in WKB: %.200v", err)
+	}
+	return checkLimits(g, len(wkb))
+}
+
+func checkLimits(g geom.Geometry, size int) error {
+	if size > MaxBytes {
+		return fmt.Errorf("the geometry takes %d bytes, over the limit of %d", size, MaxBytes)
+	}
+	if g.CoordinatesType() != geom.DimXY {
+		return errors.New("a geometry must have two coordinates, with no Z or M")
+	}
+	return nil
+}
+
+// Format turns WKB that has passed Check into WKT.
+func Format(wkb []byte) []byte { return unmarshal(wkb).AppendWKT(nil) }
+
+// unmarshal reads WKB that has passed Check. Anything else gives an empty geometry.
+func unmarshal(wkb []byte) geom.Geometry {
+	g, _ := geom.UnmarshalWKB(wkb, geom.NoValidate{})
+	return g
+}
+
+// pointHeader begins the little-endian WKB of a point.
+const pointHeader = "\x01\x01\x00\x00\x00"
+
+// Point returns the coordinates of a geometry that is one point, without allocating.
+func Point(wkb []byte) (x, y float64, ok bool) {
+	if len(wkb) != len(pointHeader)+16 || string(wkb[:len(pointHeader)]) != pointHeader {
+		return 0, 0, false
+	}
+	x = math.Float64frombits(binary.LittleEndian.Uint64(wkb[len(pointHeader):]))
+	y = math.Float64frombits(binary.LittleEndian.Uint64(wkb[len(pointHeader)+8:]))
+	return x, y, !math.IsNaN(x) && !math.IsNaN(y) // An empty point is written as NaNs.
+}
