@@ -125,6 +125,7 @@ func (o *options) set(p param) (err error) {
 	// a row that an earlier one missed, so this makes the search exact. See journal/search/equal-scores.md.
 	case "page_retain_order":
 		o.retainOrder, err = p.boolean()
+	case timezoneKey: // see readableIn
 	case "collection_id":
 		o.collectionID, err = p.integer(0, math.MaxInt64)
 	case "max_staleness_ms":

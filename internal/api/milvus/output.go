@@ -105,7 +105,7 @@ func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.Field
 		if f.Nullable && !f.dynamic() {
 			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
 		}
-		data.Field = &schemapb.FieldData_Scalars{Scalars: columnOf(values, f.Type)}
+		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(f, values)}
 	}
 	return columns, nil
 }
@@ -150,7 +150,7 @@ func (out *output) vectorsOf(hits []read.Hit) *schemapb.VectorField {
 	for i := range hits {
 		floats = append(floats, hits[i].Vector...)
 	}
-	return vectorColumn(out.Schema.Dim, floats)
+	return packedColumn(out.Schema.Dim, floats, out.Schema.Precision)
 }
 
 func (out *output) value(f *field, row schema.Row) schema.Value {
@@ -160,7 +160,7 @@ func (out *output) value(f *field, row schema.Row) schema.Value {
 	case f == out.key:
 		return intValue(row.Key.Int)
 	}
-	return schema.Attr(row.Attrs, f.attr)
+	return f.Filled(schema.Attr(row.Attrs, f.attr))
 }
 
 func keyOf(hit read.Hit) schema.Key { return hit.Key }

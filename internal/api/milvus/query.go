@@ -25,10 +25,7 @@ func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb
 }
 
 func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
-	if err := checkScope(r.GetNamespace(), r.PartitionNames...); err != nil {
-		return nil, err
-	}
-	c, err := s.readable(ctx, r.CollectionName)
+	c, err := s.readableIn(ctx, r, r.QueryParams)
 	if err != nil {
 		return nil, err
 	}

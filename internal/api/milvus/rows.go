@@ -80,24 +80,6 @@ func (c *collection) sortColumns(given, data []*schemapb.FieldData) error {
 	return nil
 }
 
-func (c *collection) vectors(data *schemapb.FieldData, n int) ([]float32, error) {
-	name, dim, floats := c.Schema.Vector, c.Schema.Dim, data.GetVectors().GetFloatVector().GetData()
-	switch {
-	case data == nil || slices.Contains(data.ValidData, false):
-		return nil, invalid("field %q is missing, and is not nullable", name)
-	case data.GetVectors().GetDim() != int64(dim):
-		return nil, invalid("field %q has dimension %d, but was given dimension %d", name, dim, data.GetVectors().GetDim())
-	case len(floats) != n*dim:
-		return nil, invalid("field %q has %d floats, but %d rows of dimension %d need %d", name, len(floats), n, dim, n*dim)
-	}
-	for i := range n {
-		if err := schema.CheckVector(floats[i*dim : (i+1)*dim]); err != nil {
-			return nil, invalid("field %q, row %d: %v", name, i, err)
-		}
-	}
-	return floats, nil
-}
-
 func (c *collection) keys(data *schemapb.FieldData, n int, keyed bool) ([]schema.Key, error) {
 	keys := make([]schema.Key, n)
 	if !keyed {

@@ -10,7 +10,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -27,7 +26,7 @@ func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvus
 }
 
 func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
-	c, err := s.readable(ctx, r.CollectionName)
+	c, err := s.readableIn(ctx, r, r.SearchParams)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +110,7 @@ func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
 	case o.metric != "" && !strings.EqualFold(o.metric, c.Metric.String()):
 		return invalid("metric type not match: the search asks for %.40s and the collection uses %v, which its index sets", o.metric, c.Metric)
 	}
-	return checkScope(r.GetNamespace(), r.PartitionNames...)
+	return nil
 }
 
 // forEachVector returns a copy of request for each of a search's vectors.
@@ -124,9 +123,10 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 		return nil, invalid("a search needs one placeholder with its vectors, and has %d", len(group.Placeholders))
 	}
 	vectors, dim := group.Placeholders[0].Values, c.Schema.Dim
-	switch kind := group.Placeholders[0].Type; {
-	case kind != commonpb.PlaceholderType_FloatVector:
-		return nil, unsupported("searching with a %v", kind)
+	precision, err := c.searchPrecision(group.Placeholders[0].Type)
+	switch {
+	case err != nil:
+		return nil, err
 	case len(vectors) < 1 || len(vectors) > maxVectors:
 		return nil, invalid("the search has %d vectors (nq); it must have 1 to %d", len(vectors), maxVectors)
 	case r.Nq != 0 && r.Nq != int64(len(vectors)):
@@ -134,11 +134,11 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 	}
 	requests := make([]read.Request, len(vectors))
 	for i, encoded := range vectors {
-		if len(encoded) != 4*dim {
-			return nil, invalid("search vector %d has dimension %g, but field %q has dimension %d", i, float64(len(encoded))/4, c.Schema.Vector, dim)
+		if size := precision.Size(); len(encoded) != size*dim {
+			return nil, invalid("search vector %d has dimension %g, but field %q has dimension %d", i, float64(len(encoded))/float64(size), c.Schema.Vector, dim)
 		}
 		request.Vector = make([]float32, dim)
-		copy(codec.FloatBytes(request.Vector), encoded)
+		precision.Unpack(request.Vector, encoded)
 		if err := schema.CheckVector(request.Vector); err != nil {
 			return nil, invalid("search vector %d: %v", i, err)
 		}

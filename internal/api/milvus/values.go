@@ -1,8 +1,12 @@
 package milvus
 
 import (
+	"slices"
+
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
@@ -23,6 +27,7 @@ func convert[From, To any](list []From, f func(From) To) []To {
 }
 
 // valuesOf returns how many values of type t a column holds, and a way to read them.
+// Clients send timestamps and geometries as text, and these stay so. See stored.
 func valuesOf(column *schemapb.ScalarField, t schema.Type) (int, func(int) schema.Value) {
 	switch t {
 	case schema.Bool:
@@ -33,8 +38,12 @@ func valuesOf(column *schemapb.ScalarField, t schema.Type) (int, func(int) schem
 		return indexed(column.GetFloatData().GetData(), floatValue)
 	case schema.Double:
 		return indexed(column.GetDoubleData().GetData(), doubleValue)
-	case schema.String:
+	case schema.String, schema.Timestamp:
 		return indexed(column.GetStringData().GetData(), stringValue)
+	case schema.Geometry:
+		return indexed(column.GetGeometryWktData().GetData(), stringValue)
+	case schema.Array:
+		return indexed(column.GetArrayData().GetData(), arrayValue)
 	case schema.JSON:
 		return indexed(column.GetJsonData().GetData(), jsonValue)
 	}
@@ -61,7 +70,10 @@ func columnOf(values []schema.Value, t schema.Type) *schemapb.ScalarField {
 	case schema.Double:
 		data := convert(values, func(v schema.Value) float64 { return v.Float })
 		column.Data = &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: data}}
-	case schema.String:
+	case schema.Geometry:
+		data := convert(values, func(v schema.Value) string { return string(v.Bytes) })
+		column.Data = &schemapb.ScalarField_GeometryWktData{GeometryWktData: &schemapb.GeometryWktArray{Data: data}}
+	case schema.String, schema.Timestamp:
 		data := convert(values, func(v schema.Value) string { return string(v.Bytes) })
 		column.Data = &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: data}}
 	case schema.JSON:
@@ -79,8 +91,75 @@ func columnOf(values []schema.Value, t schema.Type) *schemapb.ScalarField {
 	return column
 }
 
-func vectorColumn(dim int, floats []float32) *schemapb.VectorField {
-	return &schemapb.VectorField{Dim: int64(dim), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}}
+// fieldColumn is columnOf for a field of any type, arrays included.
+func fieldColumn(values []schema.Value, f *schema.Field) *schemapb.ScalarField {
+	if f.Type != schema.Array {
+		return columnOf(values, f.Type)
+	}
+	arrays := &schemapb.ArrayArray{ElementType: schemapb.DataType(schemapb.DataType_value[f.Element.String()])}
+	arrays.Data = convert(values, func(v schema.Value) *schemapb.ScalarField { return columnOf(slices.Collect(v.Elements()), f.Element) })
+	return &schemapb.ScalarField{Data: &schemapb.ScalarField_ArrayData{ArrayData: arrays}}
+}
+
+// arrayValue reads one row's array, whatever the type of its elements. Field.Check refuses the wrong one.
+func arrayValue(row *schemapb.ScalarField) schema.Value {
+	var t schema.Type
+	switch row.GetData().(type) {
+	case nil, *schemapb.ScalarField_IntData:
+		t = schema.Int32
+	case *schemapb.ScalarField_BoolData:
+		t = schema.Bool
+	case *schemapb.ScalarField_LongData:
+		t = schema.Int64
+	case *schemapb.ScalarField_FloatData:
+		t = schema.Float
+	case *schemapb.ScalarField_DoubleData:
+		t = schema.Double
+	case *schemapb.ScalarField_StringData:
+		t = schema.String
+	case *schemapb.ScalarField_JsonData:
+		t = schema.JSON
+	default:
+		return schema.ArrayValue([]schema.Value{{Type: schema.Array}})
+	}
+	var w codec.Writer
+	n, element := valuesOf(row, t)
+	for i := range n {
+		element(i).Encode(&w)
+	}
+	return schema.Value{Type: schema.Array, Bytes: w.Buf}
+}
+
+// stored turns a value as clients send it into what a field of type t holds.
+func stored(v schema.Value, t schema.Type, s *schema.Schema) (schema.Value, error) {
+	switch {
+	case v.Type != schema.String:
+	case t == schema.Timestamp:
+		return schema.ParseTimestamp(string(v.Bytes), s.Zone())
+	case t == schema.Geometry:
+		return schema.ParseGeometry(string(v.Bytes))
+	}
+	return v, nil
+}
+
+// shown is the reverse of stored.
+func shown(v schema.Value, t schema.Type, s *schema.Schema) schema.Value {
+	switch {
+	case v.Null():
+	case t == schema.Timestamp:
+		return schema.Value{Type: schema.String, Bytes: schema.FormatTimestamp(v, s.Zone())}
+	case t == schema.Geometry:
+		return schema.Value{Type: schema.String, Bytes: geo.Format(v.Bytes)}
+	}
+	return v
+}
+
+// replyColumn returns a field's values as a reply carries them.
+func (c *collection) replyColumn(f *field, values []schema.Value) *schemapb.ScalarField {
+	if f.Type == schema.Timestamp || f.Type == schema.Geometry {
+		values = convert(values, func(v schema.Value) schema.Value { return shown(v, f.Type, &c.Schema) })
+	}
+	return fieldColumn(values, &f.Field)
 }
 
 // idsOf lists keys of type t, taking one from each item.
