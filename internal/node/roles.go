@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/role/coordinator"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/role/indexer"
@@ -64,7 +65,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 			p.roles = append(p.roles, indexer.New(env))
 
 		case meta.GatewayRole:
-			p.gateway = gateway.New(env, n.LogReplicas)
+			p.gateway = gateway.New(serving.NewHost(env), n.LogReplicas)
 			operator.Gateway, p.gateway.CatchUp = p.gateway, operator.CatchUp
 			public := milvus.New(p.gateway, milvus.Config{
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,

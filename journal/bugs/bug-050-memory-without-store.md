@@ -15,7 +15,7 @@ bound was 1 GiB for each shard, and readiness did not notice when that made the 
 
 ## Fix
 
-A gateway that has been [stuck](../../internal/role/gateway/stuck.go) on a view for 5 s keeps at most 192 MiB, over all collections, of writes that the
+A gateway that has been [stuck](../../internal/cluster/serving/stuck.go) on a view for 5 s keeps at most 192 MiB, over all collections, of writes that the
 shards have trimmed. Beyond that it trims to the shards' floors, and counts the collection as unreadable until it opens a newer view. It is then
 unready if another gateway can read it, and reports `collection_unavailable` with the cause. It still takes writes.
 While no other gateway is up to date the bound is 1 GiB, and a stuck gateway tests twice a second whether the query nodes still serve its view.

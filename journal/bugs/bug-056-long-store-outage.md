@@ -14,7 +14,7 @@ A gateway that is stuck on a view has the query nodes keep it, but stopped renew
 
 ## Fix
 
-The [lease](../../internal/role/gateway/stuck.go) now ends only if another view is announced after those five minutes, which shows that the store works for
+The [lease](../../internal/cluster/serving/stuck.go) now ends only if another view is announced after those five minutes, which shows that the store works for
 others, and then 30 s later. It must end in that case, since it keeps deleted rows' files. The gateway then counts the collection as unreadable,
 as in [bug 50](bug-050-memory-without-store.md).
 

@@ -12,11 +12,11 @@ with "cannot reserve auto IDs". P58 says that writes go on without the store, an
 ## Cause
 
 A gateway reserved a block of IDs for a collection only when it first needed one, by writing to the catalog (`reserveAutoIDs` in
-internal/role/gateway/autoid.go). A gateway that has taken no such insert since it started therefore could not take one until the store returned.
+internal/cluster/serving/autoid.go). A gateway that has taken no such insert since it started therefore could not take one until the store returned.
 
 ## Fix
 
-A [gateway](../../internal/role/gateway/autoid.go) reserves a spare block for each collection with auto IDs as soon as it opens the collection. Its first insert
+A [gateway](../../internal/cluster/serving/autoid.go) reserves a spare block for each collection with auto IDs as soon as it opens the collection. Its first insert
 still asks the store, and takes the spare if that fails or takes over 2 s. The spare is not simply used first, because only an ordinary
 reservation marks the collection's definition, which imports and other clusters go by.
 

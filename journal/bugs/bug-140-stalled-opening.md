@@ -17,7 +17,7 @@ This is what remains of [bug 10](bug-010-killed-restore-opens.md). The gateway c
 ## Fix
 
 Any last step can stall, so no replay before the opening is enough. The write that opens the copy now also records how far its deletes had been replayed
-(`Origin.CatchUp`), and every gateway [holds back](../../internal/role/gateway/catchup.go) its reads until a [replay](../../internal/api/admin/catchup.go) that began after the opening has finished. So every delete
+(`Origin.CatchUp`), and every gateway [holds back](../../internal/cluster/serving/catchup.go) its reads until a [replay](../../internal/api/admin/catchup.go) that began after the opening has finished. So every delete
 that was acknowledged while the catalog still showed the copy as being restored is applied before any read is served. No clock decides that. Writes go on, and the replay spares their rows.
 
 The gateway that opened the copy makes that replay, and then clears the record. If it has not within a second or two, the other gateways do so, from the changes that they

@@ -15,7 +15,7 @@ The insert was refused, where it could once overwrite a row.
 
 ## Fix
 
-A [gateway](../../internal/role/gateway/autoid.go) reads the rows in its spare block as soon as it has reserved that, and watches its mirrors for more. An insert whose own block the query nodes
+A [gateway](../../internal/cluster/serving/autoid.go) reads the rows in its spare block as soon as it has reserved that, and watches its mirrors for more. An insert whose own block the query nodes
 cannot read within 2 s takes its IDs from the spare.
 
 A gateway that starts during the outage has no such block. It reads the keys from the newest view's [files](../../internal/storage/segment/keys.go) instead. If the insert times out first, the next one goes on from the file that it had reached.

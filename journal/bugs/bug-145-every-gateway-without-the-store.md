@@ -11,11 +11,11 @@ The only gateway lost the store, while the other nodes kept it and sealed 1.2 GB
 ## Cause
 
 This is what remained of [bug 50](bug-050-memory-without-store.md). A gateway opened new views only from the store. Until it could, it kept every write since its view in memory, and the query nodes kept that view.
-It [gave the view up](../../internal/role/gateway/stuck.go) after 1 GiB, to bound its memory, or after five and a half minutes of new views, so that deleted rows could be erased.
+It [gave the view up](../../internal/cluster/serving/stuck.go) after 1 GiB, to bound its memory, or after five and a half minutes of new views, so that deleted rows could be erased.
 
 ## Fix
 
-A gateway that is stuck while no other is up to date now [reads](../../internal/role/gateway/proxy.go) the catalog, the views and the centroids of new regions
+A gateway that is stuck while no other is up to date now [reads](../../internal/cluster/serving/proxy.go) the catalog, the views and the centroids of new regions
 [through a meta or an index node](../../internal/cluster/proxy.go). So it trims its mirrors and leases no old view, and neither limit is reached. It still reports `store_unreachable`,
 and returns to the store once its own reads succeed. If those nodes have lost the store too, nothing is sealed, and the gateway needs no new view.
 

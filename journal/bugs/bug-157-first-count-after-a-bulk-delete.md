@@ -19,7 +19,7 @@ The run that first showed it was not profiled. At these rates its keys account f
 
 ## Fix
 
-- While more than 65,536 deletes are unsealed, a gateway [indexes them in the background](../../internal/role/gateway/prefetch.go), and has every query node look them up. No write or read waits for a turn to end,
+- While more than 65,536 deletes are unsealed, a gateway [indexes them in the background](../../internal/cluster/serving/prefetch.go), and has every query node look them up. No write or read waits for a turn to end,
   unless it needs the same keys. After a turn the gateway waits as long again for each other gateway, so a query node works for about one of them at a time.
 - A view with the very same rows as the one before shares its lookups. Such views are published while seals are stalled, which is when the backlog is largest.
 - A query node fetches the next page while it looks up the last, and the gateway makes room for all of the new keys at once.

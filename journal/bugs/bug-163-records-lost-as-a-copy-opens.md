@@ -15,7 +15,7 @@ The fix of [bug 140](bug-140-stalled-opening.md) holds back reads until a replay
 
 ## Fix
 
-The copy cannot safely resume by itself, since the lost deletes are unknown. So a gateway whose replay fails [reports](../../internal/role/gateway/catchup.go) the problem `restore_stuck`, with the cause and the command to run, and `status` prints that and fails.
+The copy cannot safely resume by itself, since the lost deletes are unknown. So a gateway whose replay fails [reports](../../internal/cluster/serving/catchup.go) the problem `restore_stuck`, with the cause and the command to run, and `status` prints that and fails.
 If the files or the stalled collection come back, the restore finishes by itself, as before.
 
 Otherwise the operator repeats the restore command, which [resumes](../../internal/api/admin/catchup.go) the opening. It prints each gap and refuses, as any restore does. With `--accept-missing-takedowns` it applies every delete that

@@ -13,7 +13,7 @@ The check in `test/promises` excuses every such error, so it does not report thi
 
 ## Cause
 
-This is from reading the code. Every page must leave out the rows that have been deleted since the snapshot, so a gateway [copies each later delete](../../internal/role/gateway/pins.go) from its mirrors of the logs
+This is from reading the code. Every page must leave out the rows that have been deleted since the snapshot, so a gateway [copies each later delete](../../internal/cluster/serving/pins.go) from its mirrors of the logs
 into the pinned snapshot. The logs are trimmed after each seal, without waiting for a gateway that has stopped following them. That gateway's mirrors then skip the trimmed writes.
 It cannot tell whether they held deletes, so it gives up the snapshot.
 

@@ -11,11 +11,11 @@ The first refused every search, since it could not read the new catalog, and sai
 
 ## Cause
 
-[Readiness](../../internal/role/gateway/ready.go) asked only about a collection's views and logs, and not whether its definition was out of date. It also excused for ever a collection whose logs had told of a drop.
+[Readiness](../../internal/cluster/serving/ready.go) asked only about a collection's views and logs, and not whether its definition was out of date. It also excused for ever a collection whose logs had told of a drop.
 
 ## Fix
 
-A gateway that knows a collection to have changed, and has tried for a second to read the catalog, [asks the others](../../internal/role/gateway/isolation.go) about that name. It is unready after two checks in a row at which one of them
+A gateway that knows a collection to have changed, and has tried for a second to read the catalog, [asks the others](../../internal/cluster/serving/isolation.go) about that name. It is unready after two checks in a row at which one of them
 reads the catalog from the store, and then the collection from the query nodes, within 250 ms. So a store that is down or slow for every gateway makes none unready, and nor does a drop whose name is not used again.
 A gateway that has such troubles itself, or is unready, vouches for nothing.
 

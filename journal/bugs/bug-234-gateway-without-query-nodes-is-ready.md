@@ -11,7 +11,7 @@ It reported `peers_unreachable`, and said that it was ready. That breaks P66 of 
 
 ## Cause
 
-[Readiness](../../internal/role/gateway/ready.go) asked only about a collection's views and logs. The query nodes were tested only for a view that was out of date.
+[Readiness](../../internal/cluster/serving/ready.go) asked only about a collection's views and logs. The query nodes were tested only for a view that was out of date.
 
 ## Fix
 

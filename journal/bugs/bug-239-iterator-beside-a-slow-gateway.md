@@ -11,7 +11,7 @@ The Go SDK opens an iterator for every page. That breaks P56 of [the promises](.
 
 ## Cause
 
-A first page [pins its snapshot](../../internal/role/gateway/iterator.go) on every gateway that etcd lists, so that any of them can serve the later pages. It waits up to 250 ms for their answers,
+A first page [pins its snapshot](../../internal/cluster/serving/iterator.go) on every gateway that etcd lists, so that any of them can serve the later pages. It waits up to 250 ms for their answers,
 and nothing remembers that one of them is slow.
 
 ## Fix

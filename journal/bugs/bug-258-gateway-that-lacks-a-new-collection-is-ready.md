@@ -11,7 +11,7 @@ and said that it was ready throughout. That breaks P66 of [the promises](../../d
 
 ## Cause
 
-The fix of [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) [asks the other gateways](../../internal/role/gateway/isolation.go) only about collections that this one has open. It never asks about a name that its catalog lacks.
+The fix of [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) [asks the other gateways](../../internal/cluster/serving/isolation.go) only about collections that this one has open. It never asks about a name that its catalog lacks.
 
 ## Fix
 

@@ -23,7 +23,7 @@ halves it, and eviction sends about half a row next door for each one loaded.
 | **The same table, divided among the gateways** | Kept. |
 
 The structures alone, on a machine with a load average of about 50, from
-`go test ./internal/role/gateway/keydir -run '^$' -bench Table -args -rows 4000000000 -held 6`:
+`go test ./internal/cluster/serving/keydir -run '^$' -bench Table -args -rows 4000000000 -held 6`:
 
 | | Rows | On one gateway | A lookup | An insertion | Wrong regions a key |
 |---|---|---|---|---|---|

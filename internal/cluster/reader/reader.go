@@ -43,14 +43,14 @@ func NewHost(client *fanout.Client, log *slog.Logger, registry prometheus.Regist
 // Reader reads one collection. It is safe for concurrent use.
 type Reader struct {
 	host       *Host
-	replica    *readreplica.Replica
+	replica    readreplica.Finisher
 	onPanic    func(work string, recovered any)
 	calibrator recall.Calibrator
 }
 
 // Open returns a reader whose reads a replica finishes. If the sampling of one of its
 // searches panics, onPanic is given what was recovered. Any other panic is the caller's own.
-func (h *Host) Open(replica *readreplica.Replica, onPanic func(work string, recovered any)) *Reader {
+func (h *Host) Open(replica readreplica.Finisher, onPanic func(work string, recovered any)) *Reader {
 	return &Reader{host: h, replica: replica, onPanic: onPanic}
 }
 

@@ -28,7 +28,7 @@ type Routes struct {
 	// Parts holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	Parts, routed, strays []fanout.Part
-	Growing               *readreplica.View // the replica's index of the rows above it
+	Growing               *readreplica.View // the replica's index of the rows above it, if the replica is in this process
 	// Readers counts the reads and the samples that are using the view.
 	Readers atomic.Int32
 }
@@ -37,7 +37,9 @@ type Routes struct {
 // routes, which save looking up most owners again. Calls must not overlap.
 func (r *Reader) OpenView(v *view.View, def *catalog.Collection, cells *cellmap.Atlas, last *Routes) *Routes {
 	routes := &Routes{View: v, Metric: def.Metric, Schema: &def.Schema, Atlas: cells, usesStore: v.OutgrowsVectorCache(def.Schema.Dim)}
-	routes.Growing = r.replica.AddView(routes.ID(), cells, len(def.Shards))
+	if local := r.replica.Local(); local != nil {
+		routes.Growing = local.AddView(routes.ID(), cells, len(def.Shards))
+	}
 	var known []fanout.Part
 	if last != nil {
 		known = last.Parts
@@ -58,7 +60,11 @@ func (r *Reader) OpenView(v *view.View, def *catalog.Collection, cells *cellmap.
 }
 
 // CloseView frees the index of a view's growing rows.
-func (r *Reader) CloseView(v *Routes) { r.replica.DropView(v.Growing) }
+func (r *Reader) CloseView(v *Routes) {
+	if local := r.replica.Local(); local != nil {
+		local.DropView(v.Growing)
+	}
+}
 
 // Detach returns a copy of v that outlasts CloseView, for scans and counts. Its readers do not count as v's.
 func (v *Routes) Detach() *Routes {

@@ -76,6 +76,9 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 		s.host.metrics.reasks.Inc()
 		ask = merged.Next
 		if s.gainsFromKeysOnly() {
+			if s.replica.Local() == nil {
+				return read.Result{}, readreplica.ErrNeedsMirrors
+			}
 			s.keysOnly, ask.Limit = true, max(ask.Limit, keysOnlyAsk)
 		}
 	}
@@ -86,7 +89,10 @@ func (s *search) converge(ctx context.Context) (read.Result, error) {
 func (s *search) ask(ctx context.Context, ask read.Collector, wholeMask bool) (sealedAnswer, read.Merged, error) {
 	var hidden readreplica.Exclusion
 	if wholeMask {
-		hidden = s.replica.Exclude(s.mask())
+		if s.replica.Local() == nil {
+			return sealedAnswer{}, read.Merged{}, readreplica.ErrNeedsMirrors
+		}
+		hidden = s.replica.Local().Exclude(s.mask())
 		defer hidden.Release()
 		s.token = max(s.token, hidden.Token)
 	}

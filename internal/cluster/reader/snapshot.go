@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -31,7 +32,7 @@ func SnapshotAt(t hlc.Timestamp, shards ...*growing.Segment) *Snapshot {
 }
 
 // BeginSnapshot does as much towards a snapshot as must precede some requests.
-func BeginSnapshot(ctx context.Context, logs *shardclient.Follower, want shardclient.Freshness, requests []read.Request) (*Snapshot, error) {
+func BeginSnapshot(ctx context.Context, logs readreplica.Snapshots, want shardclient.Freshness, requests []read.Request) (*Snapshot, error) {
 	s := &Snapshot{want: want}
 	switch lone := isLoneSearch(requests); {
 	case lone && want.Level == shardclient.Strong:

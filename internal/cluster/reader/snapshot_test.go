@@ -64,6 +64,10 @@ func (l *fakeLogs) Acquire(context.Context, shardclient.Freshness) (shardclient.
 
 func (*fakeLogs) Epoch() catalog.Epoch { return 7 }
 
+func (*fakeLogs) Peek(shardclient.Freshness) (shardclient.Snapshot, bool) {
+	return shardclient.Snapshot{}, false
+}
+
 // newReader returns a reader on a host of its own, and that host's network.
 func newReader(t testing.TB, logs readreplica.Logs) (*Reader, *transport.Network) {
 	net := listen(t)

@@ -68,6 +68,10 @@ func (r *Replica) Finish(ctx context.Context, request *Request, buf []Outcome) (
 			return Reply{}, err
 		}
 	}
+	return r.finishAt(ctx, at, request, buf), nil
+}
+
+func (r *Replica) finishAt(ctx context.Context, at shardclient.Snapshot, request *Request, buf []Outcome) Reply {
 	mask := NewMask(at, request.View.Frontier)
 	for i := range request.Reads {
 		buf = append(buf, r.finish(ctx, mask, request.View, &request.Reads[i]))
@@ -78,7 +82,7 @@ func (r *Replica) Finish(ctx context.Context, request *Request, buf []Outcome) (
 			outcomes[i] = Outcome{Err: cmp.Or(outcomes[i].Err, err)}
 		}
 	}
-	return Reply{At: at, Time: mask.snapshot, Epoch: r.logs.Epoch(), Outcomes: outcomes}, nil
+	return Reply{At: at, Time: mask.snapshot, Epoch: r.logs.Epoch(), Outcomes: outcomes}
 }
 
 // finish merges both sides of one read through the mask.

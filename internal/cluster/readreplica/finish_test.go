@@ -67,6 +67,10 @@ func (l fixedLogs) Acquire(_ context.Context, want shardclient.Freshness) (shard
 
 func (fixedLogs) Epoch() catalog.Epoch { return 3 }
 
+func (fixedLogs) Peek(shardclient.Freshness) (shardclient.Snapshot, bool) {
+	return shardclient.Snapshot{}, false
+}
+
 func newReplica(at shardclient.Snapshot) *Replica { return new(Host).Attach(fixedLogs{at}) }
 
 // nearestTwo is a search from the origin, whose parts were each asked for so many rows.

@@ -48,6 +48,7 @@ func (h *Host) Attach(logs Logs) *Replica { return &Replica{host: h, logs: logs}
 // Logs is the part of a shardclient.Follower that reads need.
 type Logs interface {
 	Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error)
+	Peek(shardclient.Freshness) (shardclient.Snapshot, bool)
 	Epoch() catalog.Epoch
 }
 

@@ -188,9 +188,12 @@ func (f *Follower) Stale() bool {
 	return ok && s.Age > DefaultBound
 }
 
+// Peek returns a snapshot for a query that has just arrived, if it need not wait.
+func (f *Follower) Peek(want Freshness) (Snapshot, bool) { return f.machine.Peek(f.now(), want) }
+
 // Acquire returns a snapshot for a query that has just arrived.
 func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error) {
-	if s, ok := f.machine.Peek(f.now(), want); ok {
+	if s, ok := f.Peek(want); ok {
 		return s, nil
 	}
 	return f.Request(want).Wait(ctx)
@@ -205,8 +208,14 @@ type Pending struct {
 // Request begins to acquire a snapshot, so that the query can do other work meanwhile.
 func (f *Follower) Request(want Freshness) Pending {
 	result := make(promise[Snapshot], 1)
-	f.do(func(m *Machine, now time.Duration) { m.Acquire(now, want, result.keep) })
+	f.RequestThen(want, result.keep)
 	return Pending{result, f.broken}
+}
+
+// RequestThen passes a snapshot to done, on any goroutine and perhaps before it returns. Done must neither
+// block nor call the Follower. It is never called if the machine panics.
+func (f *Follower) RequestThen(want Freshness, done func(Snapshot, error)) {
+	f.do(func(m *Machine, now time.Duration) { m.Acquire(now, want, done) })
 }
 
 // Wait returns the snapshot. It may be called once at most.

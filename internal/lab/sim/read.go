@@ -106,3 +106,7 @@ func (r rows) count(hidden readreplica.Exclusion, mirrors []*growing.Segment, fr
 	}
 	return readreplica.Read{Request: request, Asked: request.FirstAsk(), Sealed: []read.Result{{Count: int64(len(visible))}}, Through: hidden.Through}
 }
+
+func (machineLogs) Peek(shardclient.Freshness) (shardclient.Snapshot, bool) {
+	return shardclient.Snapshot{}, false
+}

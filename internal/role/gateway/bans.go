@@ -7,11 +7,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
 // bansPerWrite ends one write of bans. Those are not staged, so a leader checks and logs each in a single step.
@@ -21,7 +21,7 @@ const bansPerWrite = 8192
 func banBatch(keys []schema.Key) int { return ConditionalBatch(keys[:min(bansPerWrite, len(keys))]) }
 
 // bans returns the records that each of m's parts adds to its shard's log, or nil if there are none, and the mode of the write.
-func (m *Mutation) bans(parts []schema.Write, c *collection) (records [][]ban.Record, mode protocol.BanMode) {
+func (m *Mutation) bans(parts []schema.Write, def *catalog.Collection, cluster string) (records [][]ban.Record, mode protocol.BanMode) {
 	switch {
 	case m.SkipBanned:
 		return nil, protocol.SkipBanned
@@ -29,7 +29,7 @@ func (m *Mutation) bans(parts []schema.Write, c *collection) (records [][]ban.Re
 		return nil, protocol.RefuseBanned
 	}
 	order := *m.Ban
-	order.Note.Root, order.Note.Collection = string(c.def.Load().Root(c.g.Net.Cluster())), c.name
+	order.Note.Root, order.Note.Collection = string(def.Root(cluster)), def.Name
 	for _, part := range parts {
 		records = append(records, order.Records(part.Deletes))
 	}
@@ -38,14 +38,14 @@ func (m *Mutation) bans(parts []schema.Write, c *collection) (records [][]ban.Re
 
 // checkBans fails if a write that spans shards has a banned key. Without it, the shards that have none would apply
 // their parts. A ban that overtakes the write after this check is still enforced, but leaves the call's outcome unknown.
-func (c *collection) checkBans(ctx context.Context, parts []schema.Write, retry shardclient.Retry) error {
-	if !spansShards(parts) || !c.logs.MayHaveBans() {
+func checkBans(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry) error {
+	if !spansShards(parts) || !c.Logs.MayHaveBans() {
 		return nil
 	}
 	// With the ID, a shard that applied an earlier attempt before the ban says so.
 	check := shardclient.Retry{ID: retry.ID, Expiry: retry.Expiry, Name: retry.Name}
 	check.DryRun = true
-	_, _, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.CheckBanned, Retry: check})
+	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.CheckBanned, Retry: check})
 	return err
 }
 
@@ -112,11 +112,11 @@ func (g *Gateway) AddBans(ctx context.Context, id catalog.ID, records []ban.Reco
 
 // addBans can also delete, in the same writes, the rows of the integer keys that the records leave banned.
 func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Record, deleteIntegers bool) error {
-	c, err := g.awaitCollection(ctx, id)
+	c, err := g.AwaitOpen(ctx, id)
 	if err != nil {
 		return err
 	}
-	shards, added := len(c.def.Load().Shards), 0
+	shards, added := len(c.Def().Shards), 0
 	for some := range slices.Chunk(records, bansPerWrite) {
 		w := shardclient.Write{Parts: make([]schema.Write, shards), Bans: make([][]ban.Record, shards), BanMode: protocol.DeleteBanned}
 		for _, r := range some {
@@ -129,12 +129,12 @@ func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Reco
 				w.Parts[shard].Deletes = append(w.Parts[shard].Deletes, key)
 			}
 		}
-		_, _, err := c.logs.Write(ctx, w)
+		_, _, err := c.Logs.Write(ctx, w)
 		if err != nil && added > 0 {
 			return failure.Unknown.Errorf("%d bans were recorded, and then: %v", added, err)
 		}
 		if err != nil {
-			return g.explain(id, err)
+			return g.Explain(id, err)
 		}
 		added += len(some)
 	}
@@ -147,7 +147,7 @@ func (g *Gateway) Bans(ctx context.Context, name string) (ban.Snapshot, error) {
 	if err := schema.CheckName("collection", name); err != nil {
 		return snapshot, err
 	}
-	if err := g.refresh(ctx); err != nil {
+	if err := g.Refresh(ctx); err != nil {
 		return snapshot, err
 	}
 	def := g.State.Catalog().Named(name)
@@ -157,13 +157,10 @@ func (g *Gateway) Bans(ctx context.Context, name string) (ban.Snapshot, error) {
 	if def.Dropping() {
 		return snapshot, g.FinishDrop(ctx, def)
 	}
-	c, err := g.awaitCollection(ctx, def.ID)
+	c, err := g.AwaitOpen(ctx, def.ID)
 	if err != nil {
 		return snapshot, err
 	}
-	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
-	for _, mirror := range at.Shards { // What a mirror has let go of is sealed, and the ledger is read later.
-		snapshot.Unsealed = append(snapshot.Unsealed, growing.Bans(mirror.Since(0))...)
-	}
-	return snapshot, g.explain(def.ID, err)
+	snapshot.Unsealed, err = c.UnsealedBans(ctx)
+	return snapshot, g.Explain(def.ID, err)
 }

@@ -28,7 +28,7 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 			return err
 		}
 		// A collection that has been created meanwhile may have read the ledger already.
-		if err := g.refresh(ctx); err != nil {
+		if err := g.Refresh(ctx); err != nil {
 			return err
 		}
 		def = g.State.Catalog().Named(name)
@@ -100,16 +100,16 @@ func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, ba
 
 // DeleteIfBanned deletes those of some keys that are banned, and returns how many they are.
 func (g *Gateway) DeleteIfBanned(ctx context.Context, id catalog.ID, keys []schema.Key) (deleted int, err error) {
-	c, err := g.awaitCollection(ctx, id)
+	c, err := g.AwaitOpen(ctx, id)
 	if err != nil {
 		return 0, err
 	}
 	for len(keys) > 0 {
 		n := banBatch(keys)
-		parts := split(Mutation{Deletes: keys[:n]}, len(c.def.Load().Shards))
-		_, spared, err := c.logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
+		parts := split(Mutation{Deletes: keys[:n]}, len(c.Def().Shards))
+		_, spared, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
 		if err != nil {
-			return deleted, g.explain(id, err)
+			return deleted, g.Explain(id, err)
 		}
 		deleted, keys = deleted+n-len(spared), keys[n:]
 	}

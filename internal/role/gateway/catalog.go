@@ -5,14 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -24,15 +23,11 @@ const (
 	// Even an idle shard has heartbeats, ticks and leases. They take about 0.3% of a core for each replica, and
 	// 0.08% on every gateway (journal/cluster/shared-machines.md). These limits keep that to about 40% of a node.
 	maxReplicasPerCore, maxFollowedPerCore = 128, 512
-	// refreshPatience is how long a change of catalog waits for any one node or read.
-	refreshPatience = time.Second
-	// catalogReadTimeout bounds a read of the catalog that a call cannot do without.
-	catalogReadTimeout = 5 * time.Second
 )
 
 // Catalog returns the newest catalog, or the last one seen if the object store is down.
 func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	ctx, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
 	defer cancel()
 	_ = g.State.Refresh(ctx) // reads must go on without the store
 	return g.State.Catalog()
@@ -40,19 +35,10 @@ func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
 
 // List returns the collections that exist now. Only the object store can say that none is missing.
 func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
-	if err := g.refresh(ctx); err != nil {
+	if err := g.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	return g.State.Catalog().Collections, nil
-}
-
-func (g *Gateway) refresh(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
-	defer cancel()
-	if err := g.State.Refresh(ctx); err != nil {
-		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
-	}
-	return nil
 }
 
 // Collection returns the definition with which to begin a read or a write, from memory unless
@@ -60,13 +46,13 @@ func (g *Gateway) refresh(ctx context.Context) error {
 // depends on it must compare its epoch with Answer.Epoch.
 func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collection, error) {
 	def := g.State.Catalog().Named(name)
-	if def != nil && g.superseded(def) {
+	if def != nil && g.Superseded(def) {
 		return g.awaitDefinition(ctx, def)
 	}
 	if def != nil && !def.Dropping() {
 		return def, nil
 	}
-	if err := g.refresh(ctx); err != nil {
+	if err := g.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	return find(g.State.Catalog(), name)
@@ -75,42 +61,36 @@ func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collect
 // awaitDefinition returns what has replaced a superseded definition. Every call for a busy
 // collection gets here at the same moment, so they share the node's reader of the catalog.
 func (g *Gateway) awaitDefinition(ctx context.Context, old *catalog.Collection) (*catalog.Collection, error) {
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	ctx, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
 	defer cancel()
 	g.State.Poll()
-	for wait.Sleep(ctx, firstPause) == nil {
+	for wait.Sleep(ctx, catalogPause) == nil {
 		def, err := find(g.State.Catalog(), old.Name)
-		if err != nil || !g.superseded(def) {
+		if err != nil || !g.Superseded(def) {
 			return def, err
 		}
 	}
 	return nil, failure.Unavailable.Errorf("collection %q was changed or dropped, and this gateway has not been able to read the new catalog", old.Name)
 }
 
-// superseded reports whether the logs have told this gateway of a later epoch than def's.
-func (g *Gateway) superseded(def *catalog.Collection) bool {
-	c := (*g.open.Load())[def.ID]
-	return c != nil && c.logs.Epoch() > def.Epoch
-}
-
 // Describe returns a definition that reflects every change acknowledged before the call. Either
 // the logs or the object store can show that, so it works while one of them is down.
 func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
 	def := g.State.Catalog().Named(name)
-	var c *collection
+	var c *serving.Collection
 	if def != nil {
-		c = (*g.open.Load())[def.ID]
+		c = g.Opened(def.ID)
 	}
-	if c != nil && c.logs.Leased() && c.logs.Epoch() <= def.Epoch {
+	if c != nil && c.Logs.Leased() && c.Logs.Epoch() <= def.Epoch {
 		return def, nil
 	}
-	err := g.refresh(ctx)
+	err := g.Refresh(ctx)
 	if err == nil {
 		return find(g.State.Catalog(), name)
 	}
 	if c != nil {
-		_, stalled := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound})
-		if stalled == nil && c.logs.Epoch() <= def.Epoch {
+		_, stalled := c.Logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound})
+		if stalled == nil && c.Logs.Epoch() <= def.Epoch {
 			return def, nil
 		}
 	}
@@ -246,7 +226,7 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 // It first calls check with the version of the catalog that created the collection and the recent drops of its name, and stops at an error.
 // The call is recorded among those; see catalog.Drop.
 func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error {
-	if err := g.refresh(ctx); err != nil {
+	if err := g.Refresh(ctx); err != nil {
 		return err
 	}
 	current := g.State.Catalog()
@@ -291,23 +271,11 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 		if marked == nil {
 			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
 		}
-		marked.MarkDropped(g.dropTime(def))
+		marked.MarkDropped(g.Clock(def))
 		c.RecordDrop(def.Name, call)
 		return nil
 	})
 	return marked, err
-}
-
-// dropTime returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
-func (g *Gateway) dropTime(def *catalog.Collection) hlc.Timestamp {
-	at := hlc.At(time.Now())
-	if c := (*g.open.Load())[def.ID]; c != nil {
-		for _, mirror := range c.logs.Mirrors() {
-			_, newest := mirror.Bounds()
-			at = max(at, newest)
-		}
-	}
-	return at
 }
 
 // change publishes the next catalog and tells the other nodes.
@@ -322,7 +290,7 @@ func (g *Gateway) change(ctx context.Context, edit func(*catalog.Catalog) error)
 // broadcastCatalog has the nodes on the request path read the catalog, so that the client's next
 // call need not wait for that. It only saves time: no promise depends on any node hearing it.
 func (g *Gateway) broadcastCatalog(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	ctx, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
 	defer cancel()
 	var wg sync.WaitGroup
 	for _, m := range g.Meta.Members() {

@@ -48,7 +48,7 @@ func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) prot
 func (g *Gateway) homeOf(client uint64) transport.Addr {
 	rank := func(addr transport.Addr) uint64 { return codec.Mix(client ^ xxhash.Sum64String(string(addr))) }
 	home := g.Net.Self()
-	for _, addr := range g.otherGateways() {
+	for _, addr := range g.OtherGateways() {
 		if rank(addr) > rank(home) {
 			home = addr
 		}

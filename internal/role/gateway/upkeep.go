@@ -7,7 +7,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -26,10 +25,10 @@ func (g *Gateway) Upkeep(ctx context.Context, request protocol.Upkeep) (protocol
 	defer cancel()
 	for {
 		state, err := g.askCoordinator(ctx, request)
-		if err = g.explain(request.Collection, err); err == nil || g.State.Catalog().Closed(request.Collection) {
+		if err = g.Explain(request.Collection, err); err == nil || g.State.Catalog().Closed(request.Collection) {
 			return state, err
 		}
-		if wait.Sleep(ctx, longestPause) != nil {
+		if wait.Sleep(ctx, coordinatorPause) != nil {
 			return state, failure.Unavailable.Errorf("the coordinator cannot be reached: %v", err)
 		}
 	}
@@ -45,24 +44,9 @@ func (g *Gateway) askCoordinator(ctx context.Context, request protocol.Upkeep) (
 	return protocol.UpkeepMethod.Call(ctx, g.Net, coordinator, request)
 }
 
-// damageReportInterval is the pause between a gateway's reports of the same damage.
-const damageReportInterval = time.Second
-
-// keepReportingDamage has the coordinator replace the base files that the newest views' atlases
-// lack, until ctx ends. Meanwhile every search visits those regions whole.
-func (g *Gateway) keepReportingDamage(ctx context.Context) {
-	for wait.Sleep(ctx, damageReportInterval) == nil {
-		for id, c := range *g.open.Load() {
-			if held := c.views(); len(held) > 0 {
-				g.ReportDamage(ctx, id, held[0].Atlas.Damaged)
-			}
-		}
-	}
-}
-
 // View returns the newest published view of a collection.
 func (g *Gateway) View(ctx context.Context, id catalog.ID) (*view.View, error) {
-	if _, err := g.collection(ctx, id); err != nil {
+	if _, err := g.Readable(ctx, id); err != nil {
 		return nil, err
 	}
 	return g.State.Views(id).Latest(ctx)
@@ -79,14 +63,14 @@ const (
 // compaction, so zero means that the index is in its final shape. Under steady writes some seal
 // and some compaction are always under way, so it then counts only what is more than routine.
 func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
-	c, err := g.collection(ctx, id)
+	c, err := g.Readable(ctx, id)
 	if err != nil {
 		return 0, err
 	}
-	written, deleted, err := c.unsealedRows(ctx)
+	written, deleted, err := c.UnsealedRows(ctx)
 	backlog := written + deleted
-	if int64(backlog)*routineBacklog > c.views()[0].StoredRows() || err != nil {
-		return backlog, g.explain(id, err)
+	if int64(backlog)*routineBacklog > c.Newest().StoredRows() || err != nil {
+		return backlog, g.Explain(id, err)
 	}
 	if backlog > 0 {
 		ctx, cancel := context.WithTimeout(ctx, pendingRowsTimeout)
@@ -103,7 +87,7 @@ func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
 	}
 	// Clients describe an index when they connect, which must work without a coordinator.
 	// Any row that is not yet in a base file may be pending.
-	for _, r := range c.views()[0].Regions {
+	for _, r := range c.Newest().Regions {
 		state.PendingRows += r.Added
 	}
 	return state.PendingRows, nil
@@ -117,33 +101,20 @@ const maxCountedBacklog = 4096
 // seconds. It is exact unless many writes are unsealed. It then includes the rows that have been
 // deleted or replaced since their regions were last compacted.
 func (g *Gateway) EstimateRows(ctx context.Context, id catalog.ID) (int64, error) {
-	c, err := g.collection(ctx, id)
+	c, err := g.Readable(ctx, id)
 	if err != nil {
 		return 0, err
 	}
-	written, deleted, err := c.unsealedRows(ctx)
+	written, deleted, err := c.UnsealedRows(ctx)
 	if err != nil {
-		return 0, g.explain(id, err)
+		return 0, g.Explain(id, err)
 	}
 	if written+deleted > maxCountedBacklog {
-		return int64(written) + c.views()[0].StoredRows(), nil
+		return int64(written) + c.Newest().StoredRows(), nil
 	}
 	answer, err := g.Read(ctx, id, Query{Requests: []read.Request{read.Count(nil)}})
 	if err != nil {
 		return 0, err
 	}
 	return answer.Results[0].Count, nil
-}
-
-// unsealedRows returns how many rows were written, and how many deleted, above the frontier.
-func (c *collection) unsealedRows(ctx context.Context) (written, deleted int, err error) {
-	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Eventually})
-	frontier := c.views()[0].Frontier
-	for _, shard := range at.Shards {
-		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
-		for _, change := range changes {
-			written, deleted = written+change.Rows.Len(), deleted+len(change.Deletes)
-		}
-	}
-	return written, deleted, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -40,61 +41,61 @@ func (g *Gateway) Write(ctx context.Context, id catalog.ID, m Mutation) (hlc.Tim
 
 // WriteIf is Write for only those keys of m that meet the condition. It also returns the others.
 func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (_ hlc.Timestamp, _ []schema.Key, err error) {
-	open := g.writableCollection
+	open := g.Writable
 	if m.Restore {
-		open = g.awaitCollection
+		open = g.AwaitOpen
 	}
 	c, err := open(ctx, id)
 	if err != nil {
 		return 0, nil, err
 	}
-	defer c.recoverPanic("a write", &err)
-	failpoint.Panic("gateway/write", c.name)
-	if !m.Restore && c.def.Load().Metric != vector.Cosine { // A backup's rows were accepted once, and must not be lost.
+	defer c.RecoverPanic("a write", &err)
+	failpoint.Panic("gateway/write", c.Def().Name)
+	if !m.Restore && c.Def().Metric != vector.Cosine { // A backup's rows were accepted once, and must not be lost.
 		for i := range m.Rows.Len() {
 			if err := schema.CheckMagnitude(m.Rows.Row(i).Vector); err != nil {
 				return 0, nil, failure.Invalid.Errorf("row %d: %w", i, err)
 			}
 		}
 	}
-	parts, newest := split(m, len(c.def.Load().Shards)), c.views()[0]
-	m.Retry.Restored = c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
-	bans, banMode := m.bans(parts, c)
+	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
+	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	bans, banMode := m.bans(parts, c.Def(), g.Net.Cluster())
 	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
-		err = c.checkBans(ctx, parts, m.Retry)
+		err = checkBans(ctx, c, parts, m.Retry)
 		if err != nil {
-			return 0, nil, g.explain(id, err)
+			return 0, nil, g.Explain(id, err)
 		}
 	}
 	if m.Retry.CheckFirst && spansShards(parts) {
-		err = c.dryRun(ctx, parts, m.Retry)
+		err = dryRun(ctx, c, parts, m.Retry)
 		if err != nil {
-			return 0, nil, g.explain(id, err)
+			return 0, nil, g.Explain(id, err)
 		}
 	}
 	for i := range parts {
 		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
-	at, skipped, err := c.logs.Write(ctx, shardclient.Write{
+	at, skipped, err := c.Logs.Write(ctx, shardclient.Write{
 		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
 	})
-	return at, skipped, g.explain(id, err)
+	return at, skipped, g.Explain(id, err)
 }
 
 // CheckInsert returns the error that the guard would give an insert of some keys, and writes nothing.
 func (g *Gateway) CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error {
-	c, err := g.writableCollection(ctx, id)
+	c, err := g.Writable(ctx, id)
 	if err != nil {
 		return err
 	}
-	parts := make([]schema.Write, len(c.def.Load().Shards))
+	parts := make([]schema.Write, len(c.Def().Shards))
 	for _, key := range keys {
 		rows := &parts[key.Shard(len(parts))].Rows
 		rows.Keys = append(rows.Keys, key)
 	}
-	retry.DryRun, retry.Restored = true, c.def.Load().RestoredFromElsewhere(g.Net.Cluster())
-	_, _, err = c.logs.Write(ctx, shardclient.Write{Parts: parts, Retry: retry})
-	return g.explain(id, err)
+	retry.DryRun, retry.Restored = true, c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	_, _, err = c.Logs.Write(ctx, shardclient.Write{Parts: parts, Retry: retry})
+	return g.Explain(id, err)
 }
 
 // conditionalKeyBytes ends one conditional delete. Those are not staged, so a leader judges and logs each in a single step.
@@ -121,11 +122,11 @@ const dryRunTimeout = 200 * time.Millisecond
 
 // dryRun returns an error if some shard says that its part would be superseded. Nothing depends
 // on a shard that does not answer, since each checks its part again when it comes to apply it.
-func (c *collection) dryRun(ctx context.Context, parts []schema.Write, retry shardclient.Retry) error {
+func dryRun(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry) error {
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
 	retry.DryRun = true
-	_, _, err := c.logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry})
+	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry})
 	if errors.Is(err, shardclient.ErrSuperseded) {
 		return err
 	}
@@ -150,10 +151,10 @@ func split(m Mutation, shards int) []schema.Write {
 
 // Now returns a timestamp at or after every write acknowledged so far.
 func (g *Gateway) Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
-	c, err := g.collection(ctx, id)
+	c, err := g.Readable(ctx, id)
 	if err != nil {
 		return 0, err
 	}
-	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
-	return at.Time, g.explain(id, err)
+	at, err := c.Logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+	return at.Time, g.Explain(id, err)
 }

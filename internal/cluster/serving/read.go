@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"cmp"
@@ -49,12 +49,12 @@ const (
 var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
 
 // Read answers q.
-func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
-	c, err := g.collection(ctx, id)
+func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
+	c, err := h.Readable(ctx, id)
 	if err != nil {
 		return Answer{}, err
 	}
-	defer c.recoverPanic("a read", &err)
+	defer c.RecoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
 	ctx, stop := fanout.WithStoreDeadline(ctx)
 	defer func() {
@@ -66,18 +66,18 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 	if q.Page != nil {
 		q, err = c.startPage(ctx, q)
 		if err != nil {
-			return Answer{}, g.explain(id, err)
+			return Answer{}, h.Explain(id, err)
 		}
 	}
 	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, err := reader.BeginSnapshot(ctx, c.logs, q.Freshness, q.Requests)
 		if err != nil {
-			return Answer{}, g.explain(id, err)
+			return Answer{}, h.Explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
 		if err := at.Await(ctx); err != nil {
-			return Answer{}, g.explain(id, err)
+			return Answer{}, h.Explain(id, err)
 		}
 		if err == nil && c.logs.Check(at.Snapshot) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
@@ -87,31 +87,31 @@ func (g *Gateway) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, e
 		}
 		if err == nil {
 			succeeded()
-			g.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
+			h.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
 		}
 		retry := fanout.Retryable(err) && time.Since(began) <= readPatience
 		if retry {
-			g.State.Poll()
+			h.State.Poll()
 			succeeded, retry = c.awaitRetry(ctx, pause, began.Add(readPatience))
 			if ctx.Err() != nil {
 				return Answer{}, ctx.Err()
 			}
 		}
 		if !retry {
-			return Answer{}, g.explain(id, q.failure(err, time.Since(began)))
+			return Answer{}, h.Explain(id, q.failure(err, time.Since(began)))
 		}
 		// A node that is busy with a large answer is as silent as one that is gone.
 		spent := time.Since(began)
 		q.patience = min(2*spent, readPatience-spent)
-		g.metrics.restarts.Inc()
+		h.metrics.restarts.Inc()
 	}
 }
 
 // awaitRetry waits until a read that has failed may be tried again, and reports false if its turn does not
 // come by the deadline. The caller calls succeeded if the attempt does. The first retry needs no turn,
 // because a change of view can fail every read that is under way, once.
-func (c *collection) awaitRetry(ctx context.Context, pause time.Duration, deadline time.Time) (succeeded func(), ok bool) {
+func (c *Collection) awaitRetry(ctx context.Context, pause time.Duration, deadline time.Time) (succeeded func(), ok bool) {
 	if wait.Sleep(ctx, pause) != nil {
 		return nil, false
 	}
@@ -147,7 +147,7 @@ func giveUp(err error) error {
 
 // answer tries the views that the gateway holds, newest first. A read by key first
 // tries just the regions that the directory names.
-func (c *collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (answer Answer, err error) {
+func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (answer Answer, err error) {
 	if q.Page != nil {
 		return c.answerPinned(ctx, at.Snapshot, q)
 	}
@@ -156,11 +156,11 @@ func (c *collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 		var v *heldView
 		if v, narrowed.located = c.locate(ctx, keys); v != nil {
 			if answer, err = c.answerFrom(ctx, v, at, narrowed); !fanout.Retryable(err) {
-				c.g.metrics.located.Inc()
+				c.host.metrics.located.Inc()
 				return answer, err
 			}
 		}
-		c.g.metrics.unlocated.Inc()
+		c.host.metrics.unlocated.Inc()
 	}
 	views := c.views()
 	var storeFailure error // says more than that the nodes have dropped an older view
@@ -185,6 +185,6 @@ func (c *collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 	return answer, cmp.Or(storeFailure, err)
 }
 
-func (c *collection) answerFrom(ctx context.Context, v *heldView, at *reader.Snapshot, q Query) (Answer, error) {
+func (c *Collection) answerFrom(ctx context.Context, v *heldView, at *reader.Snapshot, q Query) (Answer, error) {
 	return c.reader.Answer(ctx, v.Routes, at, reader.Query{Requests: q.Requests, Recall: q.Recall, Reserve: q.Reserve, Timeout: q.patience, Located: q.located})
 }

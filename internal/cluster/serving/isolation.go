@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -15,29 +15,29 @@ import (
 // another service. That service may be down or slow for every gateway, so this one becomes unready
 // only while another proves, by prompt reads of its own, that clients are better off there.
 
-// watchIsolation keeps g.readiness.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
-func (g *Gateway) watchIsolation(ctx context.Context) {
+// watchIsolation keeps h.readiness.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
+func (h *Host) watchIsolation(ctx context.Context) {
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
-		names := failingReads(ctx, g.unreachableCollections())
-		for _, c := range g.outdatedCollections() {
-			g.State.Poll() // so that it is ready again as soon as the store is back
+		names := failingReads(ctx, h.unreachableCollections())
+		for _, c := range h.outdatedCollections() {
+			h.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
 		}
-		if len(askOtherGateways(ctx, g, protocol.ProveReadMethod, names)) > 0 {
-			g.readiness.isolatedChecks.Add(1)
+		if len(askOtherGateways(ctx, h, protocol.ProveReadMethod, names)) > 0 {
+			h.readiness.isolatedChecks.Add(1)
 		} else {
-			g.readiness.isolatedChecks.Store(0)
+			h.readiness.isolatedChecks.Store(0)
 		}
 	}
 }
 
 // outdatedCollections returns those whose calls are being refused, because they have changed and the catalog cannot be read.
-func (g *Gateway) outdatedCollections() (outdated []*collection) {
-	if g.State.CatalogWait(time.Now()) < refreshPatience {
+func (h *Host) outdatedCollections() (outdated []*Collection) {
+	if h.State.CatalogWait(time.Now()) < RefreshTimeout {
 		return nil
 	}
-	for _, c := range *g.open.Load() {
-		if g.superseded(c.def.Load()) {
+	for _, c := range *h.open.Load() {
+		if h.Superseded(c.def.Load()) {
 			outdated = append(outdated, c)
 		}
 	}
@@ -45,8 +45,8 @@ func (g *Gateway) outdatedCollections() (outdated []*collection) {
 }
 
 // unreachableCollections returns those that have a region to none of whose owners this gateway has been able to connect for several seconds.
-func (g *Gateway) unreachableCollections() (cutOff []*collection) {
-	unreachable := g.Net.Unreachable()
+func (h *Host) unreachableCollections() (cutOff []*Collection) {
+	unreachable := h.Net.Unreachable()
 	if len(unreachable) == 0 {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (g *Gateway) unreachableCollections() (cutOff []*collection) {
 	lost := func(region fanout.Part) bool {
 		return len(region.Owners) > 0 && !slices.ContainsFunc(region.Owners, reachable)
 	}
-	for _, c := range *g.open.Load() {
+	for _, c := range *h.open.Load() {
 		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].Parts, lost) {
 			cutOff = append(cutOff, c)
 		}
@@ -64,7 +64,7 @@ func (g *Gateway) unreachableCollections() (cutOff []*collection) {
 
 // failingReads names those of some collections that fail a test read. The reads also keep the gateway
 // dialling the query nodes once clients have turned away from it.
-func failingReads(ctx context.Context, collections []*collection) (names []string) {
+func failingReads(ctx context.Context, collections []*Collection) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
 	errs := make([]error, len(collections))
@@ -83,18 +83,18 @@ func failingReads(ctx context.Context, collections []*collection) (names []strin
 
 // serveProveRead handles protocol.KindProveRead. A gateway that has troubles of its own names
 // nothing, so that two cannot both become unready in favour of each other.
-func (g *Gateway) serveProveRead(ctx context.Context, names []string) ([]string, error) {
-	if !g.Ready() || len(g.outdatedCollections()) > 0 || len(g.unreachableCollections()) > 0 {
+func (h *Host) serveProveRead(ctx context.Context, names []string) ([]string, error) {
+	if !h.Ready() || len(h.outdatedCollections()) > 0 || len(h.unreachableCollections()) > 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
-	if err := g.refresh(ctx); err != nil {
+	if err := h.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	open := *g.open.Load()
-	for _, def := range g.State.Catalog().Collections {
-		if c := open[def.ID]; slices.Contains(names, def.Name) && c.available() && !g.superseded(def) {
+	open := *h.open.Load()
+	for _, def := range h.State.Catalog().Collections {
+		if c := open[def.ID]; slices.Contains(names, def.Name) && c.available() && !h.Superseded(def) {
 			return []string{def.Name}, c.testRead(ctx)
 		}
 	}

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -45,7 +45,7 @@ func errSnapshotGone(at hlc.Timestamp, why string) error {
 }
 
 // startPage returns a query that has a Page, with its snapshot chosen and pinned if it is the first.
-func (c *collection) startPage(ctx context.Context, q Query) (Query, error) {
+func (c *Collection) startPage(ctx context.Context, q Query) (Query, error) {
 	var err error
 	q.pinned = q.Page.Snapshot
 	if q.pinned == 0 {
@@ -57,7 +57,7 @@ func (c *collection) startPage(ctx context.Context, q Query) (Query, error) {
 }
 
 // openIterator takes a Strong snapshot, and pins it here and on the other gateways.
-func (c *collection) openIterator(ctx context.Context) (hlc.Timestamp, error) {
+func (c *Collection) openIterator(ctx context.Context) (hlc.Timestamp, error) {
 	began := time.Now()
 	for attempt := 1; ; attempt++ {
 		at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
@@ -78,10 +78,10 @@ func (c *collection) openIterator(ctx context.Context) (hlc.Timestamp, error) {
 	}
 }
 
-func (c *collection) pin(at hlc.Timestamp) error {
-	c.g.pins.mu.Lock()
-	defer c.g.pins.mu.Unlock()
-	if c.g.pins.add(c, at, c.logs.Mirrors(), time.Now()) == nil {
+func (c *Collection) pin(at hlc.Timestamp) error {
+	c.host.pins.mu.Lock()
+	defer c.host.pins.mu.Unlock()
+	if c.host.pins.add(c, at, c.logs.Mirrors(), time.Now()) == nil {
 		return errViewMovedOn
 	}
 	return nil
@@ -89,14 +89,14 @@ func (c *collection) pin(at hlc.Timestamp) error {
 
 // pinElsewhere has the other gateways pin a snapshot. It returns false if a seal overtook
 // the snapshot on one of them, in which case a newer snapshot will do better.
-func (c *collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
+func (c *Collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 	ctx, cancel := context.WithTimeout(ctx, pinCallTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var overtaken atomic.Bool
-	for _, addr := range c.g.otherGateways() {
+	for _, addr := range c.host.OtherGateways() {
 		calls.Go(func() {
-			_, err := protocol.PinSnapshotMethod.Call(ctx, c.g.Net, addr, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
+			_, err := protocol.PinSnapshotMethod.Call(ctx, c.host.Net, addr, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
 			if errors.Is(err, failure.NotServed) {
 				overtaken.Store(true)
 			}
@@ -106,9 +106,10 @@ func (c *collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 	return !overtaken.Load()
 }
 
-func (g *Gateway) otherGateways() (addrs []transport.Addr) {
-	for _, m := range g.Meta.Members() {
-		if m.Serves(meta.GatewayRole) && m.Addr != g.Net.Self() {
+// OtherGateways lists the live gateways but this node.
+func (h *Host) OtherGateways() (addrs []transport.Addr) {
+	for _, m := range h.Meta.Members() {
+		if m.Serves(meta.GatewayRole) && m.Addr != h.Net.Self() {
 			addrs = append(addrs, m.Addr)
 		}
 	}
@@ -116,8 +117,8 @@ func (g *Gateway) otherGateways() (addrs []transport.Addr) {
 }
 
 // servePin handles protocol.KindPinSnapshot.
-func (g *Gateway) servePin(ctx context.Context, m protocol.SnapshotPin) (none struct{}, err error) {
-	c, err := g.collection(ctx, m.Collection)
+func (h *Host) servePin(ctx context.Context, m protocol.SnapshotPin) (none struct{}, err error) {
+	c, err := h.Readable(ctx, m.Collection)
 	if err != nil {
 		return none, err
 	}
@@ -125,36 +126,36 @@ func (g *Gateway) servePin(ctx context.Context, m protocol.SnapshotPin) (none st
 }
 
 // renewPin records that a later page has been served, and now and then tells the other gateways.
-func (c *collection) renewPin(at hlc.Timestamp, finished bool) {
-	announce := c.g.pins.renew(c, at, finished, time.Now())
+func (c *Collection) renewPin(at hlc.Timestamp, finished bool) {
+	announce := c.host.pins.renew(c, at, finished, time.Now())
 	if announce {
-		c.g.tell(c.g.otherGateways(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
+		c.host.tell(c.host.OtherGateways(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
 	}
 }
 
 // serveRenewal handles protocol.KindRenewSnapshot.
-func (g *Gateway) serveRenewal(request transport.Request) {
+func (h *Host) serveRenewal(request transport.Request) {
 	var m protocol.SnapshotPin
 	if json.Unmarshal(request.Body, &m) != nil {
 		return
 	}
-	g.pins.renew((*g.open.Load())[m.Collection], m.Snapshot, m.Finished, time.Now())
+	h.pins.renew((*h.open.Load())[m.Collection], m.Snapshot, m.Finished, time.Now())
 }
 
 // tell sends some nodes a message in JSON, which may be lost.
-func (g *Gateway) tell(addrs []transport.Addr, kind transport.Kind, message any) {
+func (h *Host) tell(addrs []transport.Addr, kind transport.Kind, message any) {
 	body, err := json.Marshal(message)
 	if err != nil {
 		panic(err)
 	}
 	for _, addr := range addrs {
-		g.Net.Send(addr, transport.Fast, kind, body)
+		h.Net.Send(addr, transport.Fast, kind, body)
 	}
 }
 
 // answerPinned answers q at its pinned snapshot. The mirrors in current have every
 // delete that the answer must honour.
-func (c *collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (Answer, error) {
+func (c *Collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (Answer, error) {
 	v, shards := c.acquirePinned(q.pinned, current.Shards)
 	if v == nil {
 		return Answer{}, errSnapshotGone(q.pinned, "this gateway does not have it")
@@ -170,8 +171,8 @@ func (c *collection) answerPinned(ctx context.Context, current shardclient.Snaps
 // acquirePinned returns the view and the segments from which to read a snapshot, or nil. It counts
 // the caller among the view's readers. A snapshot that no seal has overtaken needs no earlier pin,
 // so an iterator over a collection that is not being written never expires.
-func (c *collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment) (*heldView, []*growing.Segment) {
-	t, now := &c.g.pins, time.Now()
+func (c *Collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment) (*heldView, []*growing.Segment) {
+	t, now := &c.host.pins, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.find(c, at)

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -24,9 +24,9 @@ type crash struct {
 	at  time.Time
 }
 
-// recoverPanic turns a panic into an error in *err, unless err is nil, and has the collection
+// RecoverPanic turns a panic into an error in *err, unless err is nil, and has the collection
 // restarted. It must be deferred directly.
-func (c *collection) recoverPanic(work string, err *error) {
+func (c *Collection) RecoverPanic(work string, err *error) {
 	recovered := recover()
 	if recovered == nil {
 		return
@@ -39,20 +39,20 @@ func (c *collection) recoverPanic(work string, err *error) {
 }
 
 // abort stops the collection from being used, and schedules its restart.
-func (c *collection) abort(work string, recovered any) error {
-	err := c.g.Panics.Report(c.name, work, recovered)
+func (c *Collection) abort(work string, recovered any) error {
+	err := c.host.Panics.Report(c.name, work, recovered)
 	c.scheduleRestart(err)
 	return err
 }
 
-func (c *collection) scheduleRestart(cause error) {
+func (c *Collection) scheduleRestart(cause error) {
 	if c.crashed.CompareAndSwap(nil, &crash{cause, time.Now()}) {
-		time.AfterFunc(restartPause, c.g.wake.Raise)
+		time.AfterFunc(restartPause, c.host.wake.Raise)
 	}
 }
 
 // errCrashed returns the refusal of a call for a collection that has panicked, or nil if it has not.
-func (c *collection) errCrashed() error {
+func (c *Collection) errCrashed() error {
 	if crashed := c.crashed.Load(); crashed != nil {
 		return failure.Unavailable.Errorf("this gateway is restarting the collection: %v", crashed.err)
 	}
@@ -60,20 +60,21 @@ func (c *collection) errCrashed() error {
 }
 
 // dueForRestart reports whether the collection has panicked, and its pause is over.
-func (c *collection) dueForRestart() bool {
+func (c *Collection) dueForRestart() bool {
 	crashed := c.crashed.Load()
 	return crashed != nil && time.Since(crashed.at) >= restartPause
 }
 
 // justRestarted reports whether the collection replaced one that panicked a moment ago.
-func (c *collection) justRestarted() bool { return c.restarted && time.Since(c.opened) < settling }
+func (c *Collection) justRestarted() bool { return c.restarted && time.Since(c.opened) < settling }
 
 // openCollection starts to follow a collection's logs above a view's floor.
-func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarted bool) *collection {
-	c := &collection{g: g, name: def.Name, opened: time.Now(), restarted: restarted}
+func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted bool) *Collection {
+	c := &Collection{host: h, name: def.Name, opened: time.Now(), restarted: restarted}
 	c.autoIDs.refilling = make(chan struct{}, 1)
-	c.replica, c.logs = g.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
-	c.reader = g.readers.Open(c.replica, func(work string, recovered any) {
+	c.replica, c.logs = h.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
+	c.Logs = c.logs
+	c.reader = h.readers.Open(c.replica, func(work string, recovered any) {
 		_ = c.abort(work, recovered)
 		c.logs.Close()
 	})
@@ -85,10 +86,10 @@ func (g *Gateway) openCollection(def *catalog.Collection, v *view.View, restarte
 type memoryBudget struct{ longReads, stuck, lastResort int }
 
 // maintain starts to bring the collection to its newest view, and lets go of old ones.
-func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memoryBudget, adoptions *sync.WaitGroup) {
-	defer c.recoverPanic("opening a view", nil)
+func (c *Collection) maintain(ctx context.Context, id catalog.ID, budget *memoryBudget, adoptions *sync.WaitGroup) {
+	defer c.RecoverPanic("opening a view", nil)
 	failpoint.Panic("gateway/view", c.name)
-	if !c.adopting.Load() && c.lacks(c.g.State.View(id)) {
+	if !c.adopting.Load() && c.lacks(c.host.State.View(id)) {
 		c.adopting.Store(true)
 		adoptions.Go(func() { c.adoptNewest(ctx, id) })
 	}
@@ -99,31 +100,31 @@ func (c *collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 }
 
 // adoptNewest runs on a goroutine of its own, so that no collection waits for another's reads of the store.
-func (c *collection) adoptNewest(ctx context.Context, id catalog.ID) {
-	defer c.recoverPanic("opening a view", nil)
+func (c *Collection) adoptNewest(ctx context.Context, id catalog.ID) {
+	defer c.RecoverPanic("opening a view", nil)
 	select {
-	case c.g.adoptions <- struct{}{}:
-		defer func() { <-c.g.adoptions }()
+	case c.host.adoptions <- struct{}{}:
+		defer func() { <-c.host.adoptions }()
 	case <-ctx.Done():
 		return
 	}
 	var err error
-	if v := c.g.State.View(id); v != nil {
+	if v := c.host.State.View(id); v != nil {
 		err = c.adopt(ctx, v)
 	}
 	if err == nil {
 		c.openError.Store(nil)
-		defer c.g.wake.Raise() // After a failure, the next tick is soon enough.
+		defer c.host.wake.Raise() // After a failure, the next tick is soon enough.
 	} else if ctx.Err() == nil {
 		c.openError.Store(&err)
-		c.g.Log.Warn("cannot open a view", "collection", c.name, "error", err)
+		c.host.Log.Warn("cannot open a view", "collection", c.name, "error", err)
 	}
 	c.adopting.Store(false)
 }
 
 // keepSampling measures recall until ctx ends, and starts again after a panic.
-func (g *Gateway) keepSampling(ctx context.Context) {
-	for g.Panics.Catch("", "the sampling of recall", func() { g.readers.TakeSamples(ctx) }) != nil {
+func (h *Host) keepSampling(ctx context.Context) {
+	for h.Panics.Catch("", "the sampling of recall", func() { h.readers.TakeSamples(ctx) }) != nil {
 		_ = wait.Sleep(ctx, restartPause)
 	}
 }

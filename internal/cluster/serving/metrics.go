@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"strconv"
@@ -59,7 +59,7 @@ func exportRestores(node cluster.Node) {
 }
 
 // recallCollector exports what the samples show, for each kind of search in each collection.
-type recallCollector struct{ g *Gateway }
+type recallCollector struct{ host *Host }
 
 var (
 	kindLabels = []string{"collection", "metric", "filter", "limit", "target"}
@@ -76,7 +76,7 @@ func (recallCollector) Describe(out chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (r recallCollector) Collect(out chan<- prometheus.Metric) {
-	for _, c := range *r.g.open.Load() {
+	for _, c := range *r.host.open.Load() {
 		for _, e := range c.reader.Estimates() {
 			labels := []string{c.name, e.Metric, e.Filter, strconv.Itoa(e.Limit), strconv.FormatFloat(float64(e.Target), 'g', -1, 32)}
 			out <- prometheus.MustNewConstMetric(recallDesc, prometheus.GaugeValue, e.Recall, labels...)

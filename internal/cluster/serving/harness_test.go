@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"log/slog"
@@ -34,9 +34,9 @@ type idleLogs struct{ readreplica.Logs }
 func (idleLogs) Epoch() catalog.Epoch { return 0 }
 
 // newCollection returns a collection with no views, on a gateway of its own.
-func newCollection(t testing.TB) *collection {
-	g := &Gateway{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
-	c := &collection{g: g, replica: readreplica.NewHost(g.Net).Attach(idleLogs{})}
+func newCollection(t testing.TB) *Collection {
+	g := &Host{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	c := &Collection{host: g, replica: readreplica.NewHost(g.Net).Attach(idleLogs{})}
 	c.reader = reader.NewHost(fanout.NewClient(g.Net, nil, nil), slog.Default(), nil, g.metrics.keyedToQuery).Open(c.replica, nil)
 	return c
 }

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"slices"
@@ -24,7 +24,7 @@ func heldAt(number view.Number, frontier hlc.Timestamp) *heldView {
 }
 
 func TestAPinKeepsOnlyTheDeletesAfterItsSnapshot(t *testing.T) {
-	c, table, now := &collection{}, &pinTable{}, time.Unix(1e9, 0)
+	c, table, now := &Collection{}, &pinTable{}, time.Unix(1e9, 0)
 	c.held.Store(&[]*heldView{heldAt(1, 10)})
 	mirrors := []*growing.Segment{growing.New(10)}
 	mirrors[0].Append(putAt(11, 1))

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -18,24 +18,24 @@ import (
 const proxyTimeout = 10 * time.Second
 
 // followByProxy keeps the collections that need it up to date, until ctx ends. It sends nothing while all is well.
-func (g *Gateway) followByProxy(ctx context.Context) {
-	catalogs := catalog.NewLedger(g.proxy)
+func (h *Host) followByProxy(ctx context.Context) {
+	catalogs := catalog.NewLedger(h.proxy)
 	ledgers := map[catalog.ID]*view.Ledger{}
 	for wait.Sleep(ctx, stuckCheckEvery) == nil {
 		var ids []catalog.ID
 		next := map[catalog.ID]*view.Ledger{}
-		for id, c := range *g.open.Load() {
+		for id, c := range *h.open.Load() {
 			if !c.proxied.Load() {
 				continue
 			}
-			if !c.views()[0].needsNewer() && g.State.Follows(id) {
+			if !c.views()[0].needsNewer() && h.State.Follows(id) {
 				c.proxied.Store(false)
 				continue
 			}
 			ids, next[id] = append(ids, id), ledgers[id]
 			if next[id] == nil {
-				g.Log.Warn("reading views through other nodes", "collection", c.name)
-				next[id] = view.NewLedger(g.proxy, id)
+				h.Log.Warn("reading views through other nodes", "collection", c.name)
+				next[id] = view.NewLedger(h.proxy, id)
 			}
 		}
 		ledgers = next
@@ -47,12 +47,12 @@ func (g *Gateway) followByProxy(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, proxyTimeout)
 			defer cancel()
 			if i == 0 {
-				_ = g.State.RefreshFrom(ctx, catalogs)
+				_ = h.State.RefreshFrom(ctx, catalogs)
 				return nil
 			}
 			id := ids[i-1]
-			defer g.Panics.Recover(g.State.Catalog().NameOf(id), "reading a view through another node", new(error))
-			_ = g.State.ReadViewFrom(ctx, ledgers[id], id)
+			defer h.Panics.Recover(h.State.Catalog().NameOf(id), "reading a view through another node", new(error))
+			_ = h.State.ReadViewFrom(ctx, ledgers[id], id)
 			return nil
 		})
 	}
@@ -60,15 +60,15 @@ func (g *Gateway) followByProxy(ctx context.Context) {
 
 // openAtlas reads the centroids of a view's new regions: through other nodes if the collection is proxied, and
 // from the store if it is not or if that fails.
-func (c *collection) openAtlas(ctx context.Context, v *view.View, def *catalog.Collection) (*cellmap.Atlas, error) {
+func (c *Collection) openAtlas(ctx context.Context, v *view.View, def *catalog.Collection) (*cellmap.Atlas, error) {
 	if c.proxied.Load() {
 		ctx, cancel := context.WithTimeout(ctx, atlasPatience)
 		defer cancel()
-		if cells, err := c.g.atlases.OpenFrom(ctx, c.g.proxy, v.Regions, def.Schema.Dim, def.Metric); err == nil {
+		if cells, err := c.host.atlases.OpenFrom(ctx, c.host.proxy, v.Regions, def.Schema.Dim, def.Metric); err == nil {
 			return cells, nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, atlasPatience)
 	defer cancel()
-	return c.g.atlases.Open(ctx, v.Regions, def.Schema.Dim, def.Metric)
+	return c.host.atlases.Open(ctx, v.Regions, def.Schema.Dim, def.Metric)
 }

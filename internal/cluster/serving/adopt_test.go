@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"fmt"
@@ -23,7 +23,7 @@ import (
 
 // largeGateway follows a collection of 8,000 regions on 1,000 nodes.
 type largeGateway struct {
-	*collection
+	*Collection
 	store   blob.Store
 	view    *view.View
 	centres []float32 // any stretch of which serves for a region's
@@ -33,8 +33,8 @@ const largeDim, largeCells, largeRegions = 128, 150, 8000
 
 func newLargeGateway(b *testing.B) *largeGateway {
 	g := &largeGateway{store: blob.NewMemory(), view: &view.View{}, centres: make([]float32, largeCells*largeDim+largeRegions)}
-	g.collection = newCollection(b)
-	g.g.atlases = cellmap.NewCache(g.store)
+	g.Collection = newCollection(b)
+	g.host.atlases = cellmap.NewCache(g.store)
 	def := &catalog.Collection{}
 	def.Schema.Dim = largeDim
 	g.def.Store(def)
@@ -114,7 +114,7 @@ func TestAdoptAViewWithNoCells(t *testing.T) {
 				t.Fatal(err)
 			}
 			c := newCollection(t)
-			c.g.atlases = cellmap.NewCache(store)
+			c.host.atlases = cellmap.NewCache(store)
 			adopt := func(metric vector.Metric, regions ...view.Region) *heldView {
 				c.def.Store(&catalog.Collection{Schema: schema.Schema{Dim: dim}, Metric: metric, Shards: make([]catalog.Shard, 1)})
 				if err := c.adopt(t.Context(), &view.View{Regions: regions}); err != nil {

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -97,7 +97,7 @@ func (w *backlogWatch) limit(frontier hlc.Timestamp, mirrors []*growing.Segment,
 }
 
 // limitBacklog bounds what the mirrors keep for a view that is stuck, and takes that from the budget.
-func (c *collection) limitBacklog(budget *memoryBudget) {
+func (c *Collection) limitBacklog(budget *memoryBudget) {
 	mirrors, floors, now := c.logs.Mirrors(), c.logs.Floors(), time.Now()
 	held := c.views()
 	if len(held) == 0 {
@@ -121,7 +121,7 @@ func (c *collection) limitBacklog(budget *memoryBudget) {
 }
 
 // stuck reports whether the newest view that the gateway holds is too old to be read.
-func (c *collection) stuck() bool {
+func (c *Collection) stuck() bool {
 	held := c.views()
 	return len(held) > 0 && (held[0].givenUp.Load() || held[0].unserved.Load())
 }
@@ -131,9 +131,9 @@ func (v *heldView) needsNewer() bool { return v.outdated.Load() || v.givenUp.Loa
 
 // watchStuckViews finds out, until ctx ends, whether each outdated view can still be read, and whether
 // another gateway has a better one. It sends nothing while all is well.
-func (g *Gateway) watchStuckViews(ctx context.Context) {
+func (h *Host) watchStuckViews(ctx context.Context) {
 	for wait.Sleep(ctx, stuckCheckEvery) == nil {
-		open := *g.open.Load()
+		open := *h.open.Load()
 		var ids []catalog.ID
 		var views []*heldView
 		for id, c := range open {
@@ -141,11 +141,11 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 				ids, views = append(ids, id), append(views, held[0])
 			}
 		}
-		elsewhere := askOtherGateways(ctx, g, protocol.UpToDateMethod, ids)
+		elsewhere := askOtherGateways(ctx, h, protocol.UpToDateMethod, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
 			c := open[ids[i]]
-			if !v.dispensable.Load() && (!g.State.Follows(ids[i]) || c.openError.Load() != nil) {
+			if !v.dispensable.Load() && (!h.State.Follows(ids[i]) || c.openError.Load() != nil) {
 				c.proxied.Store(true)
 			}
 		}
@@ -163,8 +163,8 @@ func (g *Gateway) watchStuckViews(ctx context.Context) {
 }
 
 // testRead looks for one key in every region, of each held view in turn until one is served.
-func (c *collection) testRead(ctx context.Context) (err error) {
-	defer c.recoverPanic("a test of an old view", &err)
+func (c *Collection) testRead(ctx context.Context) (err error) {
+	defer c.RecoverPanic("a test of an old view", &err)
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for _, v := range c.views() {
@@ -177,8 +177,8 @@ func (c *collection) testRead(ctx context.Context) (err error) {
 }
 
 // serveUpToDate handles protocol.KindUpToDate.
-func (g *Gateway) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
-	open := *g.open.Load()
+func (h *Host) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *h.open.Load()
 	return slices.DeleteFunc(ids, func(id catalog.ID) bool {
 		return !open[id].available() || open[id].views()[0].outdated.Load() || open[id].proxied.Load()
 	}), nil

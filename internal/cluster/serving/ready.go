@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -51,12 +51,12 @@ func (r *readiness) outageOf(id catalog.ID) outage {
 }
 
 // available reports whether a bounded read of the collection, which may be nil, could be answered.
-func (c *collection) available() bool {
+func (c *Collection) available() bool {
 	return c != nil && len(c.views()) > 0 && !c.stuck() && c.logs.Ready()
 }
 
 // whyUnavailable names the reason for which available is false.
-func (c *collection) whyUnavailable() string {
+func (c *Collection) whyUnavailable() string {
 	if c == nil {
 		return "it has not read a view from the object store"
 	}
@@ -71,16 +71,16 @@ func (c *collection) whyUnavailable() string {
 
 // unavailable returns the collections that this gateway cannot read, and whether there is any that it can.
 // It leaves out those that are being created, dropped or restarted after a panic.
-func (g *Gateway) unavailable() (down []*catalog.Collection, someAvailable bool) {
-	open := *g.open.Load()
-	for _, def := range g.State.Catalog().Collections {
+func (h *Host) unavailable() (down []*catalog.Collection, someAvailable bool) {
+	open := *h.open.Load()
+	for _, def := range h.State.Catalog().Collections {
 		c := open[def.ID]
 		if c.available() {
 			someAvailable = true
 			continue
 		}
-		creating := uint64(def.ID) > g.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
-		dropping := g.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
+		creating := uint64(def.ID) > h.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
+		dropping := h.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
 		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
 		if !creating && !dropping && !panicked {
 			down = append(down, def)
@@ -91,23 +91,23 @@ func (g *Gateway) unavailable() (down []*catalog.Collection, someAvailable bool)
 
 // Ready reports whether a load balancer should send clients to this gateway. It should if the gateway
 // can read every collection, or if it can read some and no other gateway is known to read the rest.
-func (g *Gateway) Ready() bool {
-	if g.readiness.isolatedChecks.Load() >= outageChecks {
+func (h *Host) Ready() bool {
+	if h.readiness.isolatedChecks.Load() >= outageChecks {
 		return false
 	}
-	down, someAvailable := g.unavailable()
+	down, someAvailable := h.unavailable()
 	if len(down) == 0 {
 		return true
 	}
-	onlyHere := func(def *catalog.Collection) bool { return g.readiness.outageOf(def.ID).onlyHere >= outageChecks }
-	return someAvailable && g.readiness.started.Load() && !slices.ContainsFunc(down, onlyHere)
+	onlyHere := func(def *catalog.Collection) bool { return h.readiness.outageOf(def.ID).onlyHere >= outageChecks }
+	return someAvailable && h.readiness.started.Load() && !slices.ContainsFunc(down, onlyHere)
 }
 
 // outageProblems describes the collections that this gateway cannot read, whether or not it is ready.
-func (g *Gateway) outageProblems() (problems []protocol.Problem) {
-	down, _ := g.unavailable()
+func (h *Host) outageProblems() (problems []protocol.Problem) {
+	down, _ := h.unavailable()
 	for _, def := range down {
-		o := g.readiness.outageOf(def.ID)
+		o := h.readiness.outageOf(def.ID)
 		if o.checks < outageChecks {
 			continue
 		}
@@ -117,25 +117,25 @@ func (g *Gateway) outageProblems() (problems []protocol.Problem) {
 		}
 		problems = append(problems, protocol.Problem{
 			Kind:   "collection_unavailable",
-			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*g.open.Load())[def.ID].whyUnavailable()),
+			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*h.open.Load())[def.ID].whyUnavailable()),
 		})
 	}
 	return problems
 }
 
-// watchOutages keeps g.readiness up to date until ctx ends. It sends nothing while all is well.
-func (g *Gateway) watchOutages(ctx context.Context) {
+// watchOutages keeps h.readiness up to date until ctx ends. It sends nothing while all is well.
+func (h *Host) watchOutages(ctx context.Context) {
 	began := time.Now()
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
-		down, _ := g.unavailable()
+		down, _ := h.unavailable()
 		if len(down) == 0 || time.Since(began) > settling {
-			g.readiness.started.Store(true)
+			h.readiness.started.Store(true)
 		}
 		ids := make([]catalog.ID, len(down))
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		g.readiness.record(ids, askOtherGateways(ctx, g, protocol.AvailableMethod, ids))
+		h.readiness.record(ids, askOtherGateways(ctx, h, protocol.AvailableMethod, ids))
 	}
 }
 
@@ -157,25 +157,25 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 }
 
 // askOtherGateways returns those of some collections that another gateway names in its answer to a call.
-func askOtherGateways[ID catalog.ID | string](ctx context.Context, g *Gateway, method protocol.Method[[]ID, []ID], ids []ID) []ID {
+func askOtherGateways[ID catalog.ID | string](ctx context.Context, h *Host, method protocol.Method[[]ID, []ID], ids []ID) []ID {
 	if len(ids) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
-	others := g.otherGateways()
+	others := h.OtherGateways()
 	replies := make([][]ID, len(others))
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = method.Call(ctx, g.Net, addr, ids) })
+		calls.Go(func() { replies[i], _ = method.Call(ctx, h.Net, addr, ids) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)
 }
 
 // serveAvailable handles protocol.KindAvailable.
-func (g *Gateway) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
-	open := *g.open.Load()
+func (h *Host) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *h.open.Load()
 	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].available() }), nil
 }

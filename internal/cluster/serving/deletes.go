@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -20,22 +21,22 @@ type RecentDeletes struct {
 
 // DeletesAfter returns every delete later than after that has been acknowledged so far. If the
 // mirrors no longer reach back that far, the result begins at a published view's frontier instead.
-func (g *Gateway) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
-	recent, err := g.ChangesAfter(ctx, id, after)
+func (h *Host) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	recent, err := h.ChangesAfter(ctx, id, after)
 	recent.Changes = slices.DeleteFunc(recent.Changes, func(change *growing.Change) bool { return len(change.Deletes) == 0 })
 	return recent, err
 }
 
 // ChangesAfter is DeletesAfter for every write, whether or not it deleted anything.
-func (g *Gateway) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
-	c, err := g.awaitCollection(ctx, id)
+func (h *Host) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	c, err := h.AwaitOpen(ctx, id)
 	if err != nil {
 		return RecentDeletes{}, err
 	}
 	for {
 		at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
 		if err != nil {
-			return RecentDeletes{}, g.explain(id, err)
+			return RecentDeletes{}, h.Explain(id, err)
 		}
 		deletes, held := changesIn(at, after)
 		if held {
@@ -45,7 +46,7 @@ func (g *Gateway) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Tim
 		if held {
 			return deletes, nil
 		}
-		g.State.Poll() // The logs were trimmed for a view that this gateway has yet to read.
+		h.State.Poll() // The logs were trimmed for a view that this gateway has yet to read.
 		if err := wait.Sleep(ctx, longestPause); err != nil {
 			return RecentDeletes{}, err
 		}
@@ -70,9 +71,9 @@ func changesIn(at shardclient.Snapshot, after hlc.Timestamp) (RecentDeletes, boo
 
 // KeepChanges has the mirrors keep some collections' changes from now until release is called,
 // as far as the memory for long reads allows. It passes over any that this gateway has not opened.
-func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
+func (h *Host) KeepChanges(ids ...catalog.ID) (release func()) {
 	var held []*heldView
-	for id, c := range *g.open.Load() {
+	for id, c := range *h.open.Load() {
 		if views := c.views(); len(views) > 0 && slices.Contains(ids, id) {
 			views[0].Readers.Add(1)
 			held = append(held, views[0])
@@ -83,4 +84,26 @@ func (g *Gateway) KeepChanges(ids ...catalog.ID) (release func()) {
 			v.Readers.Add(-1)
 		}
 	}
+}
+
+// UnsealedRows returns how many rows were written, and how many deleted, above the frontier.
+func (c *Collection) UnsealedRows(ctx context.Context) (written, deleted int, err error) {
+	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Eventually})
+	frontier := c.views()[0].Frontier
+	for _, shard := range at.Shards {
+		changes, _ := shard.Changes(frontier, max(frontier, at.Time)) // none if a newer view has sealed them
+		for _, change := range changes {
+			written, deleted = written+change.Rows.Len(), deleted+len(change.Deletes)
+		}
+	}
+	return written, deleted, err
+}
+
+// UnsealedBans returns the acknowledged bans and lifts that the ledger may lack, if it is read afterwards.
+func (c *Collection) UnsealedBans(ctx context.Context) (records []ban.Record, err error) {
+	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+	for _, mirror := range at.Shards { // What a mirror has let go of is sealed.
+		records = append(records, growing.Bans(mirror.Since(0))...)
+	}
+	return records, err
 }

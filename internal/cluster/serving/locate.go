@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ func (q Query) keys() (keys []schema.Key, limited bool) {
 
 // locate returns a view, and those of its regions that may hold any of the keys. The
 // view is nil if the directory cannot tell.
-func (c *collection) locate(ctx context.Context, keys []schema.Key) (*heldView, []fanout.Part) {
+func (c *Collection) locate(ctx context.Context, keys []schema.Key) (*heldView, []fanout.Part) {
 	c.lastKeyed.Store(wait.Elapsed())
 	hashes := make([]uint64, len(keys))
 	for i, key := range keys {
@@ -51,7 +51,7 @@ func (c *collection) locate(ctx context.Context, keys []schema.Key) (*heldView, 
 	defer cancel()
 	held := c.views()
 	for _, v := range held[:min(len(held), locatableViews)] {
-		if ids, err := c.g.locate(ctx, protocol.Locate{Collection: v.Collection, Stamp: v.Stamp, Hashes: hashes}); err == nil {
+		if ids, err := c.host.locate(ctx, protocol.Locate{Collection: v.Collection, Stamp: v.Stamp, Hashes: hashes}); err == nil {
 			return v, v.among(ids)
 		}
 	}
@@ -59,11 +59,11 @@ func (c *collection) locate(ctx context.Context, keys []schema.Key) (*heldView, 
 }
 
 // locate puts each hash to a holder of its partition: this gateway, if it can tell.
-func (g *Gateway) locate(ctx context.Context, m protocol.Locate) ([]view.RegionID, error) {
-	holders := g.keeper.Holders()
+func (h *Host) locate(ctx context.Context, m protocol.Locate) ([]view.RegionID, error) {
+	holders := h.keeper.Holders()
 	var own, others protocol.Partitions
 	for _, hash := range m.Hashes {
-		if p := protocol.PartitionOf(hash); slices.Contains(holders[p], g.Net.Self()) {
+		if p := protocol.PartitionOf(hash); slices.Contains(holders[p], h.Net.Self()) {
 			own |= 1 << p
 		} else {
 			others |= 1 << p
@@ -72,30 +72,30 @@ func (g *Gateway) locate(ctx context.Context, m protocol.Locate) ([]view.RegionI
 	var found protocol.Located
 	if own != 0 {
 		var err error
-		if found, err = g.keeper.Locate(within(m, own)); err != nil {
+		if found, err = h.keeper.Locate(within(m, own)); err != nil {
 			others |= own
 		}
 	}
 	var parts []fanout.Part
 	for p := range holders {
 		if others.Holds(uint64(p)) {
-			parts = append(parts, fanout.Part{ID: view.RegionID(p), Owners: g.holders.Resolve(holders[p])})
+			parts = append(parts, fanout.Part{ID: view.RegionID(p), Owners: h.holders.Resolve(holders[p])})
 		}
 	}
-	more, err := g.askHolders(ctx, m, parts)
+	more, err := h.askHolders(ctx, m, parts)
 	return append(found.Regions, more...), err
 }
 
 // askHolders asks other gateways about some partitions, each of which is a part.
-func (g *Gateway) askHolders(ctx context.Context, m protocol.Locate, parts []fanout.Part) (ids []view.RegionID, err error) {
-	s := fanout.Call{Client: g.fanout, Kind: protocol.KindLocate, Class: fanout.Interactive, Keyed: g.metrics.keyedToGateways, Encode: func(w *codec.Writer, parts []fanout.Part) {
+func (h *Host) askHolders(ctx context.Context, m protocol.Locate, parts []fanout.Part) (ids []view.RegionID, err error) {
+	s := fanout.Call{Client: h.fanout, Kind: protocol.KindLocate, Class: fanout.Interactive, Keyed: h.metrics.keyedToGateways, Encode: func(w *codec.Writer, parts []fanout.Part) {
 		var asked protocol.Partitions
 		for _, p := range parts {
 			asked |= 1 << p.ID
 		}
 		within(m, asked).Encode(w)
 	}}
-	replies, err := s.Ask(ctx, parts, g.holders.Resolve([]transport.Addr{g.Net.Self()}))
+	replies, err := s.Ask(ctx, parts, h.holders.Resolve([]transport.Addr{h.Net.Self()}))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		var found protocol.Located
 		err = codec.Unmarshal(replies[i], &found)
@@ -123,7 +123,7 @@ func (v *heldView) among(ids []view.RegionID) []fanout.Part {
 }
 
 // oldestLocatable returns the oldest of the views, newest first, that locate may need.
-func (c *collection) oldestLocatable(held []*heldView) view.Number {
+func (c *Collection) oldestLocatable(held []*heldView) view.Number {
 	i, now, keyed := 0, wait.Elapsed(), c.lastKeyed.Load()
 	if keyed != 0 && now-keyed < int64(keyedLately) {
 		for i+1 < min(len(held), locatableViews) && now-held[i].adopted < int64(locatableFor) {

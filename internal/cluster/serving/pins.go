@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"cmp"
@@ -43,7 +43,7 @@ const (
 // mirrors. After that it has segments of its own, so that the mirrors can be trimmed. They have
 // the writes up to through, and of the later ones only the deletes, which every read must honour.
 type pin struct {
-	collection *collection
+	collection *Collection
 	view       *heldView
 	through    hlc.Timestamp
 
@@ -66,7 +66,7 @@ type pinTable struct {
 }
 
 // find returns a pin from which the snapshot at can be read, or nil.
-func (t *pinTable) find(c *collection, at hlc.Timestamp) *pin {
+func (t *pinTable) find(c *Collection, at hlc.Timestamp) *pin {
 	for _, p := range t.pins {
 		if p.collection == c && p.view.Frontier <= at && at <= p.through {
 			return p
@@ -76,7 +76,7 @@ func (t *pinTable) find(c *collection, at hlc.Timestamp) *pin {
 }
 
 // add pins the snapshot at, and returns nil if the gateway no longer holds a view that is old enough.
-func (t *pinTable) add(c *collection, at hlc.Timestamp, mirrors []*growing.Segment, now time.Time) *pin {
+func (t *pinTable) add(c *Collection, at hlc.Timestamp, mirrors []*growing.Segment, now time.Time) *pin {
 	held := c.views()
 	i := slices.IndexFunc(held, func(v *heldView) bool { return v.Frontier <= at })
 	if i < 0 || readreplica.NewMask(shardclient.Snapshot{Shards: mirrors}, held[i].Frontier).Intact() != nil {
@@ -97,7 +97,7 @@ func (t *pinTable) add(c *collection, at hlc.Timestamp, mirrors []*growing.Segme
 
 // renew records that some gateway has served a later page at a snapshot. It reports whether the
 // other gateways should be told.
-func (t *pinTable) renew(c *collection, at hlc.Timestamp, finished bool, now time.Time) (announce bool) {
+func (t *pinTable) renew(c *Collection, at hlc.Timestamp, finished bool, now time.Time) (announce bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.find(c, at)
@@ -155,7 +155,7 @@ func (p *pin) detach(shards int, now time.Time) {
 
 // beforeTrim makes c's pins independent of the views below oldest, and of what the mirrors now
 // hold. It returns how far the mirrors may be trimmed without taking a write that a pin lacks.
-func (t *pinTable) beforeTrim(c *collection, oldest view.Number, mirrors []*growing.Segment, now time.Time) hlc.Timestamp {
+func (t *pinTable) beforeTrim(c *Collection, oldest view.Number, mirrors []*growing.Segment, now time.Time) hlc.Timestamp {
 	limit := hlc.Max
 	t.pins = slices.DeleteFunc(t.pins, func(p *pin) bool {
 		if p.collection != c || p.segments == nil && p.view.Number >= oldest {

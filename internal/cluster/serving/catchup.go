@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -26,30 +26,30 @@ type catchUp struct {
 	running  atomic.Bool
 	failure  atomic.Pointer[error] // of this gateway's last attempt, or nil
 
-	// These are Gateway.Run's own.
+	// These are Host.Run's own.
 	due     time.Time // of the next attempt
 	release func()    // ends the keeping of the relatives' changes, or is nil
 }
 
 // AdmitReads says that every delete from before a restored collection's opening has been applied to it.
-func (g *Gateway) AdmitReads(id catalog.ID) {
-	if c := (*g.open.Load())[id]; c != nil {
+func (h *Host) AdmitReads(id catalog.ID) {
+	if c := (*h.open.Load())[id]; c != nil {
 		c.catchUp.replayed.Store(true)
 	}
 }
 
 // awaitCatchUp holds back a read until the collection has the deletes from before its opening.
-func (c *collection) awaitCatchUp(ctx context.Context) error {
+func (c *Collection) awaitCatchUp(ctx context.Context) error {
 	id := c.def.Load().ID
 	for deadline := time.Now().Add(readPatience); ; {
-		def := c.g.State.Catalog().Get(id)
+		def := c.host.State.Catalog().Get(id)
 		if def == nil {
 			return ErrDropped
 		}
 		if !def.CatchingUp() || c.catchUp.replayed.Load() {
 			return nil
 		}
-		c.g.State.Poll()
+		c.host.State.Poll()
 		if wait.Sleep(ctx, openingPollInterval) != nil || time.Now().After(deadline) {
 			return failure.Unavailable.Errorf("collection %q has opened, but may still lack the last deletes in its original; retry, "+
 				"and if this lasts run 'tidewater status'", def.Name)
@@ -58,7 +58,7 @@ func (c *collection) awaitCatchUp(ctx context.Context) error {
 }
 
 // takeOverCatchUp starts the collection's catch-up here if nobody else has finished it in time.
-func (c *collection) takeOverCatchUp(ctx context.Context, helpers *sync.WaitGroup) {
+func (c *Collection) takeOverCatchUp(ctx context.Context, helpers *sync.WaitGroup) {
 	def, u := c.def.Load(), &c.catchUp
 	c.keepRelativesChanges(def)
 	if !def.CatchingUp() || u.running.Load() || time.Now().Before(u.due) {
@@ -72,16 +72,16 @@ func (c *collection) takeOverCatchUp(ctx context.Context, helpers *sync.WaitGrou
 	u.running.Store(true)
 	helpers.Go(func() {
 		defer u.running.Store(false)
-		defer c.recoverPanic("the end of a restore", nil)
-		if err := c.g.CatchUp(ctx, def); err != nil && ctx.Err() == nil {
+		defer c.RecoverPanic("the end of a restore", nil)
+		if err := c.host.CatchUp(ctx, def); err != nil && ctx.Err() == nil {
 			u.failure.Store(&err)
-			c.g.Log.Warn("cannot finish the opening of a restored collection", "collection", c.name, "error", err)
+			c.host.Log.Warn("cannot finish the opening of a restored collection", "collection", c.name, "error", err)
 		}
 	})
 }
 
 // catchUpProblems says why the collection serves no reads, if this gateway has tried to finish its opening and failed.
-func (c *collection) catchUpProblems() []protocol.Problem {
+func (c *Collection) catchUpProblems() []protocol.Problem {
 	def, err := c.def.Load(), c.catchUp.failure.Load()
 	if err == nil || !def.CatchingUp() || c.catchUp.replayed.Load() {
 		return nil
@@ -90,7 +90,7 @@ func (c *collection) catchUpProblems() []protocol.Problem {
 }
 
 // keepRelativesChanges has the mirrors keep the deletes that a catch-up may need, while the collection is being opened.
-func (c *collection) keepRelativesChanges(def *catalog.Collection) {
+func (c *Collection) keepRelativesChanges(def *catalog.Collection) {
 	u := &c.catchUp
 	opening := def.CatchingUp() || def.Restoring() && def.Origin.Phase == catalog.RestoreOpening
 	if !opening && u.release != nil {
@@ -100,13 +100,13 @@ func (c *collection) keepRelativesChanges(def *catalog.Collection) {
 	if !opening || u.release != nil {
 		return
 	}
-	all, cluster := c.g.State.Catalog().Collections, c.g.Net.Cluster()
+	all, cluster := c.host.State.Catalog().Collections, c.host.Net.Cluster()
 	var ids []catalog.ID
 	for _, other := range all {
 		if other.ID != def.ID && other.Root(cluster) == def.Origin.Root {
 			ids = append(ids, other.ID)
 		}
 	}
-	u.release = sync.OnceFunc(c.g.KeepChanges(ids...))
+	u.release = sync.OnceFunc(c.host.KeepChanges(ids...))
 	time.AfterFunc(keepForCatchUp, u.release)
 }

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -77,8 +77,8 @@ func (b *idBlock) skip(key schema.Key) {
 
 // TakeAutoIDs returns the first of n consecutive IDs that nobody else will be given, and a time at which no
 // row in one shard had any of them. The insert must be conditional on its keys being unchanged since then.
-func (g *Gateway) TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (first int64, free hlc.Timestamp, err error) {
-	c, err := g.collection(ctx, id)
+func (h *Host) TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (first int64, free hlc.Timestamp, err error) {
+	c, err := h.Readable(ctx, id)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -146,7 +146,7 @@ func (b *idBlock) catchUp(shard int, mirror *growing.Segment) {
 
 // refillAutoIDs reserves a new block unless the present one has room for n, and reads the rows that lie in it.
 // If the query nodes cannot tell it those, it turns to the spare block, and failing that to the store.
-func (c *collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
+func (c *Collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
 	a := &c.autoIDs
 	a.mu.Lock()
 	a.checked = nil
@@ -158,7 +158,7 @@ func (c *collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
 			return err
 		}
 	}
-	release := c.g.KeepChanges(c.def.Load().ID) // The mirrors must reach back to the read's snapshot.
+	release := c.host.KeepChanges(c.def.Load().ID) // The mirrors must reach back to the read's snapshot.
 	defer release()
 	defer func() {
 		a.mu.Lock()
@@ -189,7 +189,7 @@ func (c *collection) refillAutoIDs(ctx context.Context, n int64) (err error) {
 }
 
 // checkBlock asks the query nodes which rows lie in a block.
-func (c *collection) checkBlock(ctx context.Context, b *idBlock) error {
+func (c *Collection) checkBlock(ctx context.Context, b *idBlock) error {
 	next, at, err := c.skipRows(ctx, b.next, b.end)
 	b.next = next
 	if err == nil {
@@ -200,7 +200,7 @@ func (c *collection) checkBlock(ctx context.Context, b *idBlock) error {
 
 // checkBlockInStore is checkBlock without the query nodes. It reads every file of the newest view, which may
 // take longer than one insert waits, so the next call goes on where this one stopped.
-func (c *collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
+func (c *Collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
 	v := c.views()[0]
 	if b.scanned == nil {
 		b.scanned = map[string]bool{}
@@ -209,7 +209,7 @@ func (c *collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
 		if b.scanned[file] {
 			return nil
 		}
-		if err := keys(ctx, c.g.Store, file, b.skip); err != nil {
+		if err := keys(ctx, c.host.Store, file, b.skip); err != nil {
 			return fmt.Errorf("the query nodes cannot tell which of them are in use, and the object store has not yet: %w", err)
 		}
 		b.scanned[file] = true
@@ -229,14 +229,14 @@ func (c *collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
 	return nil
 }
 
-func (c *collection) reserveAutoIDs(ctx context.Context) (block idBlock, err error) {
+func (c *Collection) reserveAutoIDs(ctx context.Context) (block idBlock, err error) {
 	id, a := c.def.Load().ID, &c.autoIDs
 	if a.peekSpare().end != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, spareAfter)
 		defer cancel()
 	}
-	err = c.g.State.Update(ctx, func(next *catalog.Catalog) error {
+	err = c.host.State.Update(ctx, func(next *catalog.Catalog) error {
 		if next.Closed(id) || next.Get(id) == nil {
 			return ErrDropped
 		}
@@ -270,7 +270,7 @@ func (a *autoIDs) swapSpare(block idBlock) (old idBlock) {
 }
 
 // checkSpareAutoIDs reads which rows lie in the spare block, unless some block is ready for use.
-func (c *collection) checkSpareAutoIDs(ctx context.Context) error {
+func (c *Collection) checkSpareAutoIDs(ctx context.Context) error {
 	a, def := &c.autoIDs, c.def.Load()
 	a.mu.Lock()
 	before, ready := a.spare, a.checked != nil || a.spare.checked != nil
@@ -280,7 +280,7 @@ func (c *collection) checkSpareAutoIDs(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	release := c.g.KeepChanges(def.ID)
+	release := c.host.KeepChanges(def.ID)
 	defer release()
 	block := idBlock{next: before.next, end: before.end}
 	if err := c.checkBlock(ctx, &block); err != nil {
@@ -299,19 +299,19 @@ func (c *collection) checkSpareAutoIDs(ctx context.Context) error {
 }
 
 // keepCheckingSpareAutoIDs has the spare blocks read as soon as they are reserved, until ctx ends.
-func (g *Gateway) keepCheckingSpareAutoIDs(ctx context.Context) {
+func (h *Host) keepCheckingSpareAutoIDs(ctx context.Context) {
 	ticker := time.NewTicker(sparePause)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-g.newSpares:
+		case <-h.newSpares:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 		var checks panics.Group
 		checks.SetLimit(spareChecksAtOnce)
-		for _, c := range *g.open.Load() {
+		for _, c := range *h.open.Load() {
 			if c.def.Load().Schema.AutoID {
 				checks.Go(func() error { return c.checkSpareAutoIDs(ctx) })
 			}
@@ -321,14 +321,14 @@ func (g *Gateway) keepCheckingSpareAutoIDs(ctx context.Context) {
 }
 
 // keepSpareAutoIDs reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
-func (g *Gateway) keepSpareAutoIDs(ctx context.Context) {
+func (h *Host) keepSpareAutoIDs(ctx context.Context) {
 	for {
 		select {
-		case <-g.newCollections:
+		case <-h.newCollections:
 		case <-ctx.Done():
 			return
 		}
-		for g.reserveSpareAutoIDs(ctx) != nil {
+		for h.reserveSpareAutoIDs(ctx) != nil {
 			if wait.Sleep(ctx, sparePause) != nil {
 				return
 			}
@@ -337,9 +337,9 @@ func (g *Gateway) keepSpareAutoIDs(ctx context.Context) {
 }
 
 // reserveSpareAutoIDs serves all the collections that have no block with one change of the catalog.
-func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
-	blocks := map[*collection]idBlock{}
-	for _, c := range *g.open.Load() {
+func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
+	blocks := map[*Collection]idBlock{}
+	for _, c := range *h.open.Load() {
 		if c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
 			blocks[c] = idBlock{}
 		}
@@ -349,7 +349,7 @@ func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
 	defer cancel()
-	err := g.State.Update(ctx, func(next *catalog.Catalog) error {
+	err := h.State.Update(ctx, func(next *catalog.Catalog) error {
 		for c := range blocks {
 			blocks[c] = newIDBlock(next.ReserveSpareAutoIDs(c.def.Load()))
 		}
@@ -361,13 +361,13 @@ func (g *Gateway) reserveSpareAutoIDs(ctx context.Context) error {
 	for c, b := range blocks {
 		c.autoIDs.swapSpare(b)
 	}
-	g.newSpares.Raise()
+	h.newSpares.Raise()
 	return nil
 }
 
 // skipRows returns the ID after the last row's among those from next to before end, and the time
 // at which that was read. It gives up all of a range that has many rows.
-func (c *collection) skipRows(ctx context.Context, next, end int64) (_ int64, at hlc.Timestamp, err error) {
+func (c *Collection) skipRows(ctx context.Context, next, end int64) (_ int64, at hlc.Timestamp, err error) {
 	def := c.def.Load()
 	format := "%[1]s >= %[2]d and %[1]s <= %[3]d"
 	if def.Schema.Key.Type == schema.String {
@@ -379,7 +379,7 @@ func (c *collection) skipRows(ctx context.Context, next, end int64) (_ int64, at
 	inBlock, err := filter.Parse(fmt.Sprintf(format, keyOnly.Key.Name, next, end-1), &keyOnly, nil)
 	for rest, first := inBlock, true; err == nil; first = false {
 		var answer Answer
-		answer, err = c.g.Read(ctx, def.ID, Query{
+		answer, err = c.host.Read(ctx, def.ID, Query{
 			Freshness: shardclient.Freshness{Level: shardclient.Eventually},
 			Requests:  []read.Request{read.Scan(rest, autoIDPage)},
 		})

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -31,20 +31,20 @@ const (
 
 // keepPrefetchingMasks does that work until ctx ends. After each turn it waits as long again for each
 // other gateway, so that on average a query node is working for no more than one of them.
-func (g *Gateway) keepPrefetchingMasks(ctx context.Context) {
+func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 	for wait.Sleep(ctx, prefetchEvery) == nil {
-		for _, c := range *g.open.Load() {
+		for _, c := range *h.open.Load() {
 			began := time.Now()
 			if c.prefetchMask(ctx) {
-				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(g.otherGateways())))
+				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(h.OtherGateways())))
 			}
 		}
 	}
 }
 
 // prefetchMask takes one turn if the collection has many unsealed deletes, and reports whether it did.
-func (c *collection) prefetchMask(ctx context.Context) bool {
-	defer c.recoverPanic("prefetching a mask", nil)
+func (c *Collection) prefetchMask(ctx context.Context) bool {
+	defer c.RecoverPanic("prefetching a mask", nil)
 	views, mirrors, deletes := c.views(), c.logs.Mirrors(), 0
 	for _, mirror := range mirrors {
 		deletes += mirror.DeleteMemory()
@@ -67,7 +67,7 @@ func (c *collection) prefetchMask(ctx context.Context) bool {
 		request.Visibility = hidden.Visibility
 		body := codec.Marshal(&protocol.ReadSealed{Collection: v.Collection, Stamp: v.Stamp, Request: request})
 		for _, owner := range v.Owners() {
-			calls.Go(func() { _, _ = c.g.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
+			calls.Go(func() { _, _ = c.host.Net.Call(ctx, owner, transport.Bulk, protocol.KindReadSealed, body) })
 		}
 	}
 	for _, mirror := range mirrors {

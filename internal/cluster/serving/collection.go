@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -29,9 +30,21 @@ const (
 	adoptionsAtOnce = 64
 )
 
-// collection is what a gateway keeps for one collection.
-type collection struct {
-	g         *Gateway
+// Logs is a collection's logs, as shardclient.Follower documents them. They may be followed by another node.
+type Logs interface {
+	Write(context.Context, shardclient.Write) (hlc.Timestamp, []schema.Key, error)
+	Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error)
+	Epoch() catalog.Epoch
+	Leased() bool
+	MayHaveBans() bool
+}
+
+// Collection is what a node keeps for one collection.
+type Collection struct {
+	// Logs takes the collection's writes.
+	Logs Logs
+
+	host      *Host
 	logs      *shardclient.Follower
 	replica   *readreplica.Replica
 	reader    *reader.Reader
@@ -52,7 +65,7 @@ type collection struct {
 	adopting  atomic.Bool           // a goroutine is opening a view
 	proxied   atomic.Bool           // its views are read through other nodes; see followByProxy
 	openError atomic.Pointer[error] // of the last attempt at that, or nil
-	backlog   backlogWatch          // Gateway.Run's own
+	backlog   backlogWatch          // Host.Run's own
 }
 
 // heldView is a view that the gateway can read from, and what it knows of its state.
@@ -67,22 +80,28 @@ type heldView struct {
 	dispensable atomic.Bool  // it is outdated, and another gateway is up to date
 }
 
+// Def returns the newest definition that this node has read.
+func (c *Collection) Def() *catalog.Collection { return c.def.Load() }
+
+// Newest returns the newest view that this node has opened.
+func (c *Collection) Newest() *reader.Routes { return c.views()[0].Routes }
+
 // views returns the views that a read may use, newest first.
-func (c *collection) views() []*heldView {
+func (c *Collection) views() []*heldView {
 	if held := c.held.Load(); held != nil {
 		return *held
 	}
 	return nil
 }
 
-func (c *collection) define(def *catalog.Collection) {
+func (c *Collection) define(def *catalog.Collection) {
 	if c.def.Swap(def) != def {
 		c.logs.SetMembers(def.Shards)
 	}
 }
 
 // checkDefinition notes for how long the definition has been known to be out of date.
-func (c *collection) checkDefinition() {
+func (c *Collection) checkDefinition() {
 	if c.logs.Epoch() > c.def.Load().Epoch {
 		c.supersededAt.CompareAndSwap(nil, new(time.Now()))
 	} else {
@@ -91,13 +110,13 @@ func (c *collection) checkDefinition() {
 }
 
 // lacks reports whether v, which may be nil, has yet to be adopted.
-func (c *collection) lacks(v *view.View) bool {
+func (c *Collection) lacks(v *view.View) bool {
 	held := c.views()
 	return v != nil && (len(held) == 0 || held[0].View != v || held[0].Metric != c.def.Load().Metric)
 }
 
 // adopt makes v the view that reads try first. Calls must not overlap.
-func (c *collection) adopt(ctx context.Context, v *view.View) error {
+func (c *Collection) adopt(ctx context.Context, v *view.View) error {
 	if held := c.views(); len(held) > 0 && held[0].Reverted != v.Reverted {
 		// The frontier has fallen, perhaps below what the mirrors hold.
 		err := fmt.Errorf("view %d has been undone", v.Reverted-1)
@@ -121,7 +140,7 @@ func (c *collection) adopt(ctx context.Context, v *view.View) error {
 	return nil
 }
 
-func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
+func (c *Collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.Atlas) *heldView {
 	var last *reader.Routes
 	if held := c.views(); len(held) > 0 {
 		last = held[0].Routes
@@ -133,7 +152,7 @@ func (c *collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.
 // of the changes that only they needed. A read that loses the race to pin one
 // is refused by the replica, and starts again. Long reads may keep budget
 // bytes of changes, and it returns how many they do.
-func (c *collection) release(budget int) int {
+func (c *Collection) release(budget int) int {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	held, mirrors := slices.Clone(c.views()), c.logs.Mirrors()
@@ -143,7 +162,7 @@ func (c *collection) release(budget int) int {
 	oldest := min(held[0].Oldest, c.oldestLocatable(held))
 	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.Readers.Load() == 0 })
 	left, bytes := limitLongReads(held, oldest, mirrors, budget)
-	c.g.metrics.evictedViews.Add(float64(len(held) - len(left)))
+	c.host.metrics.evictedViews.Add(float64(len(held) - len(left)))
 	clear(held[len(left):])
 
 	for _, v := range c.views() {
@@ -159,10 +178,25 @@ func (c *collection) release(budget int) int {
 
 // replaceViews publishes the views that are still held, once the pins can do without those below
 // oldest. It returns how far the pins allow the mirrors to be trimmed.
-func (c *collection) replaceViews(held []*heldView, oldest view.Number, mirrors []*growing.Segment) hlc.Timestamp {
-	c.g.pins.mu.Lock()
-	defer c.g.pins.mu.Unlock()
-	limit := c.g.pins.beforeTrim(c, oldest, mirrors, time.Now())
+func (c *Collection) replaceViews(held []*heldView, oldest view.Number, mirrors []*growing.Segment) hlc.Timestamp {
+	c.host.pins.mu.Lock()
+	defer c.host.pins.mu.Unlock()
+	limit := c.host.pins.beforeTrim(c, oldest, mirrors, time.Now())
 	c.held.Store(&held)
 	return limit
+}
+
+// damageReportInterval is the pause between a gateway's reports of the same damage.
+const damageReportInterval = time.Second
+
+// keepReportingDamage has the coordinator replace the base files that the newest views' atlases
+// lack, until ctx ends. Meanwhile every search visits those regions whole.
+func (h *Host) keepReportingDamage(ctx context.Context) {
+	for wait.Sleep(ctx, damageReportInterval) == nil {
+		for id, c := range *h.open.Load() {
+			if held := c.views(); len(held) > 0 {
+				h.ReportDamage(ctx, id, held[0].Atlas.Damaged)
+			}
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -75,7 +75,7 @@ func bytesBetween(mirrors []*growing.Segment, after, through hlc.Timestamp) (byt
 }
 
 // keepViews expires pins, and renews the leases on old views, until ctx ends.
-func (g *Gateway) keepViews(ctx context.Context) {
+func (h *Host) keepViews(ctx context.Context) {
 	ticker := time.NewTicker(keepCheckEvery)
 	defer ticker.Stop()
 	var leased map[uint64]time.Time // when each view's lease was last renewed, by stamp
@@ -86,7 +86,7 @@ func (g *Gateway) keepViews(ctx context.Context) {
 			return
 		}
 		now, next := time.Now(), map[uint64]time.Time{}
-		for c, views := range g.viewsToKeep(now) {
+		for c, views := range h.viewsToKeep(now) {
 			due := slices.ContainsFunc(views, func(v *view.View) bool { return now.Sub(leased[v.Stamp]) >= keepRenewEvery })
 			if due {
 				c.leaseViews(views)
@@ -104,9 +104,9 @@ func (g *Gateway) keepViews(ctx context.Context) {
 
 // viewsToKeep expires pins, and returns the views that the remaining pins and the long reads
 // use, and those of a collection that is stuck.
-func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
-	open, views := *g.open.Load(), map[*collection][]*view.View{}
-	announced := g.State.Announced()
+func (h *Host) viewsToKeep(now time.Time) map[*Collection][]*view.View {
+	open, views := *h.open.Load(), map[*Collection][]*view.View{}
+	announced := h.State.Announced()
 	for id, c := range open {
 		held := c.views()
 		if len(held) == 0 {
@@ -126,26 +126,26 @@ func (g *Gateway) viewsToKeep(now time.Time) map[*collection][]*view.View {
 			}
 		}
 	}
-	g.pins.mu.Lock()
-	defer g.pins.mu.Unlock()
-	g.pins.pins = slices.DeleteFunc(g.pins.pins, func(p *pin) bool { return open[p.view.Collection] != p.collection })
-	evicted, bytes := g.pins.expire(now)
-	g.metrics.evictedViews.Add(float64(evicted))
-	g.metrics.pins.Set(float64(len(g.pins.pins)))
-	g.metrics.pinnedBytes.Set(float64(bytes))
-	for _, p := range g.pins.pins {
+	h.pins.mu.Lock()
+	defer h.pins.mu.Unlock()
+	h.pins.pins = slices.DeleteFunc(h.pins.pins, func(p *pin) bool { return open[p.view.Collection] != p.collection })
+	evicted, bytes := h.pins.expire(now)
+	h.metrics.evictedViews.Add(float64(evicted))
+	h.metrics.pins.Set(float64(len(h.pins.pins)))
+	h.metrics.pinnedBytes.Set(float64(bytes))
+	for _, p := range h.pins.pins {
 		views[p.collection] = append(views[p.collection], p.view.View)
 	}
 	return views
 }
 
 // leaseViews sends one message to each node that owns a region in any of the views.
-func (c *collection) leaseViews(views []*view.View) {
+func (c *Collection) leaseViews(views []*view.View) {
 	m := protocol.KeepViews{Collection: c.def.Load().ID}
 	var owners []transport.Addr
 	for _, v := range views {
 		m.Stamps, owners = append(m.Stamps, v.Stamp), append(owners, v.Owners()...)
 	}
 	slices.Sort(owners)
-	c.g.tell(slices.Compact(owners), protocol.KindKeepViews, m)
+	c.host.tell(slices.Compact(owners), protocol.KindKeepViews, m)
 }
