@@ -178,3 +178,16 @@ def test_meta_node_that_starts_on_a_full_disk_waits_for_room(up):
     assert eventually(lambda: k.status("meta-1")["ready"], 30)
     client.insert("c", [row(1)])
     assert eventually(lambda: client.flush("c", timeout=5) or True, 20)
+
+
+@bug(306)
+def test_ban_at_a_gateway_that_has_not_reached_etcd(up):
+    """A gateway restarts while etcd is down. It serves writes, so an operator's command can use it."""
+    k = up(gateways=1)
+    one_sealed_row(k)
+    k.kill("meta-1")
+    k.kill("gateway-1")
+    k.start("gateway-1")
+    assert eventually(lambda: live(k) == [1]), "set-up: the gateway does not serve"
+    done = k.cli("ban", "c", "1", "--reason", "counterfeit", check=False)
+    assert done.returncode == 0 and live(k) == [], f"the row was not banned: {done.stdout}"
