@@ -11,15 +11,6 @@ PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
 # The test cache cannot see the program that those run, so it is turned off.
 GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
 
-# The benchmark's tests offer load for a second of real time, which other packages' tests can starve. So they run alone.
-ALONE = $(filter %/lab/bench,$(shell go list $(PACKAGES)))
-TOGETHER = $(filter-out %/lab/bench,$(shell go list $(PACKAGES)))
-define go-test
-@go list $(PACKAGES) >/dev/null
-$(if $(TOGETHER),@$(GO_TEST) $1 $(TOGETHER))
-$(if $(ALONE),@$(GO_TEST) $1 $(ALONE))
-endef
-
 .PHONY: build check test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
@@ -31,11 +22,11 @@ check: ## the inner loop: static checks and the short tests, of which those that
 	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
 test: build tools ## every Go test, with real stock clients and a real S3 server
-	$(call go-test)
+	$(GO_TEST) $(PACKAGES)
 	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
 
 race: build tools ## the tests again under the race detector, less the long ones
-	$(call go-test,-race -short)
+	$(GO_TEST) -race -short $(PACKAGES)
 
 ONLY ?=
 regression: $(TOOLS)/goclient.test ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs

@@ -12,7 +12,7 @@ The slowest packages start first. We did not time these changes separately.
 
 That order had a cost. It put `lab/bench` beside the heaviest tests under the race detector, on 24 cores that a second test run was also using.
 Its load lasts a second, and its generator ran up to 5.7 s late, so `TestPlantedBugsAreCaught/snapshot_early` did not find its bug.
-The test is unchanged, and its package now runs alone.
+Running its package alone did not cure it; [a fake clock](flaky-tests.md#the-benchmarks-tests-on-a-fake-clock) did.
 
 ## Earlier releases
 

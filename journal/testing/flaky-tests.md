@@ -22,6 +22,19 @@ A dropped collection now counts for neither. One made since the gateway started 
 counting it until it had first been read would be simpler, but a gateway that could reach no stream node
 would then stay ready for ever in a new cluster.
 
+## The benchmark's tests, on a fake clock
+
+These offer a second or two of open-loop load to a fake server, and expect a planted bug to be found. Two CI runs failed on them. In the second, under the race detector,
+the generator ran 1.3 s late and every query was sent before any write was acknowledged, so no query was owed the snapshot that the planted bug withheld.
+
+| Attempt | Outcome |
+|---|---|
+| Longer runs for two of the bugs (below) | Another bug was missed |
+| Running the package alone | It starved itself: its thirty tests run side by side, and used 11 cores |
+| `testing/synctest`, with connections in memory | Passed 20 of 20 on four busy cores, and they need not run side by side. Time now stands still while any goroutine can run |
+
+The first two treated the symptom. The loads and assertions are unchanged. Calls would take no time on a fake clock, and so never overlap, so the fake now delays each request and reply by up to 4 ms, and one in sixteen by up to 100.
+
 ## Looking for the next one
 
 Tests were run again and again on two cores of a busy machine, with and without the race detector. That found nothing,

@@ -109,6 +109,9 @@ type Config struct {
 	Stop <-chan struct{}
 	// Progress, if set, is called as work proceeds, one call at a time.
 	Progress func(Progress)
+
+	// network, if a test sets it, joins the parts instead of TCP.
+	network *rendezvous.Network
 }
 
 // Phase is a stage of a benchmark.
@@ -164,7 +167,11 @@ func Open(ctx context.Context, config Config) (_ *Bench, err error) {
 			b.held.Close()
 		}
 	}()
-	if b.meeting, err = rendezvous.Open(ctx, rendezvous.Seat(config.Part)); err != nil {
+	meet := rendezvous.Open
+	if config.network != nil {
+		meet = config.network.Open
+	}
+	if b.meeting, err = meet(ctx, rendezvous.Seat(config.Part)); err != nil {
 		return nil, err
 	}
 	b.part = Part(b.meeting.Seat)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -51,60 +52,66 @@ func verdictOf(report *Report, name string) Verdict {
 func TestExactServerIsFlawless(t *testing.T) {
 	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
 		t.Run(metric.String(), func(t *testing.T) {
-			t.Parallel()
-			requireFlawless(t, runOnce(t, smallConfig(t, metric, bugs{}), shortLoad))
+			synctest.Test(t, func(t *testing.T) {
+				requireFlawless(t, runOnce(t, smallConfig(t, metric, bugs{}), shortLoad))
+			})
 		})
 	}
 }
 
 func TestFailedWritesAreSlowButNotWrong(t *testing.T) {
-	t.Parallel()
-	report := runOnce(t, smallConfig(t, vector.L2, bugs{refusesEvery: 5}), shortLoad)
-	if verdictOf(report, "inserts") != Missed || report.Passed {
-		t.Errorf("a fifth of the writes failed, yet:\n%v", report)
-	}
-	requireFlawless(t, report)
+	synctest.Test(t, func(t *testing.T) {
+		report := runOnce(t, smallConfig(t, vector.L2, bugs{refusesEvery: 5}), shortLoad)
+		if verdictOf(report, "inserts") != Missed || report.Passed {
+			t.Errorf("a fifth of the writes failed, yet:\n%v", report)
+		}
+		requireFlawless(t, report)
+	})
 }
 
 func TestStateFileCarriesOnWithAChurnedCollection(t *testing.T) {
-	t.Parallel()
-	config := smallConfig(t, vector.L2, bugs{refusesEvery: 7, snapshot: func(hlc.Timestamp) hlc.Timestamp { return 0 }})
-	config.StateFile = filepath.Join(t.TempDir(), "state")
-	first := runOnce(t, config, shortLoad)
-	config.Catalogue.Seed++
-	second := runOnce(t, config, shortLoad)
-	if second.Catalogue != first.Catalogue || second.Window.LiveRows <= first.Window.LiveRows {
-		t.Errorf("%s\ndoes not follow from\n%s", second.Headline(), first.Headline())
-	}
-	requireFlawless(t, second)
+	synctest.Test(t, func(t *testing.T) {
+		config := smallConfig(t, vector.L2, bugs{refusesEvery: 7, snapshot: func(hlc.Timestamp) hlc.Timestamp { return 0 }})
+		config.StateFile = filepath.Join(t.TempDir(), "state")
+		first := runOnce(t, config, shortLoad)
+		config.Catalogue.Seed++
+		second := runOnce(t, config, shortLoad)
+		if second.Catalogue != first.Catalogue || second.Window.LiveRows <= first.Window.LiveRows {
+			t.Errorf("%s\ndoes not follow from\n%s", second.Headline(), first.Headline())
+		}
+		requireFlawless(t, second)
+	})
 }
 
 func TestALoadedCollectionIsNotDroppedOrSharedByAccident(t *testing.T) {
-	config := smallConfig(t, vector.L2, bugs{})
-	config.StateFile = filepath.Join(t.TempDir(), "state")
-	b, err := Open(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer b.Close()
-	for suffix, want := range map[string]string{"": "another benchmark", "-mistyped": "--replace"} {
-		config := config
-		config.StateFile += suffix
-		if _, err := Open(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("with the state %q: %v; want %q", config.StateFile, err, want)
+	synctest.Test(t, func(t *testing.T) {
+		config := smallConfig(t, vector.L2, bugs{})
+		config.StateFile = filepath.Join(t.TempDir(), "state")
+		b, err := Open(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
+		defer b.Close()
+		for suffix, want := range map[string]string{"": "another benchmark", "-mistyped": "--replace"} {
+			config := config
+			config.StateFile += suffix
+			if _, err := Open(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("with the state %q: %v; want %q", config.StateFile, err, want)
+			}
+		}
+	})
 }
 
 func TestAStoppedRunStillReports(t *testing.T) {
-	t.Parallel()
-	config, load, stop := smallConfig(t, vector.L2, bugs{}), shortLoad, make(chan struct{})
-	close(stop)
-	config.Stop, load.Duration, load.RecallSamples = stop, time.Minute, 1<<20
-	report := runOnce(t, config, load)
-	if requireFlawless(t, report); !report.Stopped || report.Window.Seconds != 2*load.Interval.Seconds() {
-		t.Errorf("it was to stop after one more interval:\n%v", report)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		config, load, stop := smallConfig(t, vector.L2, bugs{}), shortLoad, make(chan struct{})
+		close(stop)
+		config.Stop, load.Duration, load.RecallSamples = stop, time.Minute, 1<<20
+		report := runOnce(t, config, load)
+		if requireFlawless(t, report); !report.Stopped || report.Window.Seconds != 2*load.Interval.Seconds() {
+			t.Errorf("it was to stop after one more interval:\n%v", report)
+		}
+	})
 }
 
 func TestSpellsAreRunsOfDisturbedIntervals(t *testing.T) {
@@ -140,38 +147,40 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"snapshot early", staleSnapshot, "promises", bugs{snapshot: func(t hlc.Timestamp) hlc.Timestamp { return t - 1 }}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			load := shortLoad
-			if test.problem == missedRow || test.problem == wrongScore {
-				// Few answers are checked for these. A short run has three or four chances,
-				// and a stall of the machine, by leaving writes in doubt, can take them all.
-				load.Duration *= 4
-			}
-			report := runOnce(t, smallConfig(t, vector.L2, test.bugs), load)
-			if report.Findings[test.problem].Count == 0 || verdictOf(report, test.condition) != Missed || report.Passed {
-				t.Errorf("want %q found and %q missed:\n%v", test.problem, test.condition, report)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				load := shortLoad
+				if test.problem == missedRow || test.problem == wrongScore {
+					// Few answers are checked for these, so a short run has only three or four chances.
+					load.Duration *= 4
+				}
+				report := runOnce(t, smallConfig(t, vector.L2, test.bugs), load)
+				if report.Findings[test.problem].Count == 0 || verdictOf(report, test.condition) != Missed || report.Passed {
+					t.Errorf("want %q found and %q missed:\n%v", test.problem, test.condition, report)
+				}
+			})
 		})
 	}
 }
 
 func TestAnIgnoredFilterIsCaught(t *testing.T) {
-	t.Parallel()
-	config, load := smallConfig(t, vector.L2, bugs{ignoresFilters: true}), shortLoad
-	config.Catalogue.Attributes, load.Filter = true, Filter{"price", 0.5}
-	if report := runOnce(t, config, load); report.Findings[filteredRow].Count == 0 || verdictOf(report, "answers") != Missed {
-		t.Errorf("want %q found and the answers missed:\n%v", filteredRow, report)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		config, load := smallConfig(t, vector.L2, bugs{ignoresFilters: true}), shortLoad
+		config.Catalogue.Attributes, load.Filter = true, Filter{"price", 0.5}
+		if report := runOnce(t, config, load); report.Findings[filteredRow].Count == 0 || verdictOf(report, "answers") != Missed {
+			t.Errorf("want %q found and the answers missed:\n%v", filteredRow, report)
+		}
+	})
 }
 
 func TestRecallCountsMissedNeighbours(t *testing.T) {
-	t.Parallel()
-	skipsTwo := bugs{spoil: func(h []hit) []hit { return slices.Delete(h, 2, 4) }}
-	report := runOnce(t, smallConfig(t, vector.L2, skipsTwo), shortLoad)
-	// Skipping a row whose write was in flight is no miss, so a little more is fair.
-	if recall := report.Window.Recall.Mean; recall < 0.799 || recall > 0.9 || verdictOf(report, "recall") != Missed {
-		t.Errorf("two rows in ten were skipped, but recall is %v", recall)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		skipsTwo := bugs{spoil: func(h []hit) []hit { return slices.Delete(h, 2, 4) }}
+		report := runOnce(t, smallConfig(t, vector.L2, skipsTwo), shortLoad)
+		// Skipping a row whose write was in flight is no miss, so a little more is fair.
+		if recall := report.Window.Recall.Mean; recall < 0.799 || recall > 0.9 || verdictOf(report, "recall") != Missed {
+			t.Errorf("two rows in ten were skipped, but recall is %v", recall)
+		}
+	})
 }
 
 func TestScheduleFollowsTheStandardWorkload(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -18,6 +20,7 @@ import (
 	pb "github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -56,16 +59,39 @@ type fake struct {
 	serving bool
 }
 
+// startFake serves in memory, for a test on a fake clock. The load is open loop, so on a real
+// clock what its calls find would depend on how much processor time the test gets.
 func startFake(t *testing.T, metric vector.Metric, planted bugs) Target {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := grpc.NewServer()
+	listener := bufconn.Listen(pipeBytes)
+	server := grpc.NewServer(grpc.UnaryInterceptor(withLatency))
 	pb.RegisterMilvusServiceServer(server, &fake{bugs: planted, metric: metric, rows: make(map[int64][]float32), fields: make(map[int64]map[string]int64)})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
-	return Target{Addresses: []string{listener.Addr().String()}}
+	dial := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+	return Target{Addresses: []string{"passthrough:///fake"}, dialOptions: []grpc.DialOption{dial}}
+}
+
+// pipeBytes is the buffer of a connection in memory.
+const pipeBytes = 64 << 10
+
+// withLatency delays a request and its reply, so that calls overlap and overtake one another. Most delays
+// are a few milliseconds, and one in sixteen is up to 100. Each depends only on the request.
+func withLatency(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	encoded, err := proto.Marshal(request.(proto.Message))
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE(encoded)), 0))
+	delay := func() {
+		longest := 4 * time.Millisecond
+		if random.IntN(16) == 0 {
+			longest = 100 * time.Millisecond
+		}
+		time.Sleep(1 + time.Duration(random.Int64N(int64(longest))))
+	}
+	delay()
+	defer delay()
+	return handle(ctx, request)
 }
 
 func (f *fake) write(apply func()) (*pb.MutationResult, error) {

@@ -63,6 +63,7 @@ func dialGateways(target Target, failover bool) (*gateways, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: callTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))
+	options = append(options, target.dialOptions...)
 	ctx, stop := context.WithCancel(context.Background())
 	g := &gateways{failover: failover, stop: stop}
 	flying := make([]atomic.Int32, len(target.Addresses))

@@ -150,7 +150,7 @@ func (b *Bench) followLoad(ctx context.Context, l *loading, sent <-chan struct{}
 			all += count
 		}
 		marks = append(marks, mark{time.Now(), all})
-		since := func(m mark) float64 { return float64(all-m.rows) / time.Since(m.at).Seconds() }
+		since := func(m mark) float64 { return float64(all-m.rows) / max(time.Since(m.at), time.Microsecond).Seconds() }
 		note := fmt.Sprintf("%d of %d rows, %.0f a second", all, rows, since(marks[0]))
 		if lately := len(marks) - 1 - int(remindEvery/progressEvery); lately > 0 {
 			note += fmt.Sprintf(", lately %.0f", since(marks[lately]))

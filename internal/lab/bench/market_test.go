@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/lab/workload"
@@ -20,20 +21,21 @@ func marketConfig(t *testing.T, planted bugs) Config {
 
 // With so few rows, most filters pass fewer than k, which must not count as a fault.
 func TestExactServerIsFlawlessInAMarketplace(t *testing.T) {
-	t.Parallel()
-	reports := runInParts(t, marketConfig(t, bugs{}))
-	for _, report := range reports {
-		requireFlawless(t, report)
-		if report.String() != reports[0].String() {
-			t.Errorf("one part reports\n%v\nand another\n%v", reports[0], report)
+	synctest.Test(t, func(t *testing.T) {
+		reports := runInParts(t, marketConfig(t, bugs{}))
+		for _, report := range reports {
+			requireFlawless(t, report)
+			if report.String() != reports[0].String() {
+				t.Errorf("one part reports\n%v\nand another\n%v", reports[0], report)
+			}
 		}
-	}
-	for _, kind := range reports[0].Kinds {
-		answered := int(kind.Window.Latency.Count - kind.Window.Latency.Failed)
-		if kind.Window.Recall.Samples != answered || answered > 0 && (kind.Window.Recall.Mean != 1 || kind.First.Recall.Mean != 1) {
-			t.Errorf("an exact server was faulted: %+v", kind)
+		for _, kind := range reports[0].Kinds {
+			answered := int(kind.Window.Latency.Count - kind.Window.Latency.Failed)
+			if kind.Window.Recall.Samples != answered || answered > 0 && (kind.Window.Recall.Mean != 1 || kind.First.Recall.Mean != 1) {
+				t.Errorf("an exact server was faulted: %+v", kind)
+			}
 		}
-	}
+	})
 }
 
 func TestPlantedBugsAreCaughtInAMarketplace(t *testing.T) {
@@ -52,13 +54,14 @@ func TestPlantedBugsAreCaughtInAMarketplace(t *testing.T) {
 		{"neighbours missed", "kinds", bugs{spoil: func(h []hit) []hit { return h[len(h)/10:] }}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			t.Parallel()
-			load := shortLoad
-			load.Duration *= 2
-			report := runOnce(t, marketConfig(t, test.bugs), load)
-			if verdictOf(report, test.condition) != Missed {
-				t.Errorf("want %q missed:\n%v", test.condition, report)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				load := shortLoad
+				load.Duration *= 2
+				report := runOnce(t, marketConfig(t, test.bugs), load)
+				if verdictOf(report, test.condition) != Missed {
+					t.Errorf("want %q missed:\n%v", test.condition, report)
+				}
+			})
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"google.golang.org/grpc"
+
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 )
@@ -29,6 +31,8 @@ type Target struct {
 
 	// directories are URLs that list its nodes, if it was discovered.
 	directories []string
+	// dialOptions are added to the usual ones. Tests connect in memory with them.
+	dialOptions []grpc.DialOption
 }
 
 // Process is one of a server's processes.

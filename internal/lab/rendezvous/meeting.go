@@ -47,8 +47,21 @@ func newLine(c net.Conn) *line { return &line{c, gob.NewEncoder(c), gob.NewDecod
 // Alone returns the meeting of a single part.
 func Alone() *Meeting { return &Meeting{Seat: Seat{Count: 1}} }
 
-// Open waits until all the parts have started.
+// Network carries a meeting. Tests on a fake clock use one in memory.
+type Network struct {
+	Listen func(ctx context.Context, network, address string) (net.Listener, error)
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+var tcp = Network{new(net.ListenConfig).Listen, new(net.Dialer).DialContext}
+
+// Open waits until all the parts have started, and joins them over TCP.
 func Open(ctx context.Context, p Seat) (*Meeting, error) {
+	return tcp.Open(ctx, p)
+}
+
+// Open waits until all the parts have started.
+func (n Network) Open(ctx context.Context, p Seat) (*Meeting, error) {
 	if p.Count = max(p.Count, 1); p.Index < 0 || p.Index >= p.Count {
 		return nil, fmt.Errorf("there is no part %d of %d: they count from 0", p.Index, p.Count)
 	}
@@ -63,16 +76,16 @@ func Open(ctx context.Context, p Seat) (*Meeting, error) {
 	if p.first() {
 		join = m.host
 	}
-	if err := join(ctx); err != nil {
+	if err := join(ctx, n); err != nil {
 		m.Close()
 		return nil, fmt.Errorf("meeting the other parts at %s: %w", p.Meet, err)
 	}
 	return m, nil
 }
 
-func (m *Meeting) host(ctx context.Context) error {
+func (m *Meeting) host(ctx context.Context, n Network) error {
 	_, port, _ := net.SplitHostPort(m.Meet) // the others could not call a malformed one either
-	listener, err := net.Listen("tcp", ":"+port)
+	listener, err := n.Listen(ctx, "tcp", ":"+port)
 	if err != nil {
 		return err
 	}
@@ -99,9 +112,9 @@ func (m *Meeting) awaits(s Seat) bool {
 	return s.Count == m.Count && s.Index > 0 && s.Index < m.Count && m.lines[s.Index-1] == nil
 }
 
-func (m *Meeting) call(ctx context.Context) error {
+func (m *Meeting) call(ctx context.Context, n Network) error {
 	for {
-		c, err := new(net.Dialer).DialContext(ctx, "tcp", m.Meet)
+		c, err := n.Dial(ctx, "tcp", m.Meet)
 		if err == nil {
 			m.lines = []*line{newLine(c)}
 			return m.lines[0].Encode(m.Seat)
