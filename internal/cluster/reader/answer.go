@@ -51,6 +51,9 @@ const (
 
 // Answer answers q from a view. If the error is fanout.Retryable, another view may do better, at the same snapshot.
 func (r *Reader) Answer(ctx context.Context, v *Routes, at *Snapshot, q Query) (Answer, error) {
+	if len(q.Requests) > 0 && q.Requests[0].Page != nil {
+		return r.answerPages(ctx, v, at, q)
+	}
 	v.Readers.Add(1)
 	defer v.Readers.Add(-1)
 	answer := Answer{Results: make([]read.Result, len(q.Requests))}

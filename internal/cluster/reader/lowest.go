@@ -19,7 +19,7 @@ const keysOnlyAsk = 4096
 
 // gainsFromKeysOnly reports whether the request is a scan whose later rounds should ask for keys alone.
 func (s *search) gainsFromKeysOnly() bool {
-	return !s.request.Ranked() && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
+	return !s.request.Ranked() && s.request.Order == nil && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
 }
 
 // fillRows gives attributes and vectors to those hits that came from the sealed side without them.

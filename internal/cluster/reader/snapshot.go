@@ -52,7 +52,7 @@ func isLoneSearch(requests []read.Request) bool {
 		return false
 	}
 	r := &requests[0]
-	return r.Approximate() && !byKey(r.Filter) && !r.Floor.Set
+	return r.Approximate() && !byKey(r.Filter) && !r.Floor.Set && r.Page == nil
 }
 
 // Await waits for a barrier that has been requested, if there is one. It returns the reason why there is no

@@ -17,11 +17,17 @@ type Collector struct {
 	Limit int
 	// Count asks for the number of rows.
 	Count bool
+	// Order, if set, sorts the rows of a source that does not rank them.
+	Order *Order
+	// Facets, if set, asks for buckets.
+	Facets *Facets
+	// After, if set, leaves out the rows of an exact search up to a cursor.
+	After *Cursor
 }
 
 // Aggregates reports whether the result depends on rows that it does not list. A source must then offer
 // every row, and stale rows cannot be taken out afterwards, so the request's Visibility must hide them all.
-func (c Collector) Aggregates() bool { return c.Count }
+func (c Collector) Aggregates() bool { return c.Count || c.Facets != nil }
 
 // FirstAsk returns what each part is first asked for. A few spare rows are nearly always enough.
 func (c Collector) FirstAsk() Collector {
@@ -71,6 +77,9 @@ func (c Collector) Merge(asked Collector, parts []Result, hides func(part int, k
 	for _, part := range parts {
 		out.Count += part.Count
 		lists = append(lists, part.Hits)
+	}
+	if c.Facets != nil {
+		out.Buckets = mergeBuckets(parts)
 	}
 	ScoreCopiesAlike(lists...)
 	out.Hits = make([]Hit, 0, min(c.Limit, 128))

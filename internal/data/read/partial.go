@@ -16,6 +16,15 @@ type Partial struct {
 	hits      []Hit // fewer than twice the limit, unordered
 	full      bool  // the limit of hits are no worse than worst
 	worst     Hit
+	fields    *fieldState // nil unless the collector reads the rows' fields
+}
+
+// fieldState is what a Partial keeps for an Order or for Facets.
+type fieldState struct {
+	buckets  bucketSet
+	sortKey  []byte // scratch
+	keyBytes int    // at least those of the hits' Values
+	err      error
 }
 
 // Reset empties p for another read. It keeps p's memory, unless that is far more than the limit needs.
@@ -25,10 +34,13 @@ func (p *Partial) Reset(c Collector) {
 	}
 	clear(p.hits[:cap(p.hits)])
 	*p = Partial{collector: c, hits: p.hits[:0]}
+	if c.Order != nil || c.Facets != nil {
+		p.fields = new(fieldState)
+	}
 }
 
-// prunes reports whether a row that is worse than p.worst is of no use.
-func (p *Partial) prunes() bool { return p.full && !p.collector.Aggregates() }
+// prunes reports whether a row whose distance and key are worse than those of p.worst is of no use.
+func (p *Partial) prunes() bool { return p.full && !p.collector.Count && p.fields == nil }
 
 // Admits reports whether a row at that distance could matter, so that a source
 // can pass over most rows before it looks at anything else.
@@ -51,7 +63,10 @@ func (p *Partial) Last() (last Hit, known bool) { return p.worst, p.prunes() }
 
 // NeedsRows reports whether the collector looks at the rows at all. If not, a source can call Add
 // in place of Offer, and need not even list the rows.
-func (p *Partial) NeedsRows() bool { return p.collector.Limit > 0 }
+func (p *Partial) NeedsRows() bool { return p.collector.Limit > 0 || p.fields != nil }
+
+// NeedsAttrs reports whether the collector reads the rows' fields. If so, a source must call OfferWithAttrs in place of Offer.
+func (p *Partial) NeedsAttrs() bool { return p.fields != nil }
 
 // Add takes so many rows without looking at them. See NeedsRows.
 func (p *Partial) Add(rows int64) { p.count += rows }
@@ -59,11 +74,63 @@ func (p *Partial) Add(rows int64) { p.count += rows }
 // Offer takes one row.
 func (p *Partial) Offer(hit Hit) {
 	p.count++
-	limit := p.collector.Limit
-	if limit == 0 || p.full && !p.beatsWorst(hit.Distance, hit.Key) {
+	if p.collector.Limit == 0 || p.full && !p.beatsWorst(hit.Distance, hit.Key) {
 		return
 	}
-	p.hits = append(p.hits, hit)
+	if after := p.collector.After; after == nil || after.admits(&hit) {
+		p.keep(&hit)
+	}
+}
+
+// OfferWithAttrs takes one row with its attributes, which the hit itself has only if they are wanted.
+func (p *Partial) OfferWithAttrs(hit Hit, attrs []byte) {
+	p.count++
+	c, f := &p.collector, p.fields
+	if f.err == nil && c.Facets != nil {
+		f.err = f.buckets.addRow(c.Facets, hit.Key, attrs)
+	}
+	if f.err != nil || c.Limit == 0 {
+		return
+	}
+	if c.Order != nil {
+		f.sortKey = c.Order.appendKey(f.sortKey[:0], hit.Key, attrs)
+	}
+	worst := &p.worst
+	if p.full && (string(f.sortKey) > worst.Values || string(f.sortKey) == worst.Values && hit.Key.Compare(worst.Key) > 0) {
+		return
+	}
+	hit.Values = string(f.sortKey)
+	p.keep(&hit)
+	f.keyBytes += len(hit.Values)
+	if f.keyBytes > 2*maxCollectedBytes {
+		p.recountKeys()
+	}
+}
+
+// recountKeys drops the hits beyond the limit, and fails the read if the rest have too long sort keys.
+func (p *Partial) recountKeys() {
+	f, hits := p.fields, p.Hits()
+	clear(hits[len(hits):cap(hits)])
+	f.keyBytes = 0
+	for i := range hits {
+		f.keyBytes += len(hits[i].Values)
+	}
+	if f.keyBytes > maxCollectedBytes {
+		f.err = errValuesTooLong
+	}
+}
+
+// Err says why the result must not be used: it would have taken too much memory.
+func (p *Partial) Err() error {
+	if p.fields == nil {
+		return nil
+	}
+	return p.fields.err
+}
+
+func (p *Partial) keep(hit *Hit) {
+	limit := p.collector.Limit
+	p.hits = append(p.hits, *hit)
 	if len(p.hits) == 2*limit {
 		p.full, p.worst = true, p.Hits()[limit-1]
 	}
@@ -81,6 +148,9 @@ func (p *Partial) Result() Result {
 	result := Result{Hits: p.Hits()}
 	if p.collector.Count {
 		result.Count = p.count
+	}
+	if p.fields != nil {
+		result.Buckets = p.fields.buckets.list
 	}
 	return result
 }

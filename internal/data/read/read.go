@@ -29,12 +29,13 @@ var ErrTooLarge = failure.TooLarge.Errorf("the result is over %d MiB; ask for fe
 
 // Request is a question about a collection's live rows. Source yields and scores rows, Filter
 // selects among them, Collector reduces them to a Result, and Projection says what its hits carry.
-// Those four are the client's. The other two are filled in on the way to the rows.
+// Those and Page are the client's. The other two are filled in on the way to the rows.
 type Request struct {
 	Source
 	Filter *filter.Expr
 	Collector
 	Projection
+	Page *Page // nil in a plain read
 
 	Visibility
 	Hints
@@ -150,6 +151,7 @@ func (q *Request) Encode(w *codec.Writer) {
 		w.Uint64(uint64(c.Snapshot))
 		w.Uint64(uint64(c.Through))
 	}
+	q.encodeExtensions(w)
 }
 
 // Decode implements codec.Decoder.
@@ -165,6 +167,7 @@ func (q *Request) Decode(r *codec.Reader) {
 	for range r.Count(24) {
 		q.Masked = append(q.Masked, Changes{r.Uint64(), hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())})
 	}
+	q.decodeExtensions(r)
 	most := MaxLimit // and a part is asked for up to twice that, since some may be hidden
 	if !q.Ranked() {
 		most = maxScan
@@ -174,6 +177,8 @@ func (q *Request) Decode(r *codec.Reader) {
 		r.Fail("source, metric or limit out of range")
 	case q.Ranked() && q.Aggregates():
 		r.Fail("an aggregate needs a source that yields every row")
+	case q.Ranked() && q.Order != nil:
+		r.Fail("a search is ordered after its merge")
 	}
 }
 

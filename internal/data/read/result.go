@@ -20,14 +20,19 @@ type Hit struct {
 	// centroid, and the length of its residual from that centroid. The stopping rule uses them.
 	// Residual is zero in any other hit, and only then.
 	CentroidDistance, Residual float32
+	// Values is the row's sort key in an ordered query, and names its group in a grouped search's answer.
+	Values string
 }
 
-// Compare orders hits by distance and then by key.
+// Compare orders hits by distance, then by Values, and then by key.
 func Compare(a, b Hit) int { return a.compare(&b) }
 
 func (h *Hit) compare(other *Hit) int {
 	if c := cmp.Compare(h.Distance, other.Distance); c != 0 {
 		return c
+	}
+	if h.Values != other.Values {
+		return cmp.Compare(h.Values, other.Values)
 	}
 	return h.Key.Compare(other.Key)
 }
@@ -36,6 +41,8 @@ func (h *Hit) compare(other *Hit) int {
 type Result struct {
 	Hits  []Hit
 	Count int64
+	// Buckets are those of Collector.Facets, in no order.
+	Buckets []Bucket
 	// Complete lists the regions that an approximate search searched whole, though it was not asked to.
 	Complete []uint32
 }
@@ -44,7 +51,10 @@ type Result struct {
 func (a *Result) Size() (size int64) {
 	for i := range a.Hits {
 		hit := &a.Hits[i]
-		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs))
+		size += int64(HitBytes + len(hit.Key.Str) + 4*len(hit.Vector) + len(hit.Attrs) + len(hit.Values))
+	}
+	for i := range a.Buckets {
+		size += int64(a.Buckets[i].size())
 	}
 	return size + int64(4*len(a.Complete))
 }
@@ -68,6 +78,7 @@ func (a *Result) Encode(w *codec.Writer) {
 		w.Floats(hit.Vector)
 		w.Bytes(hit.Attrs)
 	}
+	a.encodeExtensions(w)
 }
 
 // Decode implements codec.Decoder.
@@ -84,4 +95,5 @@ func (a *Result) Decode(r *codec.Reader) {
 		hit.CentroidDistance, hit.Residual = r.Float32(), r.Float32()
 		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
 	}
+	a.decodeExtensions(r)
 }

@@ -136,8 +136,13 @@ func (r *reading) take(row schema.Row, distance float32) {
 	if !r.q.WantVector {
 		row.Vector = nil
 	}
+	attrs := row.Attrs
 	if !r.q.WantAttrs {
 		row.Attrs = nil
+	}
+	if r.partial.NeedsAttrs() {
+		r.partial.OfferWithAttrs(read.Hit{Row: row}, attrs)
+		return
 	}
 	r.partial.Offer(read.Hit{Row: row, Distance: distance, Fingerprint: fingerprint})
 }
@@ -151,5 +156,5 @@ func (r *reading) finish(after hlc.Timestamp) (read.Result, error) {
 	if _, err := r.segment.Changes(after, r.snapshot); err != nil {
 		return read.Result{}, err
 	}
-	return r.partial.Result(), nil
+	return r.partial.Result(), r.partial.Err()
 }

@@ -107,7 +107,7 @@ func (r *Reader) boundRegion(source int32) error {
 			if e.rulesOut(s, in.Row, in.Lower) || !r.q.Floor.Admits(in.Upper) || !s.visible.has(in.Row) || !r.passes(s, in.Row) {
 				continue
 			}
-			if r.q.Floor.Admits(in.Lower) {
+			if r.q.Floor.Admits(in.Lower) && r.q.After.Precedes(in.Lower) {
 				e.addUpper(in.Upper, r.q.Limit)
 			}
 			if in.Lower == in.Upper {

@@ -121,7 +121,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 	case !r.Patient && (len(q.Exclude) > quickKeys || len(q.Masked) > 0 || q.Filter.Costly()):
 		return read.Result{}, ErrSlow
 	}
-	if err := cmp.Or(r.gather(), r.meter.Err()); err != nil {
+	if err := cmp.Or(r.gather(), r.meter.Err(), r.partial.Err()); err != nil {
 		return read.Result{}, err
 	}
 	if err := r.scoreRefined(); err != nil {
@@ -228,7 +228,7 @@ func (r *Reader) gather() error {
 	if r.q.Ranked() { // An exact search uses no scalar index, so that it can serve as a check on them.
 		return r.exact()
 	}
-	if !r.q.Aggregates() {
+	if !r.q.Aggregates() && r.q.Order == nil {
 		return r.lowest()
 	}
 	return r.scanSifted()
@@ -287,6 +287,13 @@ func (r *Reader) passes(s *source, row uint32) bool {
 func (r *Reader) offer(s *source, row uint32, hit read.Hit) {
 	if !r.partial.NeedsRows() {
 		r.partial.Add(1)
+	} else if r.partial.NeedsAttrs() {
+		key, attrs := s.columns.row(row)
+		hit.Key = key
+		if r.q.WantAttrs {
+			hit.Attrs = attrs
+		}
+		r.partial.OfferWithAttrs(hit, attrs)
 	} else if r.partial.Admits(hit.Distance) && r.q.Floor.Admits(hit.Distance) {
 		if r.q.Ranked() {
 			hit.Fingerprint = s.columns.fingerprint(row)

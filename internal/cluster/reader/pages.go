@@ -1,0 +1,68 @@
+package reader
+
+import (
+	"context"
+	"sync"
+
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/data/paging"
+	"github.com/parcelbright/tidewater/internal/data/read"
+)
+
+// answerPages answers a Query whose requests have a read.Page, by plain reads of one view at a snapshot that is known.
+func (r *Reader) answerPages(ctx context.Context, v *Routes, at *Snapshot, q Query) (Answer, error) {
+	v.Readers.Add(1)
+	defer v.Readers.Add(-1)
+	answer := Answer{Results: make([]read.Result, len(q.Requests))}
+	var mu sync.Mutex // guards all of answer but its Results
+	size := &resultSize{reserve: q.Reserve}
+	plain := func(ctx context.Context, request read.Request, recall float32) (read.Result, error) {
+		share := sizeShare{resultSize: size}
+		defer share.release()
+		one, err := r.Answer(ctx, v, at, Query{Requests: []read.Request{request}, Recall: recall, Reserve: share.grow, Timeout: q.Timeout})
+		if err != nil {
+			return read.Result{}, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		answer.Snapshot, answer.Token, answer.Epoch = one.Snapshot, max(answer.Token, one.Token), max(answer.Epoch, one.Epoch)
+		return one.Results[0], nil
+	}
+	searcher := paging.Searcher{Read: plain, Schema: v.Schema, Recall: q.Recall, Small: v.Atlas.Table.Cells() <= smallCollection}
+	atOnce, _ := filterCopies(v.View, q.Requests)
+	err := admission.Each(ctx, len(q.Requests), atOnce, func(ctx context.Context, i int) (err error) {
+		answer.Results[i].Hits, err = searcher.Search(ctx, q.Requests[i])
+		if err != nil {
+			return err
+		}
+		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
+			return read.ErrTooLarge
+		}
+		return size.report()
+	})
+	if err != nil {
+		return Answer{}, err
+	}
+	return answer, nil
+}
+
+// sizeShare counts the memory of one plain read towards that of its call, while the read lasts.
+type sizeShare struct {
+	*resultSize
+	mu    sync.Mutex // guards bytes
+	bytes int64
+}
+
+func (s *sizeShare) grow(total int64) error {
+	s.set(total)
+	return s.report()
+}
+
+func (s *sizeShare) release() { s.set(0) }
+
+func (s *sizeShare) set(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replies.Add(bytes - s.bytes)
+	s.bytes = bytes
+}

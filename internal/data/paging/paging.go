@@ -1,0 +1,128 @@
+// Package paging makes a page of search results out of plain reads: searches by ID, grouped
+// searches, later pages by offset, and the pages of a search iterator.
+//
+// Invariant: every row that it returns came from a plain read made for the same call, at the call's
+// snapshot. So it shows no row that a plain read would hide.
+package paging
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// thoroughRecall is the target of a search whose misses would show on the next page.
+const thoroughRecall = 0.999
+
+// Searcher answers requests that have a read.Page.
+type Searcher struct {
+	// Read answers a request that has none, at a recall, and always from the same snapshot.
+	Read   func(ctx context.Context, q read.Request, recall float32) (read.Result, error)
+	Schema *schema.Schema
+	Recall float32 // the client's, or 0 for the default
+	Small  bool    // an exact search of the collection takes only milliseconds
+}
+
+// Search answers a request that has a Page.
+func (s *Searcher) Search(ctx context.Context, q read.Request) (hits []read.Hit, err error) {
+	page := q.Page
+	q.Page = nil
+	if page.Like != nil {
+		q.Vector, err = s.vectorOf(ctx, *page.Like)
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case page.Group != nil:
+		return s.grouped(ctx, q, page.Group)
+	case page.Iterator:
+		return s.iteratorPage(ctx, q, page.Position)
+	case page.Size > 0 && q.Approximate():
+		return s.laterPage(ctx, q, page.Size)
+	}
+	return s.hits(ctx, q, s.Recall)
+}
+
+func (s *Searcher) hits(ctx context.Context, q read.Request, recall float32) ([]read.Hit, error) {
+	result, err := s.Read(ctx, q, recall)
+	return result.Hits, err
+}
+
+// among returns a filter for the rows of some hits.
+func (s *Searcher) among(hits []read.Hit) *filter.Expr {
+	keys := keysOf(hits)
+	slices.SortFunc(keys, schema.Key.Compare)
+	return (*filter.Expr)(nil).Among(s.Schema, keys)
+}
+
+// withVectors returns the hits with their vectors, less any that have just been taken down.
+func (s *Searcher) withVectors(ctx context.Context, hits []read.Hit) ([]read.Hit, error) {
+	if len(hits) == 0 {
+		return nil, nil
+	}
+	get := read.Scan(s.among(hits), len(hits))
+	get.WantVector = true
+	rows, err := s.hits(ctx, get, 0)
+	if err != nil {
+		return nil, err
+	}
+	kept := hits[:0]
+	for _, hit := range hits {
+		i, found := slices.BinarySearchFunc(rows, hit.Key, func(row read.Hit, key schema.Key) int { return row.Key.Compare(key) })
+		if found {
+			hit.Vector = rows[i].Vector
+			kept = append(kept, hit)
+		}
+	}
+	return kept, nil
+}
+
+func (s *Searcher) vectorOf(ctx context.Context, key schema.Key) ([]float32, error) {
+	rows, err := s.withVectors(ctx, []read.Hit{{Row: schema.Row{Key: key}}})
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		return nil, failure.Invalid.Errorf("cannot search by ID %.80v, because no row has it", key)
+	}
+	return rows[0].Vector, nil
+}
+
+// laterPage returns the first page as an ordinary search serves it, and then the best of the other rows. A row
+// that the first page missed thus opens the second, instead of pushing a row of the first page onto it.
+func (s *Searcher) laterPage(ctx context.Context, q read.Request, size int) ([]read.Hit, error) {
+	opening := q
+	opening.Limit, opening.Projection = size, read.Projection{}
+	first, err := s.hits(ctx, opening, s.Recall)
+	if err != nil || len(first) < size {
+		return first, err
+	}
+	all, err := s.hits(ctx, q, max(s.Recall, thoroughRecall))
+	if err != nil {
+		return nil, err
+	}
+	all = slices.Concat(first, without(all, keysOf(first)))
+	return all[:min(len(all), q.Limit)], nil
+}
+
+func keysOf(hits []read.Hit) []schema.Key {
+	keys := make([]schema.Key, len(hits))
+	for i := range hits {
+		keys[i] = hits[i].Key
+	}
+	return keys
+}
+
+// without removes the hits that have some keys.
+func without(hits []read.Hit, keys []schema.Key) []read.Hit {
+	unwanted := make(map[schema.Key]bool, len(keys))
+	for _, key := range keys {
+		unwanted[key] = true
+	}
+	return slices.DeleteFunc(hits, func(hit read.Hit) bool { return unwanted[hit.Key] })
+}

@@ -1,0 +1,89 @@
+package read
+
+import "github.com/parcelbright/tidewater/internal/base/codec"
+
+// The extensions of a Request. Each changes the answer, so a reader that does not know it must fail.
+const (
+	tagOrder = codec.Tag(iota+1) | codec.Required
+	tagFacets
+	tagAfter
+	tagPage
+)
+
+func (q *Request) encodeExtensions(w *codec.Writer) {
+	if q.Order != nil {
+		w.Extension(tagOrder, func() { q.Order.encode(w) })
+	}
+	if q.Facets != nil {
+		w.Extension(tagFacets, func() { q.Facets.encode(w) })
+	}
+	if q.After != nil {
+		w.Extension(tagAfter, func() { q.After.Encode(w) })
+	}
+	if q.Page != nil {
+		w.Extension(tagPage, func() { q.Page.encode(w) })
+	}
+	w.EndExtensions()
+}
+
+func (q *Request) decodeExtensions(r *codec.Reader) {
+	r.Extensions(func(tag codec.Tag) bool {
+		switch tag {
+		case tagOrder:
+			q.Order = decodeOrder(r)
+		case tagFacets:
+			q.Facets = decodeFacets(r)
+		case tagAfter:
+			q.After = DecodeCursor(r)
+		case tagPage:
+			q.Page = decodePage(r)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// The extensions of a Result.
+const (
+	tagValues = codec.Tag(iota+1) | codec.Required
+	tagBuckets
+)
+
+func (a *Result) encodeExtensions(w *codec.Writer) {
+	if len(a.Hits) > 0 && a.Hits[0].Values != "" { // Every hit has them, or none does.
+		w.Extension(tagValues, func() {
+			for i := range a.Hits {
+				w.Bytes([]byte(a.Hits[i].Values))
+			}
+		})
+	}
+	if len(a.Buckets) > 0 {
+		w.Extension(tagBuckets, func() {
+			w.Count(len(a.Buckets))
+			for i := range a.Buckets {
+				a.Buckets[i].encode(w)
+			}
+		})
+	}
+	w.EndExtensions()
+}
+
+func (a *Result) decodeExtensions(r *codec.Reader) {
+	a.Buckets = nil
+	r.Extensions(func(tag codec.Tag) bool {
+		switch tag {
+		case tagValues:
+			for i := range a.Hits {
+				a.Hits[i].Values = string(r.Bytes())
+			}
+		case tagBuckets:
+			for range r.Count(3) {
+				a.Buckets = append(a.Buckets, decodeBucket(r))
+			}
+		default:
+			return false
+		}
+		return true
+	})
+}
