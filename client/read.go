@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -41,6 +42,10 @@ type Options struct {
 	Exact  bool    // makes a search compare with every row
 	Recall float64 // that a search aims for; at least 0.95 if zero
 	Range  *Range  // limits the scores that a search returns
+
+	Offset  int       // how many rows or groups to skip
+	OrderBy []string  // such as "price:desc"; a search orders only the rows that it returns
+	Group   *Grouping // for a search
 }
 
 // Range is the scores from Best up to but not including Worst. Under L2 the lower
@@ -58,21 +63,33 @@ type Result[K Key] struct {
 	Hits     []Hit[K]  // best first, or by rising key
 	Count    int64     // in the answer to Count
 	Snapshot Timestamp // the answer reflects every write at or before it
+	Cursor   string    // where a page of SearchPage ends
 }
 
 // Search returns the k rows nearest a vector.
 func (c *Collection[K]) Search(ctx context.Context, vector []float32, k int, o Options) (Result[K], error) {
+	return c.searchNear(ctx, vector, c.searchRequest(k, o))
+}
+
+func (c *Collection[K]) searchRequest(k int, o Options, params ...string) *milvuspb.SearchRequest {
+	return &milvuspb.SearchRequest{
+		CollectionName: c.name, Dsl: o.Filter, OutputFields: o.Fields, SearchParams: o.params(append(params, "topk", strconv.Itoa(k))...),
+		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
+	}
+}
+
+func (c *Collection[K]) searchNear(ctx context.Context, vector []float32, request *milvuspb.SearchRequest) (Result[K], error) {
 	vectors, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
 		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{codec.FloatBytes(vector)}},
 	}})
 	if err != nil {
 		return Result[K]{}, err
 	}
-	request := &milvuspb.SearchRequest{
-		CollectionName: c.name, Dsl: o.Filter, OutputFields: o.Fields, SearchParams: o.params("topk", strconv.Itoa(k)),
-		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
-		SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors},
-	}
+	request.SearchInput = &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors}
+	return c.search(ctx, request)
+}
+
+func (c *Collection[K]) search(ctx context.Context, request *milvuspb.SearchRequest) (Result[K], error) {
 	var reply milvuspb.SearchResults
 	if err := c.read(ctx, "Search", request, &reply); err != nil {
 		return Result[K]{}, err
@@ -82,7 +99,7 @@ func (c *Collection[K]) Search(ctx context.Context, vector []float32, k int, o O
 	for i := range hits {
 		hits[i].Score = found.Scores[i]
 	}
-	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
+	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs), Cursor: found.GetSearchIteratorV2Results().GetToken()}, err
 }
 
 // Get returns those of the rows that exist. It takes no Filter.
@@ -122,14 +139,17 @@ func (c *Collection[K]) query(ctx context.Context, request *milvuspb.QueryReques
 	if err := c.read(ctx, "Query", request, &reply); err != nil {
 		return Result[K]{}, err
 	}
-	var keys []K
-	for _, column := range reply.FieldsData {
+	hits, err := c.hits(c.keysOf(reply.FieldsData), reply.FieldsData)
+	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
+}
+
+func (c *Collection[K]) keysOf(columns []*schemapb.FieldData) []K {
+	for _, column := range columns {
 		if column.FieldName == c.key.Name {
-			keys = keysIn[K](column.GetScalars().GetLongData(), column.GetScalars().GetStringData())
+			return keysIn[K](column.GetScalars().GetLongData(), column.GetScalars().GetStringData())
 		}
 	}
-	hits, err := c.hits(keys, reply.FieldsData)
-	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
+	return nil
 }
 
 func (c *Collection[K]) read(ctx context.Context, method string, request, reply proto.Message) error {
@@ -167,5 +187,5 @@ func (o Options) params(params ...string) []*commonpb.KeyValuePair {
 	if o.Recall != 0 {
 		params = append(params, "recall", strconv.FormatFloat(o.Recall, 'g', -1, 64))
 	}
-	return pairs(params...)
+	return pairs(o.pageParams(params)...)
 }

@@ -540,7 +540,7 @@ class Drills:
         for call, route, body in [
                 ("a misspelt option", "entities/search", {"data": vectors, "fliter": "id > 5"}),
                 ("a misspelt parameter", "entities/search", {"data": vectors, "searchParams": {"params": {"exakt": True}}}),
-                ("grouping", "entities/search", {"data": vectors, "groupingField": "id"}), ("another partition", "entities/delete", {"filter": "id > 5", "partitionName": "p"}),
+                ("grouping by two fields", "entities/search", {"data": vectors, "groupByFields": ["id", "id"]}), ("another partition", "entities/delete", {"filter": "id > 5", "partitionName": "p"}),
                 ("another database", "entities/delete", {"filter": "id > 5", "dbName": "other"}), ("a partial update", "entities/upsert", {"data": rows([11]), "partialUpdate": True})]:
             reply = self.rest(route, name, **body)
             self.saw("unsupported", call=call, refused=bool(reply["code"] and reply["message"]) and self.keys(name) == list(range(10)))

@@ -225,7 +225,7 @@ class Pymilvus(unittest.TestCase):
         self.refused("metric", client.search, self.name, [vector], search_params={"metric_type": "L2"})
         self.refused("expected", client.delete, self.name, filter="id in [0")
         self.refused("radius", client.search, self.name, [vector], search_params={"params": {"radius": 0.5, "range_filter": 0.2}})
-        self.refused("group_by_field", client.search, self.name, [vector], group_by_field="n")
+        self.refused("several fields", client.search, self.name, [vector], search_params={"params": {"group_by_fields": "id,n"}})
         self.refused("partition", client.search, self.name, [vector], partition_names=["p"])
         self.refused("partial", client.upsert, self.name, {"id": 0, "n": 1}, partial_update=True)
         self.refused("CreatePartition", client.create_partition, self.name, "p")

@@ -80,12 +80,16 @@ type options struct {
 	recall                  float64
 	radius, rangeFilter     scoreBound
 	bound                   time.Duration
+	pageOptions
 }
 
 func (s *server) options(pairs []*commonpb.KeyValuePair) (options, error) {
 	o := options{limit: unset, decimals: unset, bound: shardclient.DefaultBound}
 	if err := s.eachParam(pairs, o.set); err != nil {
 		return o, err
+	}
+	if o.batchSize > 0 {
+		o.limit = o.batchSize
 	}
 	if o.limit == 0 || o.limit+o.offset > read.MaxLimit {
 		return o, invalid("the limit (topk) is %d and the offset %d; the limit must be positive and their sum at most %d",
@@ -116,7 +120,7 @@ func (o *options) set(p param) (err error) {
 	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api/api.md.
 	case "tracks_reads":
 		o.tracksReads, err = p.boolean()
-	// This keeps one snapshot for all the pages of a query; no gain was measured. It is off because every gateway must
+	// This keeps one snapshot for all the pages of a read; no gain was measured. It is off because every gateway must
 	// then hold that snapshot, and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree
 	// with each other. See journal/api/pinned-snapshots.md.
 	case "iterator":
@@ -144,9 +148,7 @@ func (o *options) set(p param) (err error) {
 		"reduce_stop_for_best":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:
-		if !isOff(p.value) {
-			err = unsupported("the parameter %.40q", p.key)
-		}
+		err = o.pageOptions.set(p)
 	}
 	return err
 }

@@ -6,11 +6,9 @@ import (
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
@@ -18,7 +16,7 @@ const countField = "count(*)"
 
 func isCount(field string) bool { return strings.EqualFold(strings.TrimSpace(field), countField) }
 
-// query returns rows in the order of their keys, or counts them. A get is a
+// query returns rows, by default in the order of their keys, or aggregates. A get is a
 // query whose filter lists keys.
 func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
 	return withCurrentDefinition(ctx, func() (*milvuspb.QueryResults, error) { return s.queryOnce(ctx, r) })
@@ -35,6 +33,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	}
 	if o.radius.set || o.rangeFilter.set {
 		return nil, invalid("radius and range_filter belong to a search, not a query")
+	}
+	if err := o.checkQueryPage(); err != nil {
+		return nil, err
 	}
 	freshness, err := c.freshness(r, o)
 	if err != nil {
@@ -55,29 +56,18 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(r.OutputFields, isCount) {
-		if r.Expr == "" && o.limit == unset && mayOmitEmptyIDs(ctx) {
-			return nil, invalid("give some ids, a filter or a limit: an SDK may send an empty list of ids as a query for every row")
-		}
-		return s.scan(ctx, c, q, read.Scan(which, 0), r.OutputFields, o)
+	if len(o.groupBy) > 0 || slices.ContainsFunc(r.OutputFields, isAggregate) {
+		return s.aggregate(ctx, c, q, which, r.OutputFields, o)
 	}
-	if len(r.OutputFields) > 1 || o.limit != unset || o.offset != 0 {
-		return nil, invalid("%s cannot have other output fields, a limit or an offset", countField)
+	if r.Expr == "" && o.limit == unset && mayOmitEmptyIDs(ctx) {
+		return nil, invalid("give some ids, a filter or a limit: an SDK may send an empty list of ids as a query for every row")
 	}
-	return s.count(ctx, c, q, read.Count(which))
-}
-
-func (s *server) count(ctx context.Context, c *collection, q gateway.Query, request read.Request) (*milvuspb.QueryResults, error) {
-	q.Requests = []read.Request{request}
-	answer, err := s.read(ctx, c, q)
+	request := read.Scan(which, 0)
+	request.Order, err = c.order(o.orderBy)
 	if err != nil {
 		return nil, err
 	}
-	count := columnOf([]schema.Value{intValue(answer.Results[0].Count)}, schema.Int64)
-	return &milvuspb.QueryResults{
-		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot), OutputFields: []string{countField},
-		FieldsData: []*schemapb.FieldData{{Type: schemapb.DataType_Int64, FieldName: countField, Field: &schemapb.FieldData_Scalars{Scalars: count}}},
-	}, nil
+	return s.scan(ctx, c, q, request, r.OutputFields, o)
 }
 
 // scan returns every row that the request selects, up to any limit.

@@ -78,7 +78,7 @@ func badRequests() []badRequest {
 		search("topk", nil, "topk", "0"), search("topk", nil, "topk", "-1"), search("topk", nil, "topk", "99999999999999999999"),
 		search("offset", nil, "offset", "16380"), search("JSON", nil, "params", "{"), search("exact", nil, "params", `{"exact":"yes"}`),
 		search("recall", nil, "recall", "NaN"), search("max_staleness_ms", nil, "max_staleness_ms", "-1"), search("exactly", nil, "exactly", "true"),
-		search("ignore_growing", nil, "ignore_growing", "True"), search("anns_field", nil, "anns_field", "title"), search("iterator", nil, "iterator", "True"),
+		search("ignore_growing", nil, "ignore_growing", "True"), search("anns_field", nil, "anns_field", "title"), search("iterator", nil, "iterator", "True", "offset", "1"),
 		search("placeholder", func(r *milvuspb.SearchRequest) { r.SearchInput = nil }),
 		search("nq", func(r *milvuspb.SearchRequest) { r.Nq = 2 }),
 		search("level", func(r *milvuspb.SearchRequest) { r.ConsistencyLevel = 9 }),
@@ -87,7 +87,7 @@ func badRequests() []badRequest {
 		searchFor("nq"), searchFor("dimension", []float32{1}), searchFor("NaN", []float32{1, nan}),
 		searchFor("too large", slices.Repeat([][]float32{{1, 2}}, 1000)...),
 		{"Query", &milvuspb.QueryRequest{CollectionName: "items", OutputFields: []string{"count(*)", "id"}}, "count(*)"},
-		{"Query", &milvuspb.QueryRequest{CollectionName: "items", QueryParams: pairs("order_by_fields", "n")}, "order_by"},
+		{"Query", &milvuspb.QueryRequest{CollectionName: "items", QueryParams: pairs("order_by_fields", "n:sideways")}, "order_by"},
 
 		{"CreateCollection", validCreate("a/b", nil), "name"},
 		{"CreateCollection", validCreate("items", func(s *schemapb.CollectionSchema) { s.Fields = s.Fields[:2] }), "different"},

@@ -141,16 +141,21 @@ func (s *server) restQuery(ctx context.Context, r struct {
 	restRead
 	restFilter
 	restPage
+	restArrangement
 }) (restReply, error) {
 	templates, err := r.templates()
 	if err != nil {
 		return restReply{}, err
 	}
 	limit := int64(restLimit)
-	if slices.ContainsFunc(r.OutputFields, isCount) {
+	if len(r.GroupByFields) > 0 || slices.ContainsFunc(r.OutputFields, isAggregate) {
 		limit = unset
 	}
-	return s.restRows(ctx, r.restRead, &milvuspb.QueryRequest{Expr: r.Filter, ExprTemplateValues: templates, QueryParams: r.pairs(limit)})
+	if len(r.OutputFields) == 0 {
+		r.OutputFields = r.GroupByFields
+	}
+	params := append(r.pairs(limit), r.arrangementPairs()...)
+	return s.restRows(ctx, r.restRead, &milvuspb.QueryRequest{Expr: r.Filter, ExprTemplateValues: templates, QueryParams: params})
 }
 
 // restRows completes a query that so far says only which rows it wants, and runs it.
@@ -178,6 +183,7 @@ type restSearchRequest struct {
 	restRead
 	restFilter
 	restPage
+	restSearchPage
 	Data         list[json.RawMessage]
 	AnnsField    string
 	SearchParams object
@@ -185,6 +191,9 @@ type restSearchRequest struct {
 
 func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply, error) {
 	request, err := r.translate()
+	if err == nil && len(r.IDs) > 0 {
+		request.SearchInput, err = s.restSearchIDs(ctx, r)
+	}
 	if err != nil {
 		return restReply{}, err
 	}
@@ -194,7 +203,7 @@ func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply
 	}
 	hits, speller := reply.Results, spellerOf(ctx)
 	return restReply{Topks: hits.Topks, Data: table{
-		speller: speller, rows: len(hits.Scores), columns: hits.FieldsData,
+		speller: speller, rows: len(hits.Scores), columns: hits.FieldsData, cursor: hits.SearchIteratorV2Results.GetToken(),
 		keyName: hits.PrimaryFieldName, keys: speller.keys(hits.Ids), scores: hits.Scores, snapshot: r.shown(reply.SessionTs),
 	}}, nil
 }
@@ -203,7 +212,7 @@ func (r restSearchRequest) translate() (_ *milvuspb.SearchRequest, err error) {
 	request := &milvuspb.SearchRequest{
 		CollectionName: r.CollectionName, PartitionNames: r.PartitionNames, OutputFields: r.OutputFields,
 		Dsl: r.Filter, UseDefaultConsistency: r.ConsistencyLevel == "",
-		SearchParams: slices.Concat(r.pairs(restLimit), r.SearchParams.pairs(), []*commonpb.KeyValuePair{{Key: "anns_field", Value: r.AnnsField}}),
+		SearchParams: slices.Concat(r.pairs(restLimit), r.SearchParams.pairs(), r.pagePairs(), []*commonpb.KeyValuePair{{Key: "anns_field", Value: r.AnnsField}}),
 	}
 	if request.ConsistencyLevel, err = parseLevel(r.ConsistencyLevel); err != nil {
 		return nil, err

@@ -84,6 +84,7 @@ type table struct {
 	keyName string
 	keys    []any
 	scores  []float32
+	cursor  string // of an iterator's page
 }
 
 // reply returns the whole text of a successful read. It spells one row at a time, since a map for each
@@ -131,6 +132,9 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 	if len(topks) > 0 {
 		text.WriteString(`,"topks":`)
 		encode(topks) // It cannot fail.
+	}
+	if t.cursor != "" {
+		text.WriteString(`,"cursor":"` + t.cursor + `"`)
 	}
 	if t.snapshot != 0 {
 		text.WriteString(`,"session_ts":"` + spellTimestamp(t.snapshot) + `"`)

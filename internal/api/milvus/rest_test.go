@@ -35,7 +35,7 @@ func post(t testing.TB, s *server, route, body string, headers ...string) (statu
 var restRefusals = []struct{ route, body, words string }{
 	{"entities/hybrid_search", `{}`, "not supported"},
 	{"entities/search?limit=1", `{@"data":[[1,2]]}`, "URL"},
-	{"entities/search", `{@"data":[[1,2]],"groupingField":"n"}`, `"groupingField" is not supported`},
+	{"entities/search", `{@"data":[[1,2]],"functionScore":{"a":1}}`, `"functionScore" is not supported`},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"params":{"exakt":true}}}`, "exakt"},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"metricType":"IP"}}`, "metric type not match"},
 	{"entities/search", `{@"data":[[1,2]],"consistencyLevel":"strong"}`, "no consistency level"},

@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -44,12 +45,24 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
 		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
 	}
+	order, err := c.order(o.orderBy)
+	if err != nil {
+		return nil, err
+	}
+	out.wantAttrs = out.wantAttrs || order != nil || len(o.groupBy) > 0
 	query, err := out.searchQuery(ctx, r, o)
 	if err != nil {
 		return nil, err
 	}
+	var iterator *paging.Iterator
+	if o.iterator {
+		iterator, err = s.resumeIterator(c, &query, &o)
+		if err != nil {
+			return nil, err
+		}
+	}
 
-	size := out.size(int64(len(query.Requests)) * (o.limit + o.offset))
+	size := out.size(int64(len(query.Requests)) * o.hitsPerVector())
 	if size > read.MaxBytes {
 		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
 	}
@@ -61,10 +74,18 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if err != nil {
 		return nil, err
 	}
-	results, err := out.searchResult(ctx, answer.Results, o)
+	if err := s.cutPages(ctx, c, query.Requests, answer.Results, order, &o); err != nil {
+		return nil, err
+	}
+	var pageEnd *schemapb.SearchIteratorV2Results
+	if iterator != nil {
+		pageEnd = s.advanceIterator(iterator, answer, o.limit)
+	}
+	results, err := out.searchResult(ctx, answer.Results, query.Requests[0].Page, &o)
 	if err != nil {
 		return nil, err
 	}
+	results.SearchIteratorV2Results = pageEnd
 	return &milvuspb.SearchResults{
 		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot),
 		Results: results,
@@ -91,18 +112,24 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 	if request.Filter, err = out.filter(ctx, r.Dsl, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
-	q.Requests, err = out.forEachVector(ctx, r, request)
+	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {
+		return q, err
+	}
+	if ids := r.GetIds(); ids != nil {
+		q.Requests, err = out.forEachID(ids, request)
+	} else {
+		q.Requests, err = out.forEachVector(ctx, r, request)
+	}
 	return q, err
 }
 
 func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
+	if err := o.checkSearchPage(); err != nil {
+		return err
+	}
 	switch {
-	case r.GetIds() != nil:
-		return unsupported("search by IDs")
 	case len(r.SubReqs) > 0 || len(r.FunctionScore.GetFunctions()) > 0 || r.Highlighter != nil:
 		return unsupported("hybrid search, reranking or highlighting")
-	case o.iterator:
-		return unsupported("a search iterator")
 	case o.limit == unset:
 		return invalid("a search needs a limit (topk) from 1 to %d", read.MaxLimit)
 	case o.vectorField != "" && o.vectorField != c.Schema.Vector:
@@ -147,14 +174,14 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 	return requests, nil
 }
 
-func (out *output) searchResult(ctx context.Context, results []read.Result, o options) (_ *schemapb.SearchResultData, err error) {
+func (out *output) searchResult(ctx context.Context, results []read.Result, page *read.Page, o *options) (_ *schemapb.SearchResultData, err error) {
 	data := &schemapb.SearchResultData{
 		NumQueries: int64(len(results)), Topks: make([]int64, len(results)),
 		PrimaryFieldName: out.key.Name, OutputFields: out.names(),
 	}
 	var all []read.Hit
 	for i, result := range results {
-		hits := skip(o.within(out.Metric, result.Hits), o.offset)
+		hits := result.Hits
 		data.Topks[i], data.TopK = int64(len(hits)), max(data.TopK, int64(len(hits)))
 		if i == 0 {
 			all = slices.Clip(hits)
@@ -165,6 +192,9 @@ func (out *output) searchResult(ctx context.Context, results []read.Result, o op
 	data.Ids = idsOf(out.key.Type, all, keyOf)
 	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
 	data.FieldsData, err = out.data(ctx, all)
+	if err == nil && page != nil && page.Group != nil {
+		data.GroupByFieldValue, err = out.groupColumn(page.Group, all, o)
+	}
 	return data, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
@@ -86,6 +87,7 @@ type server struct {
 
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec
+	pages    paging.Memory
 }
 
 func newServer(g Gateway, guard *auth.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
