@@ -267,7 +267,7 @@ func TestCostOfFilters(t *testing.T) {
 		return bytes
 	}
 	plain, start := index(), processTime()
-	shelf.Declare([]string{"price", "category", "style", "seller"})
+	shelf.Declare(d.schema, []string{"price", "category", "style", "seller"})
 	indexed, entries := index(), float64(len(d.schema.Attrs)**costRows)
 	fmt.Printf("%d regions; a row takes %.1f bytes, and each indexed field %.1f more and %.0f ns\n", len(regions),
 		float64(plain)/float64(*costRows), float64(indexed-plain)/entries, float64(processTime()-start)/entries)

@@ -82,7 +82,9 @@ func (n *node) passesIfAbsent(s *schema.Schema, negated bool) []Path {
 	return paths
 }
 
-func (n *node) isCondition() bool { return n.op >= opAnd && n.op <= opAtMost && n.op != opLength }
+func (n *node) isCondition() bool {
+	return n.op >= opAnd && n.op <= opAtMost && n.op != opLength || n.op == opSpatial
+}
 
 func (n *node) eachDescendant(visit func(*node)) {
 	for i := range n.args {

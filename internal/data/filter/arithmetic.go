@@ -235,7 +235,7 @@ func truncatedQuotient(x, y *big.Rat) *big.Rat {
 }
 
 // isArithmetic reports whether n is an arithmetic operator.
-func (n *node) isArithmetic() bool { return n.op >= opAdd }
+func (n *node) isArithmetic() bool { return n.op >= opAdd && n.op <= opPower }
 
 // mayNeedBig reports whether n is arithmetic that can need calculateExactly. The commonest kind,
 // the remainder of a declared field by a constant, cannot.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
@@ -35,11 +36,12 @@ type Expr struct {
 type node struct {
 	op     op
 	args   []node
-	values []schema.Value // a literal, a pattern, a set in the order of compare, or a JSON path
+	values []schema.Value // a literal, a pattern, a set in the order of compare, a JSON path, an attribute's backfill, or parameters
 	attr   int            // which attribute opAttr and opPath read
 	// dynamic says that opPath reads the dynamic fields. A row that has none holds a null
 	// there, but that only makes each of them missing.
 	dynamic bool
+	spatial *geo.Query // made from the values of an opSpatial
 }
 
 type op uint8
@@ -69,6 +71,13 @@ const (
 	opQuotient // of two integers, without its fraction
 	opModulo
 	opPower
+	opSpatial   // a relation to a shape
+	opElement   // of an Array field, at a position
+	opShiftTime // by some months and microseconds
+	opBucket    // a hash, under some number
+	// These are only ever the operands of a Sieve's tests.
+	opElements   // each of an Array field's
+	opCoordinate // of a point: 0 for x, and 1 for y
 )
 
 // wellFormed reports whether n has what its operator reads.
@@ -76,6 +85,12 @@ func (n *node) wellFormed() bool {
 	switch {
 	case (n.op == opLiteral || n.op == opLike) && len(n.values) != 1:
 		return false
+	case n.op == opElement || n.op == opBucket:
+		return len(n.args) == 1 && len(n.values) == 1
+	case n.op == opShiftTime:
+		return len(n.args) == 1 && len(n.values) == 2
+	case n.op == opSpatial:
+		return len(n.args) == 1 && n.spatial != nil
 	case n.op <= opPath:
 		return len(n.args) == 0
 	case n.op <= opOr:
@@ -153,6 +168,9 @@ func decode(r *codec.Reader, depth int) node {
 	}
 	for count := r.Count(4); count > 0 && depth < maxDepth && r.Err() == nil; count-- {
 		n.args = append(n.args, decode(r, depth+1))
+	}
+	if n.op == opSpatial {
+		_ = n.prepareSpatial() // If it fails, n is not well formed.
 	}
 	if !n.wellFormed() {
 		r.Fail("the filter is malformed or too deep")

@@ -115,6 +115,9 @@ func isArray(v schema.Value) bool {
 }
 
 func arrayLength(v schema.Value) schema.Value {
+	if v.Type == schema.Array {
+		return integer(int64(v.Len()))
+	}
 	if !isArray(v) {
 		return missing
 	}

@@ -107,11 +107,7 @@ func (e *Expr) After(s *schema.Schema, key schema.Key) *Expr {
 	if s.Key.Type == schema.String {
 		last, field = literal(text(key.Str)).node, node{op: opStringKey}
 	}
-	above := node{op: opLess, args: []node{last, field}}
-	if e == nil {
-		return newExpr(above)
-	}
-	return newExpr(node{op: opAnd, args: []node{above, e.root}})
+	return e.and(node{op: opLess, args: []node{last, field}})
 }
 
 // Among returns a filter for the rows that pass e and have one of the keys, which must
@@ -124,10 +120,7 @@ func (e *Expr) Among(s *schema.Schema, keys []schema.Key) *Expr {
 			listed.args[0].op, listed.values[i] = opStringKey, text(key.Str)
 		}
 	}
-	if e == nil {
-		return newExpr(listed)
-	}
-	return newExpr(node{op: opAnd, args: []node{listed, e.root}})
+	return e.and(listed)
 }
 
 // KeyRange is the keys from Min to Max, both included. The least and greatest integers stand

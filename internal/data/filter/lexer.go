@@ -144,6 +144,13 @@ func (l *lexer) literal() (v schema.Value, ok bool) {
 	return v, false
 }
 
+// peek returns the next token.
+func (l *lexer) peek() string {
+	ahead := *l
+	ahead.next()
+	return ahead.token
+}
+
 // beforePower reports whether the next token is followed by "**", which binds more tightly than a sign.
 func (l *lexer) beforePower() bool {
 	ahead := *l

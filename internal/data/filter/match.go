@@ -71,7 +71,7 @@ func (r *row) test(n *node) truth {
 	case opIsNull:
 		v := r.value(&n.args[0])
 		return truthOf(v.Null() || v.Type == schema.JSON && v.Bytes == nil)
-	case opIn, opLike, opContainsAny, opContainsAll:
+	case opIn, opLike, opContainsAny, opContainsAll, opSpatial:
 		if v := r.value(&n.args[0]); !v.Null() {
 			return truthOf(r.fits(v, n))
 		}
@@ -91,26 +91,31 @@ func (r *row) test(n *node) truth {
 func (r *row) fits(v schema.Value, n *node) bool {
 	switch n.op {
 	case opIn:
-		return r.meter.spend(len(v.Bytes)/comparedPerUnit) && inSet(n.values, v)
+		return r.meter.spend(len(v.Bytes)/comparedPerUnit) && r.isListed(n.values, v)
 	case opLike:
 		return v.Type == schema.String && like(v.Bytes, n.values[0].Bytes, r.meter)
 	case opContainsAny:
 		return r.containsAny(v, n.values)
+	case opSpatial:
+		return r.relates(v, n.spatial)
 	}
 	for i := range n.values {
 		if !r.containsAny(v, n.values[i:i+1]) {
 			return false
 		}
 	}
-	return isArray(v)
+	return v.Type == schema.Array || isArray(v)
 }
 
 func (r *row) containsAny(array schema.Value, set []schema.Value) bool {
+	if array.Type == schema.Array {
+		return r.arrayContainsAny(array, set)
+	}
 	if !isArray(array) || !r.meter.spend(jsonByteWork*len(array.Bytes)) {
 		return false
 	}
 	for item, rest := nextJSON(array.Bytes[1:]); item != nil; item, rest = nextJSON(rest) {
-		if inSet(set, r.fromJSON(item)) {
+		if r.isListed(set, r.fromJSON(item)) {
 			return true
 		}
 	}
@@ -133,7 +138,18 @@ func (r *row) value(n *node) schema.Value {
 	case opStringKey:
 		return text(r.key.Str)
 	case opAttr:
+		if len(n.values) > 0 && schema.Attr(r.attrs, n.attr).Null() {
+			return n.values[0]
+		}
 		return schema.Attr(r.attrs, n.attr)
+	case opElement:
+		array := r.value(&n.args[0])
+		r.meter.spend(arrayByteWork * min(len(array.Bytes), int(n.values[0].Int)))
+		return array.Element(int(n.values[0].Int))
+	case opShiftTime:
+		return shiftTime(r.value(&n.args[0]), n.values[0].Int, n.values[1].Int)
+	case opBucket:
+		return bucketOf(r.value(&n.args[0]), n.values[0].Int)
 	case opPath:
 		document := schema.Attr(r.attrs, n.attr)
 		if !n.dynamic && (document.Null() || isJSONNull(document.Bytes)) {

@@ -135,7 +135,7 @@ func (e *Expr) Costly() bool { return e != nil && e.costly }
 // weight estimates the cost of testing a short row against n and its arguments.
 func (n *node) weight() (weight int) {
 	switch n.op {
-	case opPath, opLike, opContainsAny, opLength:
+	case opPath, opLike, opContainsAny, opLength, opSpatial, opElement:
 		weight = scanWeight
 	case opContainsAll:
 		weight = scanWeight * (1 + len(n.values))

@@ -25,13 +25,13 @@ func (p *parser) operand() term {
 		t := p.nested((*parser).disjunction)
 		p.expect(")")
 		return t
+	case p.token == "[" || p.token == "{" && p.templates[p.peek()].List:
+		return p.listValue()
 	case p.accept("{"):
-		if t := p.template(); !t.List && len(t.Values) == 1 {
+		if t := p.template(); len(t.Values) == 1 {
 			return literal(t.Values[0])
 		}
-		fallthrough
-	case p.token == "[":
-		p.failWith(failure.Unsupported, "a list is supported only after in, or in json_contains_any or _all")
+		p.fail("a template has no value")
 	case strings.EqualFold(p.token, "null"):
 		p.fail(`null is tested with "is null"`)
 	case p.token != "" && isLetter(p.token[0]):
@@ -39,31 +39,31 @@ func (p *parser) operand() term {
 		if p.accept("(") {
 			return p.call(strings.ToLower(name))
 		}
+		if strings.EqualFold(name, "iso") && isString(p.token) {
+			return p.isoLiteral()
+		}
 		return p.field(name)
 	}
 	p.unexpected("a field or a value")
 	return term{}
 }
 
-func (p *parser) call(function string) term {
-	t := p.apply(opContainsAny, schema.Bool, p.nested((*parser).sum))
+func (p *parser) call(function string) (t term) {
 	switch function {
 	case "array_length":
-		t.op, t.typ = opLength, schema.Int64
+		t = p.arrayCall(function, opLength, false)
 	case "json_contains", "array_contains":
-		p.expect(",")
-		t.values = []schema.Value{besideJSON(p.constant())}
-	case "json_contains_all", "array_contains_all":
-		t.op = opContainsAll
-		fallthrough
+		t = p.arrayCall(function, opContainsAny, false)
 	case "json_contains_any", "array_contains_any":
-		p.expect(",")
-		t.values = p.set(term{typ: schema.JSON}, p.list())
+		t = p.arrayCall(function, opContainsAny, true)
+	case "json_contains_all", "array_contains_all":
+		t = p.arrayCall(function, opContainsAll, true)
 	default:
-		p.failWith(failure.Unsupported, "function %.40s is not supported", function)
-	}
-	if t.args[0].op != opPath {
-		p.fail("%s needs a JSON field as its first argument", function)
+		relation, known := spatialFunctions[function]
+		if !known {
+			p.failWith(failure.Unsupported, "function %.40s is not supported", function)
+		}
+		t = p.spatialCall(function, relation)
 	}
 	p.expect(")")
 	return t
@@ -80,8 +80,8 @@ func (p *parser) field(name string) term {
 		}
 	case name == s.Vector:
 		p.fail("vector field %q cannot be filtered", name)
-	case t.attr >= 0:
-		t.typ = s.Attrs[t.attr].Type
+	case t.attr >= 0 && !s.Attrs[t.attr].Hidden():
+		t.node, t.typ, t.element = attrNode(s, t.attr), s.Attrs[t.attr].Type, s.Attrs[t.attr].Element
 	case s.Dynamic:
 		t.attr, t.typ, t.values = s.DynamicAttr(), schema.JSON, []schema.Value{text(name)}
 	default:
@@ -92,8 +92,13 @@ func (p *parser) field(name string) term {
 	}
 	for p.accept("[") {
 		step := p.constant()
+		if t.typ == schema.Array {
+			t = p.subscript(t, step)
+			p.expect("]")
+			continue
+		}
 		if t.op != opPath || step.Type != schema.String && (step.Type != schema.Int64 || step.Int < 0) {
-			p.fail("%.40s[…] needs a JSON field, and a string or a position", name)
+			p.fail("%.40s[…] needs an Array or a JSON field, and a string or a position", name)
 		}
 		t.values = append(t.values, step)
 		p.count(1)

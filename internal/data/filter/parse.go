@@ -197,7 +197,11 @@ var operators = map[string]op{"+": opAdd, "-": opSubtract, "*": opMultiply, "/":
 func (p *parser) sum() term {
 	t := p.product()
 	for p.token == "+" || p.token == "-" {
-		t = p.arithmetic(operators[p.next()], t, p.product())
+		if op := operators[p.next()]; t.typ == schema.Timestamp {
+			t = p.shiftTime(t, op)
+		} else {
+			t = p.arithmetic(op, t, p.product())
+		}
 	}
 	return t
 }

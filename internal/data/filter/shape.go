@@ -14,6 +14,7 @@ var operatorNames = [...]string{
 	opContainsAny: "contains_any", opContainsAll: "contains_all", opLength: "length",
 	opEqual: "eq", opLess: "lt", opAtMost: "le",
 	opAdd: "add", opSubtract: "sub", opMultiply: "mul", opDivide: "div", opQuotient: "quo", opModulo: "mod", opPower: "pow",
+	opSpatial: "spatial", opElement: "element", opShiftTime: "shift", opBucket: "bucket",
 }
 
 // Shape describes a filter without its values, for example "and(in(category),lt(price,?))".
@@ -32,9 +33,9 @@ func (n *node) appendShape(shape []byte, s *schema.Schema) []byte {
 	case opIntKey, opStringKey:
 		return append(shape, s.Key.Name...)
 	case opAttr:
-		return append(shape, s.Attrs[n.attr].Name...)
+		return appendAttrName(shape, s, n.attr)
 	case opPath:
-		shape = append(shape, s.Attrs[n.attr].Name...)
+		shape = appendAttrName(shape, s, n.attr)
 		for _, step := range n.values {
 			if len(shape) < maxShapeBytes {
 				shape = append(strconv.AppendQuote(append(shape, '['), string(step.Bytes[:min(len(step.Bytes), 32)])), ']')
@@ -50,4 +51,12 @@ func (n *node) appendShape(shape []byte, s *schema.Schema) []byte {
 		shape = n.args[i].appendShape(shape, s)
 	}
 	return append(shape, ')')
+}
+
+// appendAttrName gives a field's position if it was added after s.
+func appendAttrName(shape []byte, s *schema.Schema, attr int) []byte {
+	if attr >= len(s.Attrs) {
+		return strconv.AppendInt(append(shape, "field_"...), int64(attr), 10)
+	}
+	return append(shape, s.Attrs[attr].Name...)
 }

@@ -35,7 +35,10 @@ type Sieve struct {
 type Test struct {
 	// Operand is equal in tests that read the same thing, whatever their filters.
 	Operand string
-	operand *node
+	// MaxElements is zero unless the test is OfElements. It is then the longest array that an index lists in full.
+	MaxElements int
+	operand     *node
+	bloom       Rank // if OfElements, a bit for each value that passes
 	// may holds the ranks that can pass, and sure those that must.
 	may, sure spans
 	place     int // in Sieve.Tests
@@ -73,7 +76,7 @@ func newSieve(root *node) *Sieve {
 			s.Required = append(s.Required, m.test.place)
 		}
 	}
-	s.Complete = len(s.Required) == len(conjuncts)
+	s.Complete = len(s.Required) == len(conjuncts) && !slices.ContainsFunc(s.Tests, (*Test).OfElements)
 	return s
 }
 
@@ -102,12 +105,22 @@ func (n *node) anyNode(meets func(*node) bool) bool {
 	return meets(n)
 }
 
-// FieldTests returns a test of each of the named fields that is a scalar attribute, for
-// its Operand and its Rank.
+// FieldTests returns the tests by which the named attributes are indexed, for their Operands and their Ranks.
+// A JSON field has none.
 func FieldTests(s *schema.Schema, names []string) (tests []*Test) {
 	for _, name := range names {
-		if i := s.Attr(name); i >= 0 && s.Attrs[i].Type != schema.JSON {
-			tests = append(tests, weave(&node{op: opAttr, attr: i}, false).test)
+		i := s.Attr(name)
+		if i < 0 {
+			continue
+		}
+		switch attr := attrNode(s, i); s.Attrs[i].Type {
+		case schema.JSON:
+		case schema.Array:
+			tests = append(tests, elementsMesh(&attr, nil, declaredElements).test)
+		case schema.Geometry:
+			tests = append(tests, coordinateTest(&attr, 0, 0, 0), coordinateTest(&attr, 1, 0, 0))
+		default:
+			tests = append(tests, weave(&attr, false).test)
 		}
 	}
 	return tests
@@ -130,6 +143,12 @@ func (t *Test) Rank(key schema.Key, attrs []byte) Rank { return (*Meter)(nil).Ra
 // Rank is Test.Rank, with its work counted.
 func (m *Meter) Rank(t *Test, key schema.Key, attrs []byte) Rank {
 	r := row{key: key, attrs: attrs, meter: m, avoidBig: true}
+	switch t.operand.op {
+	case opElements:
+		return r.bloomOf(r.value(&t.operand.args[0]))
+	case opCoordinate:
+		return coordinateRank(r.value(&t.operand.args[0]), t.operand.values[0].Int)
+	}
 	rank := rankOf(r.value(t.operand))
 	r.release()
 	if r.neededBig {
@@ -144,7 +163,7 @@ func (s *Sieve) Admits(ranks [][]Rank, row int) bool { return s.root.admits(rank
 // Next returns the first row from one number up to another that may pass, or else the latter.
 func (s *Sieve) Next(ranks [][]Rank, row, end int) int {
 	for ; row < end; row++ {
-		if len(s.Required) > 0 {
+		if len(s.Required) > 0 && !s.Tests[s.Required[0]].OfElements() {
 			test := s.Required[0]
 			row += s.Tests[test].may.skip(ranks[test][row:end])
 		}
@@ -156,6 +175,9 @@ func (s *Sieve) Next(ranks [][]Rank, row, end int) int {
 }
 
 func (m *mesh) admits(ranks [][]Rank, row int) bool {
+	if m.test != nil && m.test.OfElements() {
+		return m.test.bloom&ranks[m.test.place][row] != 0
+	}
 	if m.test != nil {
 		return m.test.may.has(ranks[m.test.place][row])
 	}
@@ -184,6 +206,10 @@ func weave(n *node, negated bool) mesh {
 			return m.args[0]
 		}
 		return m
+	case n.op == opSpatial && !negated:
+		return weaveSpatial(n)
+	case (n.op == opContainsAny || n.op == opContainsAll) && n.args[0].op == opAttr && !negated:
+		return weaveContains(n)
 	}
 	t := testOf(n)
 	if t == nil || t.operand.op == opLiteral || !t.operand.indexable() {
@@ -195,10 +221,15 @@ func weave(n *node, negated bool) mesh {
 	if negated {
 		t.may, t.sure = t.sure.others(), t.may.others()
 	}
+	return mesh{test: t.named()}
+}
+
+// named sets t.Operand, and returns t.
+func (t *Test) named() *Test {
 	var name codec.Writer
 	t.operand.encode(&name)
 	t.Operand = string(name.Buf)
-	return mesh{test: t}
+	return t
 }
 
 // join adds an argument. Tests of one operand become one, since each half of a
@@ -213,7 +244,7 @@ func (m *mesh) join(arg mesh) {
 	i := slices.IndexFunc(m.args, func(old mesh) bool {
 		return old.test != nil && arg.test != nil && old.test.Operand == arg.test.Operand
 	})
-	if i < 0 {
+	if i < 0 || m.op == opAnd && arg.test.OfElements() { // Different elements can pass the two.
 		m.args = append(m.args, arg)
 		return
 	}

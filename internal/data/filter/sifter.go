@@ -102,6 +102,18 @@ type sifting struct {
 	list        List
 }
 
+// decides reports whether the marks can rule any row out of a test, which may be nil.
+// An array's elements have marks only in their own lists.
+func (s *sifting) decides(t *Test) bool {
+	switch {
+	case t == nil || s.columns[t.place] == nil:
+		return false
+	case t.place == s.listed:
+		return !s.list.Covered()
+	}
+	return !t.OfElements()
+}
+
 func (f *Sifter) sift(s *sifting) (set []uint32, size int) {
 	f.sets = f.sets[:0]
 	f.push(&f.sieve.root, s)
@@ -127,7 +139,7 @@ func (f *Sifter) push(m *mesh, s *sifting) {
 	}
 	f.sets = slices.Grow(f.sets, words)[:top+words]
 	set := f.sets[top:]
-	if m.test == nil || s.columns[m.test.place] == nil || m.test.place == s.listed && s.list.Covered() {
+	if !s.decides(m.test) {
 		fill(set, ^uint32(0))
 		return
 	}

@@ -12,9 +12,10 @@ import (
 // file build terms, and check their types.
 type term struct {
 	node
-	typ   schema.Type // JSON means that only the row can tell
-	name  string      // if it is a field
-	depth int
+	typ     schema.Type // JSON means that only the row can tell
+	element schema.Type // if it is an Array field
+	name    string      // if it is a field
+	depth   int
 	// truncated says that the term includes a division of integers, which may drop a fraction.
 	truncated bool
 	// hasPower says that the term includes a power.
@@ -50,7 +51,7 @@ func (p *parser) apply(op op, typ schema.Type, args ...term) term {
 	for i, arg := range args {
 		t.args[i], t.depth = arg.node, max(t.depth, arg.depth+1)
 	}
-	if t.depth >= maxDepth { // which leaves a level for After or Among
+	if t.depth >= maxDepth { // which leaves a level for And
 		p.fail("it is nested over %d deep", maxDepth)
 	}
 	return t
@@ -66,10 +67,16 @@ func (p *parser) condition(t term) term {
 }
 
 func (p *parser) comparable(a, b term) {
-	if a.typ != schema.JSON && b.typ != schema.JSON && a.typ.Family() != b.typ.Family() {
+	alike := a.typ.Family() == b.typ.Family() && a.typ != schema.Geometry
+	if !alike && !(a.typ == schema.JSON && b.fitsJSON()) && !(b.typ == schema.JSON && a.fitsJSON()) {
 		p.fail("cannot compare %v with %v", a, b)
 	}
 	p.checkTruncation(a, b)
+}
+
+// fitsJSON reports whether t can be compared with a JSON value.
+func (t term) fitsJSON() bool {
+	return t.typ <= schema.JSON || t.typ == schema.Array && t.op == opLiteral
 }
 
 // checkTruncation refuses a division of integers that meets a number which can have a fraction.
@@ -94,7 +101,13 @@ func (p *parser) isNull(t term) term {
 }
 
 func (p *parser) relate(relation string, a, b term) term {
+	if a.typ == schema.Timestamp || b.typ == schema.Timestamp {
+		a, b = p.microseconds(a), p.microseconds(b)
+	}
 	p.comparable(a, b)
+	if (a.typ == schema.Array || b.typ == schema.Array) && slices.Contains([]string{"<", "<=", ">", ">="}, relation) {
+		p.fail("arrays have no order, so they can be compared only by == and !=")
+	}
 	if p.err != nil {
 		return term{}
 	}
@@ -139,11 +152,13 @@ func (t term) beside(other term) term {
 // number that it was written with.
 func (t term) adapt(v schema.Value) schema.Value {
 	switch {
-	case t.typ == schema.Float:
+	case v.Type == schema.Array:
+		return t.adaptList(v)
+	case t.typ == schema.Float && v.Type.Family() == schema.Double:
 		return besideFloat(v)
 	case t.typ == schema.JSON:
 		return besideJSON(v)
-	case t.typ == schema.Double && t.op == opAttr && writtenAsFloat(v):
+	case t.typ == schema.Double && (t.op == opAttr || t.op == opElement) && writtenAsFloat(v):
 		return double(asFloat(v))
 	}
 	return v
@@ -151,6 +166,12 @@ func (t term) adapt(v schema.Value) schema.Value {
 
 func (p *parser) in(t term, values []schema.Value) term {
 	p.checkSubject(t)
+	if t.typ == schema.Timestamp {
+		t = p.microseconds(t)
+		for i := 0; i < len(values) && p.err == nil; i++ {
+			values[i] = p.instant(values[i])
+		}
+	}
 	in := p.apply(opIn, schema.Bool, t)
 	in.values = p.set(t, values)
 	return in
@@ -160,6 +181,9 @@ func (p *parser) in(t term, values []schema.Value) term {
 func (p *parser) set(t term, values []schema.Value) []schema.Value {
 	for i, v := range values {
 		p.comparable(t, term{typ: typeOf(v)})
+		if v.Type == schema.Array {
+			p.checkElements(t, v)
+		}
 		values[i] = t.adapt(v)
 	}
 	return sortedSet(values)

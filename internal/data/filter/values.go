@@ -18,6 +18,8 @@ func compare(a, b schema.Value) int {
 		return cmp.Compare(a.Int, b.Int)
 	case a.Type.Family() != b.Type.Family():
 		return cmp.Compare(a.Type.Family(), b.Type.Family())
+	case a.Type == schema.Array:
+		return compareArrays(a, b)
 	case isRational(a) || isRational(b):
 		if c := cmp.Compare(asFloat(a), asFloat(b)); c != 0 {
 			return c

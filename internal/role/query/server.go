@@ -152,7 +152,7 @@ func (s *Server) updateFollowers(closed *follower) {
 		if next[c.ID] == nil || next[c.ID] == closed {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
 		}
-		if next[c.ID].shelf.Declare(c.IndexedFields()) {
+		if next[c.ID].shelf.Declare(&c.Schema, c.IndexedFields()) {
 			next[c.ID].wake.Raise()
 		}
 		next[c.ID].notice(c.Metric, s.node.State.View(c.ID))

@@ -26,7 +26,7 @@ const zoneRows = 64
 type columns struct {
 	rows       uint32
 	stringKeys bool
-	hasRecords bool // string keys or attributes
+	hasRecords bool // string keys or attributes; it may be set later, when a field is added
 
 	fingerprints words[vector.Fingerprint] // of each row's vector
 
@@ -60,6 +60,9 @@ func (c *columns) append(key schema.Key, attrs []byte, fingerprint vector.Finger
 	if !c.stringKeys {
 		c.ints.push(c.rows, uint64(key.Int))
 	}
+	if !c.hasRecords && len(attrs) > 0 {
+		c.beginRecords()
+	}
 	if c.hasRecords {
 		c.appendRecord(key.Str, attrs)
 	}
@@ -83,6 +86,15 @@ func (c *columns) closeZone() {
 		c.lowest = lowest
 	}
 	c.zones = append(c.zones, position)
+}
+
+// beginRecords gives the rows so far one empty record, which they share.
+func (c *columns) beginRecords() {
+	c.hasRecords, c.records = true, [][]byte{allocate[byte](chunkBytes)}
+	c.used = copy(c.records[0], []byte{0, 0})
+	for row := range c.rows {
+		c.starts.push(row, 0)
+	}
 }
 
 func (c *columns) appendRecord(key string, attrs []byte) {

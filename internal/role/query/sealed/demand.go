@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 const (
@@ -43,8 +44,8 @@ func (a indexSpec) equal(b indexSpec) bool {
 }
 
 // Declare names the fields that are indexed whether or not any filter reads them. It reports
-// whether they have changed.
-func (s *Shelf) Declare(fields []string) (changed bool) {
+// whether they have changed. The schema is the newest, since the shelf's own may lack some fields.
+func (s *Shelf) Declare(newest *schema.Schema, fields []string) (changed bool) {
 	d := &s.demand
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -55,11 +56,12 @@ func (s *Shelf) Declare(fields []string) (changed bool) {
 	for _, use := range d.operands {
 		use.declared = false
 	}
-	for _, test := range filter.FieldTests(s.schema, fields) {
+	for _, test := range filter.FieldTests(newest, fields) {
 		if d.operands[test.Operand] == nil {
 			d.add(test, seconds()-idleSeconds)
 		}
-		d.operands[test.Operand].declared = true
+		use := d.operands[test.Operand]
+		use.test, use.declared = test, true
 	}
 	return true
 }
@@ -98,7 +100,7 @@ func (d *demand) note(sieve *filter.Sieve) (isNew bool) {
 		operand := sieve.Tests[required].Operand
 		use := d.operands[operand]
 		for _, other := range sieve.Tests {
-			if use != nil && other.Operand != operand && d.operands[other.Operand] != nil {
+			if use != nil && other.Operand != operand && !other.OfElements() && d.operands[other.Operand] != nil {
 				_, known := use.combined[other.Operand]
 				use.combined[other.Operand], isNew = now, isNew || !known
 			}

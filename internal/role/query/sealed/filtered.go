@@ -380,8 +380,15 @@ func (r *Reader) scanLists() error {
 			continue
 		}
 		s, source := listed[i], -1
+		var seen bitmap
+		if r.q.Filter.Sieve().Tests[s.test].MayRepeatRows() {
+			seen = make(bitmap, len(s.visible))
+		}
 		for _, list := range s.lists {
 			set, n := s.sifter.SiftList(s.byList, s.test, list)
+			if seen != nil && n > 0 {
+				set, n = s.dropRepeats(list.Number, set, n, seen)
+			}
 			if n == 0 {
 				continue
 			}

@@ -114,7 +114,7 @@ func (r *Region) index(specs []indexSpec, ranker *ranker) (added int, done bool)
 	for _, spec := range specs {
 		operand := spec.test.Operand
 		old := c.scalars.find(operand)
-		if old != nil && r.columns.rows <= old.sampled+old.sampled/renewShare {
+		if old != nil && r.columns.rows <= old.sampled+old.sampled/renewShare && old.test.MaxElements == spec.test.MaxElements {
 			continue
 		}
 		ranks, complete := ranker.rank(spec.test, &r.columns, 0, begun[operand])
@@ -211,8 +211,11 @@ func (b *indexBuilder) create(test *filter.Test) *scalar {
 	for cell := range sizes {
 		sizes[cell] = b.Rows(cell)
 	}
+	if test.OfElements() {
+		ranks = b.sampleElements(test)
+	}
 	x := &scalar{test: test, rows: b.columns.rows, sampled: b.columns.rows, byCell: filter.NewColumn(ranks, sizes)}
-	entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return ranks[row] })
+	entries := b.markNewRows(x, 0)
 
 	// In order of their marks, the rows that pass a narrow filter share a few blocks of a list.
 	entries = sortByMark(entries, x.byCell)
@@ -231,25 +234,26 @@ func (b *indexBuilder) extend(old *scalar) *scalar {
 	x.rows, x.byList = b.columns.rows, old.byList[:1:1]
 	if old.rows < x.rows {
 		x.byCell = old.byCell.Fork()
-		ranks := b.ranks[x.test.Operand]
-		entries := b.markNewRows(x.byCell, func(row uint32) filter.Rank { return ranks[row-old.rows] })
-		b.addToLists(&x, old.byList[0].Fork(), entries)
+		b.addToLists(&x, old.byList[0].Fork(), b.markNewRows(&x, old.rows))
 	}
 	return &x
 }
 
-// markNewRows adds the rows that a column lacks, and returns an entry for each.
-func (b *indexBuilder) markNewRows(byCell *filter.Column, rank func(row uint32) filter.Rank) []rabitq.Entry {
-	missing := 0
+// markNewRows adds the rows that x.byCell lacks, which are those from first on, and returns their entries.
+func (b *indexBuilder) markNewRows(x *scalar, first uint32) []markedEntry {
+	if x.test.OfElements() {
+		return b.markNewElements(x.byCell, x.test)
+	}
+	byCell, ranks, missing := x.byCell, b.ranks[x.test.Operand], 0
 	for c := range b.Cells() {
 		missing += b.Rows(c) - byCell.Rows(c)
 	}
-	entries := make([]rabitq.Entry, 0, missing)
+	entries := make([]markedEntry, 0, missing)
 	for c := range b.Cells() {
 		for place, end := byCell.Rows(c), b.Rows(c); place < end; place++ {
-			mark := byCell.Mark(rank(b.Row(c, place)))
+			mark := byCell.Mark(ranks[b.Row(c, place)-first])
 			byCell.Add(c, mark)
-			entries = append(entries, rabitq.Entry{List: uint32(filter.ListOf(mark)), Cell: uint32(c), Place: uint32(place)})
+			entries = append(entries, newMarkedEntry(c, place, mark))
 			b.pacer.step()
 		}
 	}
@@ -258,17 +262,17 @@ func (b *indexBuilder) markNewRows(byCell *filter.Column, rank func(row uint32) 
 }
 
 // sortByMark is a counting sort, so the entries of one mark stay in the order of their cells.
-func sortByMark(entries []rabitq.Entry, byCell *filter.Column) []rabitq.Entry {
+func sortByMark(entries []markedEntry, byCell *filter.Column) []markedEntry {
 	starts := make([]int32, byCell.Marks()+1)
 	for _, e := range entries {
-		starts[int(byCell.At(int(e.Cell), int(e.Place)))+1]++
+		starts[int(e.mark)+1]++
 	}
 	for i := 1; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
-	sorted := make([]rabitq.Entry, len(entries))
+	sorted := make([]markedEntry, len(entries))
 	for _, e := range entries {
-		next := &starts[byCell.At(int(e.Cell), int(e.Place))]
+		next := &starts[e.mark]
 		sorted[*next] = e
 		*next++
 	}
@@ -276,12 +280,14 @@ func sortByMark(entries []rabitq.Entry, byCell *filter.Column) []rabitq.Entry {
 }
 
 // addToLists adds entries to x's lists and their marks to own, which becomes the first of x.byList.
-func (b *indexBuilder) addToLists(x *scalar, own *filter.Column, entries []rabitq.Entry) {
+func (b *indexBuilder) addToLists(x *scalar, own *filter.Column, entries []markedEntry) {
+	var step [entriesPerStep]rabitq.Entry
 	for some := range slices.Chunk(entries, entriesPerStep) {
-		x.lists.Add(some)
-		for _, e := range some {
-			own.Add(int(e.List), x.byCell.At(int(e.Cell), int(e.Place)))
+		for i, e := range some {
+			step[i] = e.Entry
+			own.Add(int(e.List), e.mark)
 		}
+		x.lists.Add(step[:len(some)])
 		b.pacer.pause()
 	}
 	x.setOwnMarks(own)
@@ -323,13 +329,20 @@ func (b *indexBuilder) carryOver(old *codes, kept bitmap) (carried scalars) {
 				}
 			}
 		}
-		own := from.byCell.Regroup(listSizes)
+		if x.test.OfElements() { // whose byCell has no marks, so its lists are taken to shrink evenly
+			rows := listSizes[0]
+			for list := range listSizes {
+				listSizes[list] = from.byList[0].Rows(list) * rows / max(int(from.rows), 1)
+			}
+		}
+		own, visited := from.byCell.Regroup(listSizes), make([]int, len(listSizes))
 		x.lists = from.lists.Repack(b.Index, func(list, cell, place int) (int, bool) {
 			b.pacer.step()
 			moved := places[cell][place]
 			if moved >= 0 {
-				own.Add(list, from.byCell.At(cell, place))
+				own.Add(list, from.byList[0].At(list, visited[list]))
 			}
+			visited[list]++
 			return int(moved), moved >= 0
 		})
 		x.setOwnMarks(own)

@@ -45,7 +45,7 @@ func TestIndexesAreMadeAfterTheFirstSearchUnlessDeclaredAndDroppedWhenIdle(t *te
 		}
 		return r.filtering.matches
 	}
-	shelf.Declare([]string{"price"})
+	shelf.Declare(shelf.schema, []string{"price"})
 	for round := 1; round <= 2; round++ {
 		shelf.Index(region)
 		before := region.Bytes()
