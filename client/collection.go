@@ -90,7 +90,7 @@ func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], e
 		switch {
 		case f.IsPrimaryKey:
 			collection.key, collection.autoID = f, f.AutoID
-		case f.DataType == schemapb.DataType_FloatVector:
+		case isVector(f.DataType):
 			collection.vector = f
 		default:
 			collection.scalars = append(collection.scalars, f)

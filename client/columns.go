@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"reflect"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 )
@@ -17,12 +18,11 @@ const dynamicField = "$meta"
 
 // columns turns rows into what the protocol carries.
 func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
-	vectors := &schemapb.VectorField{}
 	var floats []float32
 	keys, undeclared := make([]any, len(rows)), make([]any, len(rows))
 	for i, row := range rows {
-		if vectors.Dim = int64(len(rows[0].Vector)); len(row.Vector) != len(rows[0].Vector) {
-			return nil, refuse("row %d has dimension %d, and row 0 has %d", i, len(row.Vector), vectors.Dim)
+		if len(row.Vector) != len(rows[0].Vector) {
+			return nil, refuse("row %d has dimension %d, and row 0 has %d", i, len(row.Vector), len(rows[0].Vector))
 		}
 		rest := maps.Clone(row.Fields)
 		for _, f := range c.scalars {
@@ -34,17 +34,20 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 			}
 		}
 	}
-	vectors.Data = &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}
+	vectors, err := vectorColumn(c.vector.DataType, floats, len(floats)/max(len(rows), 1))
+	if err != nil {
+		return nil, err
+	}
 	columns := []*schemapb.FieldData{{FieldName: c.vector.Name, Type: c.vector.DataType, Field: &schemapb.FieldData_Vectors{Vectors: vectors}}}
 
 	var failed error
-	add := func(name string, t schemapb.DataType, values []any) {
-		column, err := scalarColumn(name, t, values)
+	add := func(f *schemapb.FieldSchema, values []any) {
+		column, err := fieldColumn(f, values)
 		if columns = append(columns, column); err != nil {
-			failed = refuse("field %q: %v", name, err)
+			failed = refuse("field %q: %v", f.Name, err)
 		}
 	}
-	add(c.key.Name, c.key.DataType, keys)
+	add(c.key, keys)
 	for _, f := range c.scalars {
 		values := make([]any, len(rows))
 		for i, row := range rows {
@@ -53,10 +56,10 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 				values[i] = json.RawMessage("null") // The field cannot be null, but it can hold JSON's null.
 			}
 		}
-		add(f.Name, f.DataType, values)
+		add(f, values)
 	}
 	if c.dynamic {
-		add(dynamicField, schemapb.DataType_JSON, undeclared)
+		add(&schemapb.FieldSchema{Name: dynamicField, DataType: schemapb.DataType_JSON}, undeclared)
 	}
 	return columns, failed
 }
@@ -80,7 +83,9 @@ func scalarColumn(name string, t schemapb.DataType, values []any) (*schemapb.Fie
 		s.Data = &schemapb.ScalarField_FloatData{FloatData: &schemapb.FloatArray{Data: as[float32](values, valid, &err)}}
 	case schemapb.DataType_Double:
 		s.Data = &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: as[float64](values, valid, &err)}}
-	case schemapb.DataType_VarChar:
+	case schemapb.DataType_Geometry:
+		s.Data = &schemapb.ScalarField_GeometryWktData{GeometryWktData: &schemapb.GeometryWktArray{Data: as[string](values, valid, &err)}}
+	case schemapb.DataType_VarChar, schemapb.DataType_Timestamptz: // JSON spells a time.Time in RFC 3339.
 		s.Data = &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: as[string](values, valid, &err)}}
 	case schemapb.DataType_JSON:
 		texts := &schemapb.JSONArray{}
@@ -190,7 +195,7 @@ func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K],
 			if column.FieldName == c.key.Name || len(column.ValidData) > 0 && !column.ValidData[i] {
 				continue
 			}
-			if err := hits[i].set(column, i); err != nil {
+			if err := hits[i].set(column, i, c.scalars); err != nil {
 				return nil, err
 			}
 		}
@@ -198,10 +203,9 @@ func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K],
 	return hits, nil
 }
 
-func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
+func (r *Row[K]) set(column *schemapb.FieldData, i int, declared []*schemapb.FieldSchema) error {
 	if vectors := column.GetVectors(); vectors != nil {
-		dim := int(vectors.Dim)
-		r.Vector = vectors.GetFloatVector().GetData()[i*dim : (i+1)*dim : (i+1)*dim]
+		r.Vector = vectorAt(vectors, i)
 		return nil
 	}
 	if r.Fields == nil {
@@ -221,10 +225,21 @@ func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
 		value = data.DoubleData.Data[i]
 	case *schemapb.ScalarField_StringData:
 		value = data.StringData.Data[i]
+		if column.Type == schemapb.DataType_Timestamptz {
+			t, err := time.Parse(time.RFC3339, data.StringData.Data[i])
+			if err != nil {
+				return err
+			}
+			value = t
+		}
+	case *schemapb.ScalarField_GeometryWktData:
+		value = data.GeometryWktData.Data[i]
+	case *schemapb.ScalarField_ArrayData:
+		value = elementsOf(data.ArrayData.Data[i])
 	case *schemapb.ScalarField_JsonData:
 		decoder := json.NewDecoder(bytes.NewReader(data.JsonData.Data[i]))
 		if decoder.UseNumber(); column.IsDynamic {
-			return decoder.Decode(&r.Fields)
+			return r.addDynamic(decoder, declared)
 		}
 		if err := decoder.Decode(&value); err != nil {
 			return err
@@ -232,4 +247,15 @@ func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
 	}
 	r.Fields[column.FieldName] = value
 	return nil
+}
+
+// addDynamic adds a row's dynamic fields. A field that was added to the collection hides an older one of its name.
+func (r *Row[K]) addDynamic(decoder *json.Decoder, declared []*schemapb.FieldSchema) error {
+	var members map[string]any
+	err := decoder.Decode(&members)
+	for _, f := range declared {
+		delete(members, f.Name)
+	}
+	maps.Copy(r.Fields, members)
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -104,16 +105,31 @@ func (c *Console) vector(ctx context.Context, def *catalog.Collection, like stri
 func fields(s *schema.Schema, attrs []byte) string {
 	var shown []string
 	for i, field := range s.Attrs {
-		switch v := schema.Attr(attrs, i); v.Type {
-		case schema.Bool:
-			shown = append(shown, fmt.Sprint(field.Name, ": ", v.Int != 0))
-		case schema.Int64:
-			shown = append(shown, fmt.Sprint(field.Name, ": ", v.Int))
-		case schema.Float, schema.Double:
-			shown = append(shown, fmt.Sprintf("%s: %.7g", field.Name, v.Float))
-		case schema.String, schema.JSON:
-			shown = append(shown, strings.TrimPrefix(fmt.Sprintf("%s: %.200s", field.Name, v.Bytes), schema.DynamicField+": "))
+		if v := field.Filled(schema.Attr(attrs, i)); !v.Null() && !field.Hidden() {
+			shown = append(shown, strings.TrimPrefix(fmt.Sprintf("%s: %.200s", field.Name, spell(v, field.Type, s)), schema.DynamicField+": "))
 		}
 	}
 	return strings.Join(shown, ", ")
+}
+
+func spell(v schema.Value, t schema.Type, s *schema.Schema) string {
+	switch t {
+	case schema.Bool:
+		return fmt.Sprint(v.Int != 0)
+	case schema.Float, schema.Double:
+		return fmt.Sprintf("%.7g", v.Float)
+	case schema.String, schema.JSON:
+		return string(v.Bytes)
+	case schema.Timestamp:
+		return string(schema.FormatTimestamp(v, s.Zone()))
+	case schema.Geometry:
+		return string(geo.Format(v.Bytes))
+	case schema.Array:
+		var elements []string
+		for element := range v.Elements() {
+			elements = append(elements, spell(element, element.Type, s))
+		}
+		return "[" + strings.Join(elements, ", ") + "]"
+	}
+	return fmt.Sprint(v.Int)
 }

@@ -192,7 +192,7 @@ func (c *collection) placeFields() error {
 		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
 		if f.attr >= 0 {
 			f.Field = s.Attrs[f.attr]
-			f.fallback, _ = defaultOf(declared, f.Field) // checked at creation
+			f.fallback, _ = defaultOf(declared, f.Field, s) // checked at creation
 		} else if declared.IsPrimaryKey {
 			f.Field = s.Key
 		}

@@ -21,6 +21,8 @@ const (
 	maxFields = 1 << 16
 	// messageBytes is about the size of the larger structs of the protocol.
 	messageBytes = 256
+	// rowArrayBytes is the size of each of the two messages that hold a row's array. They do not count towards maxFields.
+	rowArrayBytes = 96
 	// maxDecodedBytes bounds what decoding adds to a request's own size. It has room for
 	// the largest batch with a string in every field.
 	maxDecodedBytes = maxBatch * schema.MaxFields * 20
@@ -91,8 +93,12 @@ func (d *decodedSize) add(body []byte, kind protoreflect.MessageDescriptor, dept
 			elements = countVarints(contents)
 		}
 		if nested {
-			d.messages++
-			d.bytes += messageBytes
+			if isRowArray(kind) {
+				d.bytes += rowArrayBytes
+			} else {
+				d.messages++
+				d.bytes += messageBytes
+			}
 			if err := d.add(contents, field.Message(), depth-1); err != nil {
 				return err
 			}
@@ -104,6 +110,11 @@ func (d *decodedSize) add(body []byte, kind protoreflect.MessageDescriptor, dept
 		}
 	}
 	return nil
+}
+
+// isRowArray reports whether the messages within one of some kind are those that an Array field has for each row.
+func isRowArray(kind protoreflect.MessageDescriptor) bool {
+	return kind.Name() == "ArrayArray" || kind.Name() == "ScalarField"
 }
 
 func isText(field protoreflect.FieldDescriptor) bool {

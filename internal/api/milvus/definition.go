@@ -16,6 +16,7 @@ var fieldTypes = map[schemapb.DataType]schema.Type{
 	schemapb.DataType_Bool: schema.Bool, schemapb.DataType_Int8: schema.Int8, schemapb.DataType_Int16: schema.Int16,
 	schemapb.DataType_Int32: schema.Int32, schemapb.DataType_Int64: schema.Int64, schemapb.DataType_Float: schema.Float,
 	schemapb.DataType_Double: schema.Double, schemapb.DataType_VarChar: schema.String, schemapb.DataType_JSON: schema.JSON,
+	schemapb.DataType_Array: schema.Array, schemapb.DataType_Timestamptz: schema.Timestamp, schemapb.DataType_Geometry: schema.Geometry,
 }
 
 // define turns a client's schema into ours, and puts the client's in the form in
@@ -59,27 +60,33 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 	if err := checkField(f); err != nil {
 		return err
 	}
-	if f.DataType == schemapb.DataType_FloatVector && !f.IsPrimaryKey {
+	if precision, isVector := vectorTypes[f.DataType]; isVector && !f.IsPrimaryKey {
 		if s.Vector != "" {
 			return unsupported("a second vector field (%.80q)", f.Name)
 		}
 		if f.Nullable || f.DefaultValue.GetData() != nil {
 			return unsupported("a vector field that is nullable or has a default")
 		}
-		s.VectorID, s.Vector, s.Dim = schema.FieldID(f.FieldID), f.Name, typeParam(f, "dim")
+		s.VectorID, s.Vector, s.Dim, s.Precision = schema.FieldID(f.FieldID), f.Name, typeParam(f, "dim"), precision
 		return nil
 	}
 	field := schema.Field{ID: schema.FieldID(f.FieldID), Name: f.Name, Type: fieldTypes[f.DataType], Nullable: f.Nullable}
-	if field.Type == schema.String {
+	if field.Type == schema.Array {
+		field.Element, field.MaxCapacity = fieldTypes[f.ElementType], typeParam(f, "max_capacity")
+	}
+	if field.Type == schema.String || field.Element == schema.String {
 		field.MaxLength = typeParam(f, "max_length")
 	}
-	fallback, err := defaultOf(f, field)
+	fallback, err := defaultOf(f, field, s)
 	switch {
 	case field.Type == 0:
 		return unsupported("the type %v of field %.80q", f.DataType, f.Name)
 	case err != nil:
 		return err
 	case !f.IsPrimaryKey:
+		if !fallback.Null() && field.Type == schema.Timestamp { // With its offset, it outlasts a change of timezone.
+			f.DefaultValue = defaultField(shown(fallback, field.Type, s), field.Type)
+		}
 		s.Attrs = append(s.Attrs, field)
 	case s.Key.Type != 0 || !fallback.Null():
 		return invalid("there must be one primary key, with no default value")
@@ -103,7 +110,7 @@ func checkField(f *schemapb.FieldSchema) error {
 	if err := checkKnown(f); err != nil {
 		return err
 	}
-	return checkOptions("field parameter", f.TypeParams, "dim", "max_length")
+	return checkOptions("field parameter", f.TypeParams, "dim", "max_length", "max_capacity")
 }
 
 // checkOptions refuses any option that is turned on and is not among those given.
@@ -131,7 +138,7 @@ func typeParam(f *schemapb.FieldSchema, key string) int {
 }
 
 // defaultOf returns the value that stands in where a row has none, or null.
-func defaultOf(f *schemapb.FieldSchema, field schema.Field) (schema.Value, error) {
+func defaultOf(f *schemapb.FieldSchema, field schema.Field, s *schema.Schema) (schema.Value, error) {
 	var v schema.Value
 	switch data := f.DefaultValue.GetData().(type) {
 	case nil:
@@ -150,8 +157,15 @@ func defaultOf(f *schemapb.FieldSchema, field schema.Field) (schema.Value, error
 		v = stringValue(data.StringData)
 	case *schemapb.ValueField_BytesData:
 		v = jsonValue(data.BytesData)
+	case *schemapb.ValueField_TimestamptzData:
+		v = intValue(data.TimestamptzData)
 	}
-	if v.Type != field.Type.ValueType() {
+	v, err := stored(v, field.Type, s)
+	if err != nil {
+		return v, invalid("the default value of field %.80q: %v", f.Name, err)
+	}
+	_, isInteger := f.DefaultValue.GetData().(*schemapb.ValueField_LongData) // whose unit would be a guess
+	if v.Type != field.Type.ValueType() || isInteger && field.Type == schema.Timestamp {
 		return v, invalid("the default value of field %.80q is not of type %v", f.Name, field.Type)
 	}
 	if err := field.CheckNew(v); err != nil {

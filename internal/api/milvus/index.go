@@ -23,7 +23,7 @@ import (
 // The types of index that change only how fast, or how nearly, a query is answered.
 var (
 	vectorIndexes = strings.Fields("AUTOINDEX FLAT HNSW HNSW_SQ HNSW_PQ HNSW_PRQ IVF_FLAT IVF_SQ8 IVF_PQ IVF_RABITQ SCANN DISKANN")
-	scalarIndexes = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID")
+	scalarIndexes = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID RTREE")
 )
 
 func parseMetric(name string) (vector.Metric, error) {

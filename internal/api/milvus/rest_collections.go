@@ -5,6 +5,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 )
 
 func (s *server) restDrop(ctx context.Context, r inCollection) (restReply, error) {
@@ -66,7 +67,10 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 			"params": convert(f.TypeParams, pairRecord),
 		}
 		if placed := c.fields[i]; !placed.fallback.Null() {
-			fields[i]["defaultValue"] = spellerOf(ctx).spell(placed.fallback, placed.Type)
+			fields[i]["defaultValue"] = spellerOf(ctx).spell(shown(placed.fallback, placed.Type, &c.Schema), placed.Type)
+		}
+		if f.DataType == schemapb.DataType_Array {
+			fields[i]["elementType"] = f.ElementType.String()
 		}
 	}
 	return restReply{Data: record{

@@ -42,7 +42,7 @@ type restSchema struct {
 }
 
 type restField struct {
-	FieldName, DataType, Description                     string
+	FieldName, DataType, ElementDataType, Description    string
 	IsPrimary, IsPartitionKey, IsClusteringKey, Nullable bool
 	DefaultValue                                         json.RawMessage
 	ElementTypeParams                                    object
@@ -111,7 +111,7 @@ func (f restField) translate() (*schemapb.FieldSchema, error) {
 	declared := &schemapb.FieldSchema{
 		Name: f.FieldName, Description: f.Description, DataType: schemapb.DataType(schemapb.DataType_value[f.DataType]),
 		IsPrimaryKey: f.IsPrimary, IsPartitionKey: f.IsPartitionKey, IsClusteringKey: f.IsClusteringKey,
-		Nullable: f.Nullable, TypeParams: f.ElementTypeParams.pairs(),
+		ElementType: schemapb.DataType(schemapb.DataType_value[f.ElementDataType]), Nullable: f.Nullable, TypeParams: f.ElementTypeParams.pairs(),
 	}
 	if declared.DataType == schemapb.DataType_None {
 		return nil, invalid("field %.80q has the dataType %.40q, and there is no such type", f.FieldName, f.DataType)
@@ -120,6 +120,9 @@ func (f restField) translate() (*schemapb.FieldSchema, error) {
 		return declared, nil
 	}
 	kind := fieldTypes[declared.DataType]
+	if kind == schema.Array {
+		return nil, unsupported("a default value for an array (field %.80q)", f.FieldName)
+	}
 	v, err := parseValue(f.DefaultValue, schema.Field{Name: f.FieldName, Type: kind})
 	declared.DefaultValue = defaultField(v, kind)
 	return declared, err
@@ -138,7 +141,7 @@ func defaultField(v schema.Value, t schema.Type) *schemapb.ValueField {
 		return &schemapb.ValueField{Data: &schemapb.ValueField_FloatData{FloatData: float32(v.Float)}}
 	case schema.Double:
 		return &schemapb.ValueField{Data: &schemapb.ValueField_DoubleData{DoubleData: v.Float}}
-	case schema.String:
+	case schema.String, schema.Timestamp, schema.Geometry:
 		return &schemapb.ValueField{Data: &schemapb.ValueField_StringData{StringData: string(v.Bytes)}}
 	}
 	return &schemapb.ValueField{Data: &schemapb.ValueField_BytesData{BytesData: v.Bytes}}

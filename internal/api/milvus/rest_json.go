@@ -135,10 +135,58 @@ func parseVector(text json.RawMessage) (floats []float32, err error) {
 	return floats, nil
 }
 
+// parseRowVector reads a row's vector. One of a narrow type may also be its bytes, in base64.
+func parseRowVector(text json.RawMessage, p schema.Precision) ([]float32, error) {
+	if packed, ok := parseBytes(text); ok && p != schema.Float32Vector && len(packed)%p.Size() == 0 {
+		floats := make([]float32, len(packed)/p.Size())
+		p.Unpack(floats, packed)
+		return floats, nil
+	}
+	floats, err := parseVector(text)
+	if err != nil {
+		return nil, err
+	}
+	return floats, p.Round(floats)
+}
+
+func parseBytes(text json.RawMessage) (packed []byte, ok bool) {
+	ok = text[0] == '"' && len(text) <= maxVectorText && json.Unmarshal(text, &packed) == nil
+	return packed, ok
+}
+
+// spellVector gives 16-bit floats in base64, as Milvus does.
+func spellVector(floats []float32, p schema.Precision) any {
+	if p.Size() == 2 {
+		return p.Pack(nil, floats)
+	}
+	return floats
+}
+
+func parseArray(text json.RawMessage, f schema.Field) (schema.Value, error) {
+	var items list[json.RawMessage]
+	if err := items.UnmarshalJSON(text); err != nil {
+		return schema.Value{}, invalid("field %.80q has type Array: %v", f.Name, err)
+	}
+	elements := make([]schema.Value, len(items))
+	for i, item := range items {
+		var err error
+		if elements[i], err = parseValue(item, f.ElementField()); err != nil {
+			return schema.Value{}, invalid("element %d: %v", i, err)
+		}
+	}
+	return schema.ArrayValue(elements), nil
+}
+
 // parseValue reads a value for a scalar field. An integer may come in quotes, for
 // the sake of languages whose numbers are all floats.
 func parseValue(text json.RawMessage, f schema.Field) (v schema.Value, err error) {
-	switch v.Type = f.Type.ValueType(); v.Type {
+	v.Type = f.Type.ValueType()
+	if f.Type == schema.Timestamp || f.Type == schema.Geometry {
+		v.Type = schema.String // See stored.
+	}
+	switch v.Type {
+	case schema.Array:
+		return parseArray(text, f)
 	case schema.Bool:
 		var b bool
 		err = json.Unmarshal(text, &b)
@@ -245,7 +293,7 @@ func (s speller) spell(v schema.Value, t schema.Type) any {
 		return v.Int != 0
 	case schema.Float, schema.Double:
 		return spellFloat(v.Float, t)
-	case schema.String:
+	case schema.String, schema.Timestamp, schema.Geometry:
 		return string(v.Bytes)
 	case schema.JSON:
 		return json.RawMessage(v.Bytes)

@@ -34,9 +34,9 @@ func (c *collection) columnsOf(rows []json.RawMessage) ([]*schemapb.FieldData, e
 	for j, b := range builders {
 		f := &c.fields[j]
 		if data[j] = (&schemapb.FieldData{FieldName: f.Name, Type: f.dataType, ValidData: b.valid}); f == c.vector {
-			data[j].Field = &schemapb.FieldData_Vectors{Vectors: vectorColumn(c.Schema.Dim, b.floats)}
+			data[j].Field = &schemapb.FieldData_Vectors{Vectors: packedColumn(c.Schema.Dim, b.floats, c.Schema.Precision)}
 		} else {
-			data[j].Field = &schemapb.FieldData_Scalars{Scalars: columnOf(b.values, f.Type)}
+			data[j].Field = &schemapb.FieldData_Scalars{Scalars: fieldColumn(b.values, &f.Field)}
 		}
 	}
 	return data, nil
@@ -63,7 +63,7 @@ func (b *columnBuilder) take(c *collection, f *field, row object) error {
 		b.values = append(b.values, v)
 		return err
 	}
-	floats, err := parseVector(text)
+	floats, err := parseRowVector(text, c.Schema.Precision)
 	if b.floats = append(b.floats, floats...); err == nil && len(floats) != c.Schema.Dim {
 		return invalid("field %q has dimension %d, but was given dimension %d", f.Name, c.Schema.Dim, len(floats))
 	}
@@ -147,9 +147,11 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 func (t table) filler(column *schemapb.FieldData) func(row record, i int) {
 	name, kind := column.FieldName, fieldTypes[column.Type]
 	if vectors := column.GetVectors(); vectors != nil {
-		floats, dim := vectors.GetFloatVector().Data, int(vectors.Dim)
-		return func(row record, i int) { row[name] = floats[i*dim : (i+1)*dim] }
+		precision := vectorTypes[column.Type]
+		floats, dim := floatsOf(vectors, precision), int(vectors.Dim)
+		return func(row record, i int) { row[name] = spellVector(floats[i*dim:(i+1)*dim], precision) }
 	}
+	element := fieldTypes[column.GetScalars().GetArrayData().GetElementType()]
 	_, value := valuesOf(column.GetScalars(), kind)
 	return func(row record, i int) {
 		switch {
@@ -157,10 +159,14 @@ func (t table) filler(column *schemapb.FieldData) func(row record, i int) {
 			var members map[string]json.RawMessage
 			json.Unmarshal(value(i).Bytes, &members) // checked when it was written
 			for name, member := range members {
-				row[name] = member
+				if _, declared := row[name]; !declared { // A field that was added hides an older member of its name.
+					row[name] = member
+				}
 			}
 		case len(column.ValidData) > 0 && !column.ValidData[i]:
 			row[name] = nil
+		case kind == schema.Array:
+			row[name] = convert(slices.Collect(value(i).Elements()), func(v schema.Value) any { return t.spell(v, element) })
 		default:
 			row[name] = t.spell(value(i), kind)
 		}

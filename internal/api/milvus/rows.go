@@ -21,6 +21,9 @@ const rowBytes = 96
 // are not in the request, and can make the rows far larger than it is.
 func (c *collection) reserveRows(ctx context.Context, n int) error {
 	each := rowBytes
+	if c.Schema.Precision != schema.Float32Vector {
+		each += 4 * c.Schema.Dim
+	}
 	for i := range c.fields {
 		each += len(c.fields[i].fallback.Bytes)
 	}
@@ -50,7 +53,7 @@ func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (rows s
 		case f == c.key:
 			rows.Keys, err = c.keys(given[i], n, keyed)
 		default:
-			attrs = append(attrs, column{field: f})
+			attrs = append(attrs, column{field: f, schema: &c.Schema})
 			err = attrs[len(attrs)-1].open(given[i], n)
 		}
 		if err != nil {
@@ -152,6 +155,7 @@ func (c *collection) dynamicValue(v schema.Value, row int) (schema.Value, error)
 // column reads one scalar field of a request, row by row.
 type column struct {
 	*field
+	schema *schema.Schema         // for its timezone
 	value  func(int) schema.Value // nil if the field was left out
 	valid  []bool                 // empty if every row has a value
 	padded bool                   // rows without a value take a place too
@@ -194,7 +198,11 @@ func (c *column) next(row int) (schema.Value, error) {
 	if c.dynamic() && (len(v.Bytes) == 0 || string(v.Bytes) == "{}") {
 		return schema.Value{}, nil
 	}
-	if err := c.CheckNew(v); err != nil {
+	v, err := stored(v, c.Type, c.schema)
+	if err == nil {
+		err = c.CheckNew(v)
+	}
+	if err != nil {
 		return v, invalid("field %q, row %d: %v", c.Name, row, err)
 	}
 	return v, nil

@@ -103,7 +103,7 @@ var mistakes = map[string]string{
 	"colour": "not a condition", `id == "1"`: "cannot compare", `title in [1]`: "cannot compare", "id like 'a'": "cannot compare",
 	`title == "a`: "closing quote", `title == "\q"`: "escape", "id == 9223372036854775808": "64-bit", "id % 0 == 1": "zero",
 	"vector == 1": "vector field", "id in {x}": "{x}", "id in {colour}": "list", "title + 1 > 0": "arithmetic",
-	"text_match(title, 'a')": "text_match", "info == [1]": "list", "title[0] == 1": "JSON", "id in [views]": "constant",
+	"text_match(title, 'a')": "text_match", "views == [1]": "cannot compare", "title[0] == 1": "JSON", "id in [views]": "constant",
 	"views == null": "is null", "json_contains(title, 1)": "JSON field", "id == 1 and 2": "not a condition", "id == 1e999": "finite",
 	"sold == (0 < id < 2) == sold": "chain",
 	strings.Repeat("(", 1e5):       "nested", strings.Repeat("not ", 1e5): "nested", strings.Repeat("-", 1e5): "nested",

@@ -59,6 +59,9 @@ func checkLimits(g geom.Geometry, size int) error {
 	if size > MaxBytes {
 		return fmt.Errorf("the geometry takes %d bytes, over the limit of %d", size, MaxBytes)
 	}
+	if len(g.AppendWKT(nil)) > maxText { // Backups hold this text, in which 1e300 has all its digits.
+		return fmt.Errorf("the geometry's text is over %d bytes once its numbers are written in full", maxText)
+	}
 	if g.CoordinatesType() != geom.DimXY {
 		return errors.New("a geometry must have two coordinates, with no Z or M")
 	}

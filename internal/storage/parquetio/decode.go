@@ -2,6 +2,7 @@ package parquetio
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 type decoder struct {
 	schema     *schema.Schema
 	columns    []column
+	exported   bool
 	checkValue func(*schema.Field, schema.Value) error
 
 	// The row in hand.
@@ -35,19 +37,20 @@ type column struct {
 	ignored  bool
 	field    *schema.Field // nil for the vector, and for an extra
 	into     *schema.Value
+	leaf     parquet.LeafColumn
 }
 
 // newDecoder matches a file's columns to fields. The rows of an exported file have been accepted
 // before, perhaps by an earlier version, so they are not held to the rules for new values.
 func newDecoder(file *parquet.Schema, s *schema.Schema, exported bool) (*decoder, error) {
-	d := &decoder{schema: s, attrs: make([]schema.Value, len(s.Attrs)), extras: map[string]any{}, checkValue: (*schema.Field).CheckNew}
+	d := &decoder{schema: s, exported: exported, attrs: make([]schema.Value, len(s.Attrs)), extras: map[string]any{}, checkValue: (*schema.Field).CheckNew}
 	if exported {
 		d.checkValue = (*schema.Field).Check
 	}
 	for _, path := range file.Columns() {
 		leaf, _ := file.Lookup(path...)
 		kind := leaf.Node.Type().String()
-		c := column{name: path[0], unsigned: strings.HasPrefix(kind, "INT(") && strings.HasSuffix(kind, "false)"), isJSON: kind == "JSON"}
+		c := column{name: path[0], leaf: leaf, unsigned: strings.HasPrefix(kind, "INT(") && strings.HasSuffix(kind, "false)"), isJSON: kind == "JSON"}
 		repeated := slices.ContainsFunc(d.columns, func(other column) bool { return other.name == c.name })
 		switch attr := s.Attr(c.name); {
 		case attr < 0 && c.name != s.Key.Name && c.name != s.Vector && pandasIndex.MatchString(c.name):
@@ -55,8 +58,15 @@ func newDecoder(file *parquet.Schema, s *schema.Schema, exported bool) (*decoder
 		case c.name == s.Vector && (repeated || leaf.MaxRepetitionLevel > 1):
 			return nil, fmt.Errorf("column %q must be one list of floats", c.name)
 		case c.name == s.Vector:
+		case attr >= 0 && s.Attrs[attr].Type == schema.Array:
+			if repeated || leaf.MaxRepetitionLevel != 1 {
+				return nil, fmt.Errorf("column %q must be one list of %v", c.name, s.Attrs[attr].Element)
+			}
+			c.field, c.into = &s.Attrs[attr], &d.attrs[attr]
+		case attr < 0 && exported && (&schema.Field{Name: c.name}).Hidden():
+			c.ignored = true // The collection has no partitions, or no time to live.
 		case len(path) > 1 || leaf.MaxRepetitionLevel > 0 || strings.HasPrefix(kind, "DECIMAL"):
-			return nil, fmt.Errorf("column %q is a list, a group or a decimal, which no field can hold; make it JSON text or a double", c.name)
+			return nil, fmt.Errorf("column %q is a list, a group or a decimal, which its field cannot hold; make it JSON text or a double, or the field an Array", c.name)
 		case repeated || !utf8.ValidString(c.name):
 			return nil, fmt.Errorf("column name %q is given twice, or is not UTF-8", c.name)
 		case c.name == s.Key.Name:
@@ -105,6 +115,9 @@ func keepsMeaning(kind string, field *schema.Field) bool {
 		// Some writers do not mark their text. Only a declared field says that this is text.
 		return field != nil
 	case "DATE", "TIME", "TIMESTAMP":
+		if field != nil && field.Type == schema.Timestamp {
+			return name == "TIMESTAMP"
+		}
 		// Only a declared integer field says that a count of the file's unit is wanted.
 		return field != nil && field.Type.IsInteger()
 	}
@@ -138,8 +151,10 @@ func (d *decoder) take(c *column, v parquet.Value) (err error) {
 		d.vector = append(d.vector, float32(v.Double()))
 	case isVector:
 		return errors.New("a vector must be a list of floats, with no nulls")
+	case c.field != nil && c.field.Type == schema.Array:
+		return c.takeElement(v)
 	case c.field != nil:
-		*c.into, err = convert(c.plain(v), c.field.Type)
+		*c.into, err = d.scalar(c, v)
 	case !v.IsNull():
 		d.extras[c.name], err = c.extra(v)
 	}
@@ -216,7 +231,7 @@ func (d *decoder) check() error {
 	if len(d.vector) != s.Dim {
 		return fmt.Errorf("field %q has dimension %d, but was given %d floats", s.Vector, s.Dim, len(d.vector))
 	}
-	if err := schema.CheckVector(d.vector); err != nil {
+	if err := cmp.Or(s.Precision.Round(d.vector), schema.CheckVector(d.vector)); err != nil {
 		return fmt.Errorf("field %q: %w", s.Vector, err)
 	}
 	if err := s.Key.Check(d.key); err != nil {
@@ -242,7 +257,9 @@ func (d *decoder) gather(dynamic *schema.Value) (err error) {
 		return errors.New("they must be a JSON object")
 	}
 	for name := range members {
-		if name == d.schema.Key.Name || name == d.schema.Vector || d.schema.Attr(name) >= 0 {
+		// A field that was added follows the dynamic one, in which older rows may have a member of its name.
+		attr := d.schema.Attr(name)
+		if name == d.schema.Key.Name || name == d.schema.Vector || attr >= 0 && !(d.exported && attr > d.schema.DynamicAttr()) {
 			return fmt.Errorf("one has the name of field %q", name)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -28,6 +29,8 @@ var nodes = map[schema.Type]parquet.Node{
 	schema.Int8: parquet.Int(8), schema.Int16: parquet.Int(16), schema.Int32: parquet.Int(32), schema.Int64: parquet.Int(64),
 	schema.Float: parquet.Leaf(parquet.FloatType), schema.Double: parquet.Leaf(parquet.DoubleType),
 	schema.String: parquet.String(), schema.JSON: parquet.JSON(),
+	schema.Timestamp: parquet.Timestamp(parquet.Microsecond),
+	schema.Geometry:  parquet.String(), // in WKT, as Milvus imports it
 }
 
 // Writer writes one file, with a column for each of a collection's fields.
@@ -40,8 +43,11 @@ type Writer struct {
 func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
 	s := &def.Schema
 	group := parquet.Group{s.Vector: parquet.List(nodes[schema.Float])}
+	if s.Precision != schema.Float32Vector { // Every reader knows floats, and their unused bits compress away.
+		group[s.Vector] = parquet.List(parquet.Compressed(nodes[schema.Float], &parquet.Zstd))
+	}
 	for _, f := range append([]schema.Field{s.Key}, s.Attrs...) {
-		node := parquet.Compressed(nodes[f.Type], &parquet.Zstd)
+		node := nodeOf(&f)
 		if group[f.Name] = node; f.Nullable {
 			group[f.Name] = parquet.Optional(node)
 		}
@@ -49,6 +55,13 @@ func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
 	text, err := json.Marshal(def)
 	return &Writer{schema: s, file: parquet.NewGenericWriter[any](out, parquet.NewSchema(def.Name, group),
 		parquet.KeyValueMetadata(versionKey, version), parquet.KeyValueMetadata(collectionKey, string(text)))}, err
+}
+
+func nodeOf(f *schema.Field) parquet.Node {
+	if f.Type == schema.Array {
+		return parquet.List(parquet.Compressed(nodes[f.Element], &parquet.Zstd))
+	}
+	return parquet.Compressed(nodes[f.Type], &parquet.Zstd)
 }
 
 // Write adds the rows as one row group.
@@ -69,6 +82,7 @@ func (w *Writer) Write(rows *schema.Rows) error {
 
 func (w *Writer) appendField(values parquet.Row, column int, f parquet.Field, row schema.Row) parquet.Row {
 	v := schema.Value{Type: w.schema.Key.Type, Int: row.Key.Int, Bytes: []byte(row.Key.Str)}
+	field := &w.schema.Key
 	switch f.Name() {
 	case w.schema.Vector:
 		values = slices.Grow(values, len(row.Vector))
@@ -78,13 +92,33 @@ func (w *Writer) appendField(values parquet.Row, column int, f parquet.Field, ro
 		return values
 	case w.schema.Key.Name:
 	default:
-		v = schema.Attr(row.Attrs, w.schema.Attr(f.Name()))
+		attr := w.schema.Attr(f.Name())
+		field = &w.schema.Attrs[attr]
+		v = field.Filled(schema.Attr(row.Attrs, attr))
 	}
 	depth := 0
 	if f.Optional() && !v.Null() {
 		depth = 1
 	}
+	if field.Type == schema.Array {
+		return appendArray(values, column, depth, v, nodes[field.Element].Type().Kind())
+	}
+	if v.Type == schema.Geometry {
+		v.Bytes = geo.Format(v.Bytes)
+	}
 	return append(values, valueOf(v, f.Type().Kind()).Level(0, depth, column))
+}
+
+// appendArray appends a list. A null or an empty one is a single null, at the definition level of the list itself.
+func appendArray(values parquet.Row, column, depth int, array schema.Value, kind parquet.Kind) parquet.Row {
+	repetition := 0
+	for element := range array.Elements() {
+		values, repetition = append(values, valueOf(element, kind).Level(repetition, depth+1, column)), 1
+	}
+	if repetition == 0 {
+		return append(values, parquet.NullValue().Level(0, depth, column))
+	}
+	return values
 }
 
 func valueOf(v schema.Value, kind parquet.Kind) parquet.Value {
