@@ -69,6 +69,7 @@ type Attempt struct {
 	Takedown  bool
 	Condition Condition
 	Write     schema.Write
+	Edit      *Edit // nil unless the write is a partial update
 	// Bans become those of the growing.Change, less any whose keys the Condition skips.
 	Bans    []ban.Record
 	BanMode BanMode
@@ -76,8 +77,10 @@ type Attempt struct {
 	Encoded []byte
 }
 
-// Size returns roughly how many bytes the attempt's write, condition and bans take when encoded.
-func (a *Attempt) Size() int { return a.Write.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans) }
+// Size returns roughly how many bytes the attempt's write, edit, condition and bans take when encoded.
+func (a *Attempt) Size() int {
+	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans)
+}
 
 // Encode implements codec.Encoder.
 func (m *Request) Encode(w *codec.Writer) {
@@ -103,6 +106,7 @@ func (m *Request) Encode(w *codec.Writer) {
 		a.Condition.Encode(w)
 		ban.Encode(w, a.Bans)
 		w.Byte(byte(a.BanMode))
+		a.Edit.Encode(w)
 		a.Write.Encode(w)
 	}
 }
@@ -124,6 +128,7 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Guard.Decode(r)
 		a.Condition.Decode(r)
 		a.Bans, a.BanMode = ban.Decode(r), BanMode(r.Byte())
+		a.Edit = DecodeEdit(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
 }
@@ -177,7 +182,7 @@ type Outcome struct {
 	Number  uint64
 	Verdict Verdict
 	Time    hlc.Timestamp // of the write, if it is Applied
-	Skipped []schema.Key  // the keys that an Applied write left alone, because of its Condition or BanMode, or those that are Banned
+	Skipped []schema.Key  // the keys that an Applied write left alone, because of its Condition, Edit or BanMode, or those that caused a refusal
 }
 
 // Verdict is a kind of Outcome. All but Applied and InDoubt are refusals.
@@ -193,6 +198,9 @@ const (
 	DiskFull                   // no majority of the replicas has room for the insert
 	Banned                     // one of the rows has a banned key
 	LoadingBans                // the leader does not yet know which keys are banned
+	Stale                      // the leader cannot look back to an Edit's snapshot, or too many of its rows have changed since
+	RowsMissing                // some keys of an Edit have no rows, and it must not skip them
+	Overflow                   // an Edit would take a value past its limit
 	Expired                    // Expiry has passed, or is too far ahead to remember
 	Superseded                 // the write could undo or repeat a later one: see Guard
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may

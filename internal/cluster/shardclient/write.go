@@ -45,6 +45,8 @@ type Write struct {
 	Age, ResentAge, SentAge time.Duration
 	// Condition, if it is set, leaves out the keys that do not meet it. See Call.Skipped.
 	Condition protocol.Condition
+	// Edits is nil, or has an element for each shard, which is nil if the shard has no part. See NewEdit.
+	Edits []*protocol.Edit
 	// Bans is nil, or has the bans and lifts of each shard. A part that has any is acknowledged as a delete is.
 	Bans    [][]ban.Record
 	BanMode protocol.BanMode
@@ -101,6 +103,7 @@ type Call struct {
 	time      hlc.Timestamp // the highest that any part was given
 	skipped   []schema.Key
 	banned    []schema.Key // the keys for which shards have refused their parts
+	stale     []int        // see StaleError
 	err       error        // why the first part to fail did
 	done      func(hlc.Timestamp, error)
 }
@@ -132,7 +135,7 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 		if w.Bans != nil {
 			bans = w.Bans[i]
 		}
-		if takedown := w.Confirm || len(write.Deletes)+len(bans) > 0; takedown || write.Rows.Len() > 0 {
+		if takedown := w.Confirm || len(write.Deletes)+len(bans) > 0; takedown || write.Rows.Len() > 0 || w.editOf(i) != nil {
 			if c.dryRun && !takedown {
 				write = schema.Write{Deletes: write.Rows.Keys}
 			}
@@ -141,6 +144,8 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 			})
 			p := &c.parts[len(c.parts)-1]
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
+			p.Edit = w.editOf(i)
+			p.size += p.Edit.Size()
 		}
 	}
 	switch c.open = len(c.parts); {
@@ -177,7 +182,7 @@ func (c *Call) start(now time.Duration) bool {
 	}
 	for i := range c.parts {
 		switch p := &c.parts[i]; {
-		case p.Write.Rows.Len() == 0:
+		case p.Write.Rows.Len() == 0 && p.Edit == nil:
 		case p.link.lost(now):
 			return false
 		case p.link.diskFull:
@@ -283,6 +288,8 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.end(p.link.errSuperseded(ErrTwins))
 	case protocol.Banned:
 		p.end(p.call.noteBanned(outcome.Skipped))
+	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
+		p.settleEdit(outcome)
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:
@@ -308,7 +315,7 @@ func (p *part) end(err error) {
 		return
 	}
 	p.leaveWindow()
-	p.ended, p.Write, p.Bans = true, schema.Write{}, nil
+	p.ended, p.Write, p.Bans, p.Edit = true, schema.Write{}, nil, nil
 	delete(p.link.parts, p.Number)
 	c := p.call
 	if c.err == nil || errors.Is(err, ErrBanned) || c.dryRun && errors.Is(err, ErrSuperseded) && c.banned == nil {
@@ -317,13 +324,18 @@ func (p *part) end(err error) {
 	switch c.open--; {
 	case c.open > 0:
 	case c.err == nil:
-		c.done(c.time, nil)
+		c.done(c.time, c.errStale())
 	case !c.dryRun && slices.ContainsFunc(c.parts, func(p part) bool { return p.doubts > 0 }),
 		c.banned != nil && c.time != 0: // A check of bans has found that some shard applied an earlier attempt.
-		c.done(0, failure.Unknown.Errorf("some or all of the write may apply: %w", cause{c.err}))
+		c.done(0, PartlyApplied(c.err))
 	default:
 		c.done(0, c.err)
 	}
+}
+
+// PartlyApplied returns the error of a write that failed with err, and some of which may apply all the same.
+func PartlyApplied(err error) error {
+	return failure.Unknown.Errorf("some or all of the write may apply: %w", cause{err})
 }
 
 // cause hides the code of the error behind an unknown outcome, which would otherwise match

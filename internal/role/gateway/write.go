@@ -52,10 +52,8 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	defer c.RecoverPanic("a write", &err)
 	failpoint.Panic("gateway/write", c.Def().Name)
 	if !m.Restore && c.Def().Metric != vector.Cosine { // A backup's rows were accepted once, and must not be lost.
-		for i := range m.Rows.Len() {
-			if err := schema.CheckMagnitude(m.Rows.Row(i).Vector); err != nil {
-				return 0, nil, failure.Invalid.Errorf("row %d: %w", i, err)
-			}
+		if err := checkMagnitudes(&m.Rows); err != nil {
+			return 0, nil, err
 		}
 	}
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
@@ -68,7 +66,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	if m.Retry.CheckFirst && spansShards(parts) {
-		err = dryRun(ctx, c, parts, m.Retry)
+		err = dryRun(ctx, c, parts, m.Retry, protocol.RefuseBanned)
 		if err != nil {
 			return 0, nil, g.Explain(id, err)
 		}
@@ -82,17 +80,33 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	return at, skipped, g.Explain(id, err)
 }
 
+func checkMagnitudes(rows *schema.Rows) error {
+	for i := range rows.Len() {
+		if err := schema.CheckMagnitude(rows.Row(i).Vector); err != nil {
+			return failure.Invalid.Errorf("row %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// keysByShard returns the parts of a dry run that inserts some keys.
+func keysByShard(keys []schema.Key, shards int) []schema.Write {
+	parts := make([]schema.Write, shards)
+	for _, key := range keys {
+		rows := &parts[key.Shard(shards)].Rows
+		rows.Keys = append(rows.Keys, key)
+		rows.Attrs = append(rows.Attrs, nil)
+	}
+	return parts
+}
+
 // CheckInsert returns the error that the guard would give an insert of some keys, and writes nothing.
 func (g *Gateway) CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error {
 	c, err := g.Writable(ctx, id)
 	if err != nil {
 		return err
 	}
-	parts := make([]schema.Write, len(c.Def().Shards))
-	for _, key := range keys {
-		rows := &parts[key.Shard(len(parts))].Rows
-		rows.Keys = append(rows.Keys, key)
-	}
+	parts := keysByShard(keys, len(c.Def().Shards))
 	retry.DryRun, retry.Restored = true, c.Def().RestoredFromElsewhere(g.Net.Cluster())
 	_, _, err = c.Logs.Write(ctx, shardclient.Write{Parts: parts, Retry: retry})
 	return g.Explain(id, err)
@@ -122,11 +136,11 @@ const dryRunTimeout = 200 * time.Millisecond
 
 // dryRun returns an error if some shard says that its part would be superseded. Nothing depends
 // on a shard that does not answer, since each checks its part again when it comes to apply it.
-func dryRun(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry) error {
+func dryRun(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry, bans protocol.BanMode) error {
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
 	retry.DryRun = true
-	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry})
+	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry, BanMode: bans})
 	if errors.Is(err, shardclient.ErrSuperseded) {
 		return err
 	}

@@ -44,6 +44,12 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			t := e.time.Next(wall)
 			late.past, late.needs = s.past, needs{}
 			outcome.Verdict, outcome.Skipped = l.judgeWithBans(s.Attempt, p, t, overfull, &late)
+			var edit rebasedEdit
+			if outcome.Verdict == protocol.Applied && s.Edit != nil {
+				edit, outcome.Verdict = late.rebaseEdit(s.Edit, p)
+				outcome.Skipped = edit.skipped
+				checked += edit.work
+			}
 			if outcome.Verdict != protocol.Applied && late.needs.any && l.startLookup(s, late.needs) {
 				continue
 			}
@@ -67,7 +73,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				if len(owed) > 0 && isAhead(s.Guard.Stated, t) {
 					w.sent = s.Guard.Stated
 				}
-				if condition.FromClient {
+				if s.Edit != nil {
+					w.Write, w.skipped, w.amendment = edit.applyTo(s.Write), edit.skipped, new(edit.amendment)
+				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {
 					checked += l.applyCondition(&w, &condition, e)
@@ -82,7 +90,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				// The entry reaches t only with the write in it, since indexPending takes all that it has up to its time as read.
 				e.time, e.writes, outcome.Skipped = t, append(e.writes, w), w.skipped
 			}
-		} else if s.Condition.Set() || s.BanMode != protocol.RefuseBanned {
+		} else if s.Condition.Set() || s.Edit != nil || s.BanMode != protocol.RefuseBanned {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
@@ -110,7 +118,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if l.expired(a, t) {
 		return protocol.Expired
 	}
-	if overfull && a.Write.Rows.Len() > 0 || !l.roomForDeletes(a) || !l.canRemember(a, t) {
+	if overfull && (a.Write.Rows.Len() > 0 || a.Edit != nil) || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}
 	if isFilterStep(a) || !late.supersedes(a, t) {

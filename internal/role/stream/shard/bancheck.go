@@ -34,10 +34,7 @@ func (l *leader) mayHaveBans() bool { return l.bans.incomplete || len(l.bansBefo
 
 // judgeBans says whether the bans allow an attempt as the next write of p. If not, it returns some of its banned keys.
 func (l *leader) judgeBans(a *protocol.Attempt, p *proposal) (_ protocol.Verdict, banned []schema.Key) {
-	inserted := a.Write.Rows.Keys
-	if a.Guard.DryRun && !a.Takedown {
-		inserted = a.Write.Deletes
-	}
+	inserted := a.InsertedKeys()
 	onlyDeletesBanned := a.BanMode == protocol.DeleteBanned && len(a.Bans) == 0
 	if l.bans.incomplete && (len(inserted) > 0 || onlyDeletesBanned) {
 		return protocol.LoadingBans, nil

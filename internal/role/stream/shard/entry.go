@@ -34,7 +34,8 @@ const (
 
 // The extensions of a write. Replicas must agree, so any that changes what is applied is codec.Required.
 const (
-	writeBans = codec.Tag(2) | codec.Required
+	writeBans      = codec.Tag(2) | codec.Required
+	writeAmendment = codec.Tag(3) | codec.Required
 )
 
 // The extensions of a snapshot.
@@ -96,6 +97,8 @@ type write struct {
 	clientExpiry bool   // see protocol.Attempt
 	fingerprint  uint64 // see protocol.Guard, and twinBit
 	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
+	// amendment is set if the write is an edit. If that is staged, it takes the place of skipped in turning the chunks into the Change.
+	amendment *amendment
 }
 
 // follows reports whether the entry's times rise from t.
@@ -172,6 +175,9 @@ func (x *write) encode(w *codec.Writer) {
 	if len(x.Bans) > 0 {
 		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
 	}
+	if x.staged && x.amendment != nil {
+		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
+	}
 	w.EndExtensions()
 }
 
@@ -192,6 +198,9 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		switch tag {
 		case writeBans:
 			x.Bans = ban.Decode(r)
+		case writeAmendment:
+			x.amendment = new(amendment)
+			x.amendment.Decode(r)
 		default:
 			return false
 		}

@@ -24,15 +24,16 @@ type lateCheck struct {
 	flags    protocol.GuardFlags
 	takedown bool
 	autoIDs  bool
+	onlyOnce bool              // any repetition would do harm, even if its keys have not changed
 	past     *lastwrite.Answer // what the durable record says of it, or nil
 	needs    needs             // what else the record could have settled
 }
 
 // guardedKeys returns the keys whose past matters to an attempt.
 func guardedKeys(a *protocol.Attempt) (inserted, deleted []schema.Key) {
-	inserted, deleted = a.Write.Rows.Keys, a.Write.Deletes
+	inserted, deleted = a.InsertedKeys(), a.Write.Deletes
 	if a.Guard.DryRun && !a.Takedown {
-		inserted, deleted = deleted, nil
+		deleted = nil
 	}
 	if a.Guard.Unkeyed {
 		inserted = nil // Auto IDs have no past.
@@ -48,6 +49,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
 	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
+	c.onlyOnce = g.Unkeyed || a.Edit != nil && !a.Edit.Idempotent()
 	if g.Unique {
 		if _, found := c.find(appliedCalls, g.Fingerprint, 0); found || c.recorded(appliedCalls) != 0 {
 			return true
@@ -59,7 +61,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 		}
 	} else if g.ResentSince != 0 {
 		since := g.ResentSince
-		if g.AnyAge || g.Unkeyed {
+		if g.AnyAge || c.onlyOnce {
 			since = 0
 		}
 		if c.takenDown(inserted, since, g.ResentSince) || c.repeats(g, inserted, deleted, since, g.ResentSince) {
@@ -163,23 +165,23 @@ func (c *lateCheck) repeats(g *protocol.Guard, inserted, deleted []schema.Key, s
 		return false
 	}
 	if times, found := c.find(appliedCalls, g.Fingerprint, since); found {
-		return g.Unkeyed || c.changed(inserted, deleted, times.time)
+		return c.onlyOnce || c.changed(inserted, deleted, times.time)
 	}
 	unknown := c.unknown(appliedCalls, since, likely)
 	if applied := c.recorded(appliedCalls); applied > since {
-		return g.Unkeyed || c.changed(inserted, deleted, applied)
+		return c.onlyOnce || c.changed(inserted, deleted, applied)
 	}
 	if g.AnyAge && c.unread(appliedCalls) > since {
 		likely = since
 	}
-	return unknown && (g.Unkeyed || c.changed(inserted, deleted, likely) && !c.isFirstTakedown(deleted, likely)) || c.mayRepeatFromGap(deleted)
+	return unknown && (c.onlyOnce || c.changed(inserted, deleted, likely) && !c.isFirstTakedown(deleted, likely)) || c.mayRepeatFromGap(deleted)
 }
 
 // isRecordedRepeat is repeats for a call that is taken to be new unless an identical one is on record.
 func (c *lateCheck) isRecordedRepeat(g *protocol.Guard, inserted, deleted []schema.Key) bool {
 	remembered, _ := c.find(appliedCalls, g.Fingerprint, 0)
 	applied := max(remembered.time, c.recorded(appliedCalls))
-	return applied != 0 && (g.Unkeyed || c.changed(inserted, deleted, applied))
+	return applied != 0 && (c.onlyOnce || c.changed(inserted, deleted, applied))
 }
 
 // isFirstTakedown reports whether a takedown has a key with no delete on record, and every delete after likely is on record.
@@ -244,10 +246,7 @@ func (c *lateCheck) fingerprintOf(g *protocol.Guard) uint64 {
 
 // hasTwins reports whether the last write with an attempt's fingerprint had twinBit, and a key that it inserted has been deleted since.
 func (c *lateCheck) hasTwins(a *protocol.Attempt) bool {
-	inserted := a.Write.Rows.Keys
-	if a.Guard.DryRun && !a.Takedown {
-		inserted = a.Write.Deletes
-	}
+	inserted := a.InsertedKeys()
 	last, _ := c.find(appliedCalls, a.Guard.Fingerprint, 0)
 	twin, found := c.find(appliedCalls, a.Guard.Fingerprint|twinBit, 0)
 	return found && twin.time == last.time && c.anyDeleted(inserted, twin.time, 0)

@@ -36,7 +36,7 @@ type submission struct {
 	lookups int
 }
 
-func (s *submission) inserts() bool { return s.Write.Rows.Len() > 0 }
+func (s *submission) inserts() bool { return s.Write.Rows.Len() > 0 || s.Edit != nil }
 
 // queued counts the bytes of each kind in the leader's queue.
 type queued struct{ inserts, deletes, largeDeletes int }

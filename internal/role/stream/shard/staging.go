@@ -190,7 +190,11 @@ func (s *state) unstage(e *entry) error {
 		if err := codec.UnmarshalInPlace(unsafe.Slice(unsafe.StringData(encoded), len(encoded)), &w); err != nil {
 			return err
 		}
-		e.writes[i].Write = without(w, e.writes[i].skipped)
+		if amendment := e.writes[i].amendment; amendment != nil {
+			e.writes[i].Write = amendment.applyTo(w)
+		} else {
+			e.writes[i].Write = without(w, e.writes[i].skipped)
+		}
 	}
 	switch c := e.chunk; {
 	case c.total == 0:

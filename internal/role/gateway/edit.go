@@ -1,0 +1,172 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+const (
+	// MaxEditRows is the most patches that one edit may have.
+	MaxEditRows = read.MaxLimit
+	// maxBoundedEdit is the largest edit that begins from a Bounded read. The
+	// rows of a larger one may have just been loaded, and a leader patches only so many again.
+	maxBoundedEdit = 128
+	// maxEditReads is how often an edit reads its rows before it gives up on shards that call them stale.
+	maxEditReads = 16
+)
+
+// Edit is one call's partial update. Its patches must be valid.
+type Edit struct {
+	schema.Edit
+	Retry shardclient.Retry
+	// Reserve is Query.Reserve for the rows that are read.
+	Reserve func(total int64) error
+}
+
+// Edit changes some fields of some rows, atomically on each shard. It returns the
+// write's timestamp, and the key of each patch that did not apply.
+func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Timestamp, skipped []schema.Key, err error) {
+	c, err := g.Writable(ctx, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer c.RecoverPanic("an edit", &err)
+	if c.Def().Metric != vector.Cosine {
+		if err := checkMagnitudes(&e.Patches); err != nil {
+			return 0, nil, err
+		}
+	}
+	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
+	// that may well be refused reads the newest, so that no shard applies its part if another will not.
+	strong := e.Patches.Len() > maxBoundedEdit || e.OnMissing == schema.FailMissing || !e.Idempotent()
+	for reads := 1; ; reads++ {
+		t, left, err := g.tryEdit(ctx, c, &e, strong)
+		at, skipped = max(at, t), append(skipped, left...)
+		stale, isStale := errors.AsType[*shardclient.StaleError](err)
+		if isStale && reads < maxEditReads {
+			shards := len(c.Def().Shards)
+			e.Edit = e.Select(func(key schema.Key) bool { return slices.Contains(stale.Shards, key.Shard(shards)) })
+			strong = true
+			continue
+		}
+		if isStale {
+			err = failure.Unavailable.Errorf("%v, %d times over; edit fewer rows at once", stale, reads)
+		}
+		if err != nil && at != 0 && !errors.Is(err, failure.Unknown) {
+			err = shardclient.PartlyApplied(err)
+		}
+		return at, skipped, g.Explain(id, err)
+	}
+}
+
+// tryEdit reads the rows, patches them, and sends the results with the patches.
+func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, strong bool) (hlc.Timestamp, []schema.Key, error) {
+	found, readAt, err := g.readForEdit(ctx, c.Def(), e, strong)
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := failpoint.Hit("edit/read"); err != nil {
+		return 0, nil, err
+	}
+	w, err := shardclient.NewEdit(&e.Edit, found, readAt, len(c.Def().Shards))
+	if err != nil && !strong {
+		return g.tryEdit(ctx, c, e, true)
+	}
+	if refusal := editRefusal(c.Def(), &w, err); refusal != nil {
+		return 0, nil, refuseUnlessApplied(ctx, c, e, refusal)
+	}
+	w.Retry = e.Retry
+	keys := keysByShard(e.Patches.Keys, len(w.Parts))
+	if e.OnMissing == schema.InsertMissing {
+		if err := checkBans(ctx, c, keys, e.Retry); err != nil {
+			return 0, nil, err
+		}
+	} else {
+		w.BanMode = protocol.SkipBanned
+	}
+	if e.Retry.CheckFirst && spansShards(keys) {
+		if err := dryRun(ctx, c, keys, e.Retry, w.BanMode); err != nil {
+			return 0, nil, err
+		}
+	}
+	newest := c.Newest()
+	for i := range w.Parts {
+		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
+	}
+	return c.Logs.Write(ctx, w)
+}
+
+// readForEdit returns the whole rows of an edit's keys, and the snapshot at which it read them.
+func (g *Gateway) readForEdit(ctx context.Context, def *catalog.Collection, e *Edit, strong bool) (map[schema.Key]schema.Row, hlc.Timestamp, error) {
+	keys := slices.Compact(slices.SortedFunc(slices.Values(e.Patches.Keys), schema.Key.Compare))
+	var everyRow *filter.Expr
+	request := read.Scan(everyRow.Among(&def.Schema, keys), len(keys))
+	request.WantAttrs, request.WantVector = true, len(e.Patches.Vectors) == 0
+	q := Query{Requests: []read.Request{request}, Reserve: e.Reserve}
+	if !strong {
+		q.Freshness = shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound}
+	}
+	answer, err := g.Read(ctx, def.ID, q)
+	if err != nil && failure.CodeOf(err) == failure.Internal {
+		err = failure.Unavailable.Errorf("cannot read the rows to edit: %v", err) // Nothing has been sent, so this is a refusal.
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	found := make(map[schema.Key]schema.Row, len(keys))
+	for _, hit := range answer.Results[0].Hits {
+		found[hit.Key] = hit.Row
+	}
+	return found, answer.Snapshot, nil
+}
+
+// editRefusal says why an edit cannot apply to the rows that were read, given what shardclient.NewEdit returned.
+func editRefusal(def *catalog.Collection, w *shardclient.Write, err error) error {
+	if overflow, ok := errors.AsType[*schema.OverflowError](err); ok {
+		return failure.Invalid.Errorf("field %q: %v", def.Schema.Attrs[overflow.Op.Attr].Name, overflow)
+	}
+	if err != nil {
+		return failure.TooLarge.Errorf("the rows to edit are over %d MiB on one shard; edit fewer at once", shardclient.MaxEditBytes>>20)
+	}
+	var missing []schema.Key
+	for _, part := range w.Edits {
+		if part != nil && part.OnMissing == schema.FailMissing {
+			missing = append(missing, part.Missing...)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	slices.SortFunc(missing, schema.Key.Compare)
+	return shardclient.ErrRowsMissing(missing)
+}
+
+// refuseUnlessApplied returns refusal, unless an earlier attempt at the call may have applied.
+// That attempt may itself be what filled an array.
+func refuseUnlessApplied(ctx context.Context, c *serving.Collection, e *Edit, refusal error) error {
+	retry := e.Retry
+	retry.DryRun, retry.Unkeyed = true, !e.Idempotent()
+	parts := keysByShard(e.Patches.Keys, len(c.Def().Shards))
+	applied, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, Retry: retry, BanMode: protocol.SkipBanned})
+	switch {
+	case err != nil:
+		return err
+	case applied != 0:
+		return failure.Unknown.Errorf("an earlier attempt at this call was applied, on some shards at least, and now: %v", refusal)
+	}
+	return refusal
+}
