@@ -36,7 +36,7 @@ type Logs interface {
 	Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error)
 	Epoch() catalog.Epoch
 	Leased() bool
-	MayHaveBans() bool
+	CheckBans(context.Context, []schema.Write, shardclient.Retry) error
 }
 
 // Collection is what a node keeps for one collection.

@@ -1,11 +1,13 @@
 package shardclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
@@ -39,13 +41,32 @@ func (m *Machine) MayHaveBans() bool {
 	return slices.ContainsFunc(m.links, func(l *link) bool { return !l.withoutBans.Load() })
 }
 
-// MayHaveBans is Machine.MayHaveBans.
-func (f *Follower) MayHaveBans() bool { return f.machine.MayHaveBans() }
-
 // noteBans takes a leader's word on whether the shard may have bans. A reply may be older than the feed, so a ban in the feed prevails.
 func (l *link) noteBans(mayHave bool) { l.withoutBans.Store(!mayHave && !l.fedBans) }
 
 func (l *link) errLoadingBans() error {
 	return failure.Unavailable.Errorf("shard %s takes no rows until its leader has read its bans from the object store; "+
 		"retry later, and see tidewater status", l.name)
+}
+
+// CheckBans fails if a write that spans shards has a banned key. Without it, the shards that have none would apply
+// their parts. A ban that overtakes the write after this check is still enforced, but leaves the call's outcome unknown.
+func (f *Follower) CheckBans(ctx context.Context, parts []schema.Write, retry Retry) error {
+	if !SpansShards(parts) || !f.machine.MayHaveBans() {
+		return nil
+	}
+	// With the ID, a shard that applied an earlier attempt before the ban says so.
+	check := Retry{ID: retry.ID, Expiry: retry.Expiry, Name: retry.Name}
+	check.DryRun = true
+	_, _, err := f.Write(ctx, Write{Parts: parts, BanMode: protocol.CheckBanned, Retry: check})
+	return err
+}
+
+// SpansShards reports whether more than one of a write's parts has any keys.
+func SpansShards(parts []schema.Write) bool {
+	written := 0
+	for i := range parts {
+		written += min(parts[i].Rows.Len()+len(parts[i].Deletes), 1)
+	}
+	return written > 1
 }

@@ -93,7 +93,7 @@ func (m *Machine) target() hlc.Timestamp {
 // advance completes the barriers that the feeds have reached, publishes the
 // horizon, and answers the queries that it satisfies.
 func (m *Machine) advance(now time.Duration) {
-	h := horizon{time: hlc.Max, leased: never, unrevoked: never}
+	h := horizon{time: hlc.Max, leased: never, unrevoked: never, issuer: m.issuer()}
 	for _, l := range m.links {
 		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
 	}

@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -224,7 +225,7 @@ func (p Pending) Wait(ctx context.Context) (Snapshot, error) {
 	case r := <-p.result:
 		return r.value, r.err
 	case <-p.broken:
-		return Snapshot{}, errClosed
+		return Snapshot{}, ErrClosed
 	case <-ctx.Done():
 		return Snapshot{}, failure.Unavailable.Errorf("waiting for a snapshot: %w", ctx.Err())
 	}
@@ -237,44 +238,65 @@ func (f *Follower) Check(s Snapshot) error { return f.machine.Check(f.now(), s) 
 // that its condition skipped.
 // Any error but failure.Unknown means that no part of it was applied, or ever will be.
 func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.Key, error) {
+	call, err := f.await(ctx, func(m *Machine, now time.Duration, done func(hlc.Timestamp, error)) *Call {
+		w.SetAges(f.origin, now)
+		return m.Write(now, w, done)
+	})
+	if call == nil {
+		return 0, nil, err
+	}
+	return timeOf(call.time, err), call.Skipped(), err
+}
+
+// timeOf returns the timestamp with which a call ends, given the highest that any of its parts got.
+func timeOf(highest hlc.Timestamp, err error) hlc.Timestamp {
+	if _, stale := errors.AsType[*StaleError](err); err != nil && !stale {
+		return 0
+	}
+	return highest
+}
+
+// SetAges fills in the ages of a write, at an elapsed time that counts from origin.
+func (w *Write) SetAges(origin time.Time, now time.Duration) {
+	if !w.Retry.Earliest.IsZero() {
+		w.Age = now - w.Retry.Earliest.Sub(origin)
+		// Only the recheck of a delete by filter is guarded from a time that may be yet to come.
+		if w.Age == 0 || w.Age < 0 && w.Condition.OrMatches == nil {
+			w.Age = 1
+		}
+	}
+	if !w.Retry.ResentSince.IsZero() {
+		w.ResentAge = max(now-w.Retry.ResentSince.Sub(origin), 1)
+	}
+	if w.Retry.Sent != 0 {
+		sent := w.Retry.Sent.Time()
+		w.SentAge = time.Since(sent)
+		if w.SentAge < -protocol.LateMargin {
+			// This wall clock may have been set back, so go by what it would read if it had not been.
+			w.SentAge = origin.Round(0).Add(now).Sub(sent)
+		}
+		w.SentAge = max(w.SentAge, 1)
+	}
+}
+
+// await starts a call, and returns it once it has ended. It is nil only if the machine has panicked.
+func (f *Follower) await(ctx context.Context, start func(*Machine, time.Duration, func(hlc.Timestamp, error)) *Call) (*Call, error) {
 	result := make(promise[hlc.Timestamp], 1)
 	var call *Call
-	f.do(func(m *Machine, now time.Duration) {
-		if !w.Retry.Earliest.IsZero() {
-			w.Age = now - w.Retry.Earliest.Sub(f.origin)
-			// Only the recheck of a delete by filter is guarded from a time that may be yet to come.
-			if w.Age == 0 || w.Age < 0 && w.Condition.OrMatches == nil {
-				w.Age = 1
-			}
-		}
-		if !w.Retry.ResentSince.IsZero() {
-			w.ResentAge = max(now-w.Retry.ResentSince.Sub(f.origin), 1)
-		}
-		if w.Retry.Sent != 0 {
-			sent := w.Retry.Sent.Time()
-			w.SentAge = time.Since(sent)
-			if w.SentAge < -protocol.LateMargin {
-				// This wall clock may have been set back, so go by what it would read if it had not been.
-				w.SentAge = f.origin.Round(0).Add(now).Sub(sent)
-			}
-			w.SentAge = max(w.SentAge, 1)
-		}
-		call = m.Write(now, w, result.keep)
-	})
+	f.do(func(m *Machine, now time.Duration) { call = start(m, now, result.keep) })
 	select {
 	case r := <-result:
 		if call != nil {
-			return r.value, call.Skipped(), r.err
+			return call, r.err
 		}
 	case <-f.broken:
 	case <-ctx.Done():
 		f.do(func(*Machine, time.Duration) { call.Abandon(failure.Unavailable.Errorf("%w", ctx.Err())) })
 		if len(result) > 0 && call != nil { // Both hold unless the machine has panicked.
-			r := <-result
-			return r.value, call.Skipped(), r.err
+			return call, (<-result).err
 		}
 	}
-	return 0, nil, failure.Unknown.Errorf("a bug stopped this gateway from following the collection's logs")
+	return nil, failure.Unknown.Errorf("a bug stopped this gateway from following the collection's logs")
 }
 
 // Close fails whatever is waiting and gives up the leases.

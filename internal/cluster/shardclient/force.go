@@ -15,6 +15,7 @@ func (m *Machine) enterLogEpoch(l *link, epoch uint64) {
 	l.logEpoch, l.mirror = epoch, growing.New(floor)
 	l.leader, l.grant, l.offer, l.leased = "", protocol.Grant{}, protocol.Grant{}, 0
 	m.began, m.barriers = 0, nil
+	m.forced++
 	m.horizon.Store(nil)
 }
 

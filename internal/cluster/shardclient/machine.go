@@ -22,7 +22,8 @@ const never time.Duration = math.MaxInt64
 // than the shard's own, since a request is cheaper than a commit.
 const requestEvery = 5 * time.Millisecond
 
-var errClosed = failure.Unavailable.Errorf("this gateway no longer follows the collection")
+// ErrClosed ends the calls of a Machine that has been closed.
+var ErrClosed = failure.Unavailable.Errorf("this gateway no longer follows the collection")
 
 // ErrDropped says that a shard's log has committed the collection's drop. It is not
 // failure.NotFound, because the name may belong to a new collection by now.
@@ -41,7 +42,8 @@ type Machine struct {
 	links     []*link // one for each shard
 	pacer     protocol.Pacer
 	scratch   codec.Scratch
-	closed    error // why it no longer follows the logs, or nil
+	closed    error  // why it no longer follows the logs, or nil
+	forced    uint64 // counts the log epochs that it has entered
 
 	// epoch is the highest that any shard has reported. Like horizon, it is stored before
 	// any acknowledgement of the feed leaves.
@@ -254,7 +256,7 @@ func (m *Machine) post(to transport.Addr, lane transport.Lane, req *protocol.Req
 
 // Close fails whatever is waiting and gives up the leases, so that no delete
 // waits for them to run out.
-func (m *Machine) Close() { m.close(errClosed) }
+func (m *Machine) Close() { m.close(ErrClosed) }
 
 func (m *Machine) close(why error) {
 	if m.closed != nil {

@@ -22,6 +22,8 @@ type Snapshot struct {
 	// Shards mirrors each shard's changes through Time and beyond. The query must
 	// also hide every row that a mirror shows as deleted after Time.
 	Shards []*growing.Segment
+	// Issuer names the mirrors. A snapshot that came as a Ticket has no Shards.
+	Issuer Issuer
 	// Age is how long before the snapshot was taken its barrier began.
 	Age time.Duration
 
@@ -30,11 +32,15 @@ type Snapshot struct {
 }
 
 // Taken reports whether s is a snapshot, and not the zero value.
-func (s *Snapshot) Taken() bool { return s.Shards != nil }
+func (s *Snapshot) Taken() bool { return s.Shards != nil || s.Issuer != 0 }
 
 // Check fails if the snapshot has outlived its query's bound.
 func (m *Machine) Check(now time.Duration, s Snapshot) error {
-	now += m.suspendedSince(s.taken)
+	return s.Check(now + m.suspendedSince(s.taken))
+}
+
+// Check is Machine.Check, by a clock that does not stop while the machine is suspended.
+func (s *Snapshot) Check(now time.Duration) error {
 	if s.staleAt != 0 && now > s.staleAt {
 		return failure.Unavailable.Errorf("the snapshot passed the query's staleness bound %v before the answer "+
 			"was ready; retry, or raise max_staleness_ms", (now - s.staleAt).Round(time.Millisecond))
@@ -52,6 +58,7 @@ type horizon struct {
 	// unrevoked is a moment at which none of them had been revoked.
 	unrevoked time.Duration
 	shards    []*growing.Segment
+	issuer    Issuer
 }
 
 // serve returns a snapshot for a query that arrived at or before now, if the
@@ -60,7 +67,7 @@ func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, b
 	if h.time < want.Token {
 		return Snapshot{}, false
 	}
-	s := Snapshot{Time: h.time, Shards: h.shards, Age: now - h.began, taken: now}
+	s := Snapshot{Time: h.time, Shards: h.shards, Issuer: h.issuer, Age: now - h.began, taken: now}
 	if want.Level == Bounded && h.lag > 0 && max(arrived-h.began, 0)+h.lag > want.Bound {
 		return Snapshot{}, false
 	}

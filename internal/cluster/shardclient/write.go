@@ -117,7 +117,9 @@ type part struct {
 	size          int           // of the write
 	queued, ended bool
 	inWindow      bool
-	doubts        int // attempts that were sent and not refused
+	fixedExpiry   bool          // a gateway chose Expiry, and may have given it to other replicas too
+	applied       hlc.Timestamp // or zero
+	doubts        int           // attempts that were sent and not refused
 	attempts      int
 	resendAt      time.Duration
 	busy          bool // the last outcome was Busy, or its window is full
@@ -128,7 +130,12 @@ type part struct {
 // Write starts w and calls done once, with its timestamp or an error. Any error
 // but failure.Unknown means that no part of it was applied, or ever will be.
 func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, error)) *Call {
-	c := &Call{parts: make([]part, 0, len(w.Parts)), started: now, deadline: now + writeWait, guarded: w.Age != 0, earliest: now - w.Age, done: done}
+	return m.write(now, now, w, nil, done)
+}
+
+// write is Write for a call whose ages count back from started. Unless expiries is nil, it has each shard's.
+func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Timestamp, done func(hlc.Timestamp, error)) *Call {
+	c := &Call{parts: make([]part, 0, len(w.Parts)), started: started, deadline: started + writeWait, guarded: w.Age != 0, earliest: started - w.Age, done: done}
 	c.resentAge, c.sentAge, c.dryRun = w.ResentAge, w.SentAge, w.Retry.DryRun
 	for i, write := range w.Parts {
 		var bans []ban.Record
@@ -146,6 +153,9 @@ func (m *Machine) Write(now time.Duration, w Write, done func(hlc.Timestamp, err
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
 			p.Edit = w.editOf(i)
 			p.size += p.Edit.Size()
+			if expiries != nil && !p.ClientExpiry {
+				p.Expiry, p.fixedExpiry = expiries[i], true
+			}
 		}
 	}
 	switch c.open = len(c.parts); {
@@ -240,7 +250,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			continue
 		}
 		p.queued = false
-		if !p.ClientExpiry && p.doubts == 0 {
+		if !p.ClientExpiry && !p.fixedExpiry && p.doubts == 0 {
 			p.Expiry = l.clock.Add(now - l.clockAt + p.life)
 		}
 		if p.call.guarded && p.attempts == 0 {
@@ -279,7 +289,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	}
 	switch outcome.Verdict {
 	case protocol.Applied:
-		p.call.time = max(p.call.time, outcome.Time)
+		p.applied, p.call.time = outcome.Time, max(p.call.time, outcome.Time)
 		p.call.skipped = append(p.call.skipped, outcome.Skipped...)
 		p.end(nil)
 	case protocol.Superseded:
@@ -297,6 +307,10 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 			p.doubts++ // The shard has forgotten whether an earlier attempt applied.
 			p.end(failure.Invalid.Errorf("the write's expiry %v has passed or is too far ahead for shard %s, "+
 				"whose clock reads %v", p.Expiry, p.link.name, p.link.clock))
+			return
+		}
+		if p.fixedExpiry {
+			p.end(resendable{failure.Unavailable.Errorf("the clock of shard %s has leapt; retry", p.link.name)})
 			return
 		}
 		fallthrough
@@ -343,7 +357,7 @@ func PartlyApplied(err error) error {
 type cause struct{ error }
 
 func (c cause) Is(target error) bool {
-	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned) && errors.Is(c.error, target)
+	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned || target == ErrClosed) && errors.Is(c.error, target)
 }
 
 // As lets callers see a BannedError too.

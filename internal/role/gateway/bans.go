@@ -7,7 +7,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -34,19 +33,6 @@ func (m *Mutation) bans(parts []schema.Write, def *catalog.Collection, cluster s
 		records = append(records, order.Records(part.Deletes))
 	}
 	return records, protocol.DeleteBanned
-}
-
-// checkBans fails if a write that spans shards has a banned key. Without it, the shards that have none would apply
-// their parts. A ban that overtakes the write after this check is still enforced, but leaves the call's outcome unknown.
-func checkBans(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry) error {
-	if !spansShards(parts) || !c.Logs.MayHaveBans() {
-		return nil
-	}
-	// With the ID, a shard that applied an earlier attempt before the ban says so.
-	check := shardclient.Retry{ID: retry.ID, Expiry: retry.Expiry, Name: retry.Name}
-	check.DryRun = true
-	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.CheckBanned, Retry: check})
-	return err
 }
 
 // Ban deletes keys and bans them, whether or not they have rows. Repeating an order changes nothing,

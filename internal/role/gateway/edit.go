@@ -92,13 +92,13 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	w.Retry = e.Retry
 	keys := keysByShard(e.Patches.Keys, len(w.Parts))
 	if e.OnMissing == schema.InsertMissing {
-		if err := checkBans(ctx, c, keys, e.Retry); err != nil {
+		if err := c.Logs.CheckBans(ctx, keys, e.Retry); err != nil {
 			return 0, nil, err
 		}
 	} else {
 		w.BanMode = protocol.SkipBanned
 	}
-	if e.Retry.CheckFirst && spansShards(keys) {
+	if e.Retry.CheckFirst && shardclient.SpansShards(keys) {
 		if err := dryRun(ctx, c, keys, e.Retry, w.BanMode); err != nil {
 			return 0, nil, err
 		}

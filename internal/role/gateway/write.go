@@ -60,12 +60,12 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
 	bans, banMode := m.bans(parts, c.Def(), g.Net.Cluster())
 	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
-		err = checkBans(ctx, c, parts, m.Retry)
+		err = c.Logs.CheckBans(ctx, parts, m.Retry)
 		if err != nil {
 			return 0, nil, g.Explain(id, err)
 		}
 	}
-	if m.Retry.CheckFirst && spansShards(parts) {
+	if m.Retry.CheckFirst && shardclient.SpansShards(parts) {
 		err = dryRun(ctx, c, parts, m.Retry, protocol.RefuseBanned)
 		if err != nil {
 			return 0, nil, g.Explain(id, err)
@@ -121,14 +121,6 @@ func ConditionalBatch(keys []schema.Key) (n int) {
 		bytes += len(keys[n].Str)
 	}
 	return n
-}
-
-func spansShards(parts []schema.Write) bool {
-	written := 0
-	for i := range parts {
-		written += min(parts[i].Rows.Len()+len(parts[i].Deletes), 1)
-	}
-	return written > 1
 }
 
 // dryRunTimeout keeps a shard that has no leader from holding up the other shards' parts of a delete.
