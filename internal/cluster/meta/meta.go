@@ -96,8 +96,10 @@ type Client struct {
 	coordinator Member
 	changed     broadcast // of the four fields above
 	notices     map[string]uint64
-	announced   map[string]uint64 // the notices that this node gave
-	retiring    []string          // topics to delete from etcd
+	announced   map[string]uint64    // the notices that this node gave
+	retiring    []string             // topics to delete from etcd
+	deadSince   map[string]time.Time // when this node first knew each dead member to be dead
+	forgetting  []Member             // dead members to delete from etcd
 	noticed     broadcast
 	campaigning bool
 	leaseEnd    time.Time // the earliest that etcd could expire this node
@@ -112,7 +114,7 @@ func Join(ctx context.Context, endpoints []string, secure *tls.Config, self Memb
 	self.OldestVersion, self.NewestVersion = compat.Oldest, compat.Newest
 	c := &Client{
 		self: self, log: log, wake: wait.NewSignal(),
-		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{},
+		members: map[string]Member{}, notices: map[string]uint64{}, announced: map[string]uint64{}, deadSince: map[string]time.Time{},
 	}
 	c.stop = background(ctx, (&session{Client: c, endpoints: endpoints, secure: secure}).run)
 	return c

@@ -147,6 +147,8 @@ func (s *session) apply(change *pb.WatchResponse) {
 			s.doubt(name)
 		case isNotice:
 			s.forget(topic)
+		case strings.HasPrefix(key, knownKeys):
+			s.dropIfDead(strings.TrimPrefix(key, knownKeys))
 		}
 	}
 }
@@ -187,6 +189,11 @@ func (s *session) setMember(member Member, alive bool) {
 	member.Alive = alive
 	s.members[member.Name], s.sorted = member, nil
 	delete(s.mirror.missing, member.Name)
+	if alive {
+		delete(s.deadSince, member.Name)
+	} else if s.deadSince[member.Name].IsZero() {
+		s.deadSince[member.Name] = time.Now()
+	}
 	s.changed.raise()
 }
 

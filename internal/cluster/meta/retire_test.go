@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -43,4 +44,30 @@ func TestManyNoticesAreReadAndRetired(t *testing.T) {
 	if err != nil || left.Count != 1 {
 		t.Errorf("etcd has %d notices left: %v", left.GetCount(), err)
 	}
+}
+
+func TestNodesThatHaveLongBeenDeadAreForgotten(t *testing.T) {
+	c := startCluster(t, 1)
+	a, b := c.join("a"), c.join("b")
+	lists := func(client *Client, want string) func() bool {
+		return func() bool {
+			got := ""
+			for _, m := range client.Members() {
+				got += fmt.Sprint(m.Name, ":", m.Alive, " ")
+			}
+			return got == want
+		}
+	}
+	c.join("gone").Close()
+	c.join("kept").Close()
+	c.await("two to die", lists(a, "a:true b:true gone:false kept:false "))
+	a.ForgetDead(time.Hour, func(m Member) bool {
+		t.Errorf("%s has only just died", m.Name)
+		return false
+	})
+	a.ForgetDead(0, func(m Member) bool { return m.Name == "kept" })
+	c.await("the others to forget one", lists(b, "a:true b:true kept:false "))
+	c.await("etcd to forget it", lists(c.join("new"), "a:true b:true kept:false new:true "))
+	c.join("gone")
+	c.await("it to come back", lists(a, "a:true b:true gone:true kept:false new:true "))
 }

@@ -99,6 +99,9 @@ func (s *session) follow(ctx context.Context) error {
 		if err := s.step(ctx, s.retire); err != nil {
 			return err
 		}
+		if err := s.step(ctx, s.forgetDead); err != nil {
+			return err
+		}
 		if err := s.step(ctx, s.showQuorum); err != nil {
 			return err
 		}
