@@ -187,6 +187,9 @@ func (n *node) checkHistory(ctx context.Context, store blob.Store, saved *identi
 		return nil
 	}
 	nonce, err := catalog.NewLedger(store).Nonce(ctx, saved.Catalog)
+	if errors.Is(err, catalog.ErrForgotten) {
+		return n.refuseStore("this node last saw version %d of the catalog, which is now too old to show whether the store was rolled back", saved.Catalog)
+	}
 	if err == nil && nonce != 0 && nonce != saved.Nonce {
 		return n.refuseStore("its version %d of the catalog is not the one that this node has seen, so it was rolled back and then used", saved.Catalog)
 	}

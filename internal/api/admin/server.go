@@ -92,6 +92,7 @@ func (s *Server) Handler() http.Handler {
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
+	route("forgotten", s.Gateway != nil, decoded(s.forgotten))
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
 	route("store-settled", s.Gateway != nil, decoded(s.storeSettled))
 	route("settled", s.Gateway != nil, decoded(s.settled))

@@ -109,7 +109,7 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 	return relatives
 }
 
-// allCollections returns the newest catalog, and every collection that there has ever been.
+// allCollections returns the newest catalog, and every collection that the cluster remembers.
 func (s *Server) allCollections(ctx context.Context) (*catalog.Catalog, []*catalog.Collection, error) {
 	if err := s.State.Refresh(ctx); err != nil {
 		return nil, nil, failure.Unavailable.Errorf("cannot read the catalog: %v", err)
@@ -117,6 +117,19 @@ func (s *Server) allCollections(ctx context.Context) (*catalog.Catalog, []*catal
 	current := s.State.Catalog()
 	all, err := s.history.Through(ctx, s.Store, current.Version)
 	return current, all, err
+}
+
+// Forgotten returns the latest time at which a collection was dropped that an earlier call of Relatives may have left out, or 0.
+func (c Client) Forgotten(ctx context.Context) (at hlc.Timestamp, err error) {
+	err = c.call(ctx, "forgotten", struct{}{}, &at, nil)
+	return at, err
+}
+
+func (s *Server) forgotten(ctx context.Context, _ struct{}, out reply) error {
+	if _, _, err := s.allCollections(ctx); err != nil {
+		return err
+	}
+	return out.answer(s.history.Forgotten())
 }
 
 // Reading says how complete a stream of one collection's deletes was.

@@ -100,6 +100,10 @@ func beginBackup(ctx context.Context, records records, store blob.Store, def *ca
 	if err != nil {
 		return nil, err
 	}
+	d.Forgotten, err = records.Forgotten(ctx)
+	if err != nil {
+		return nil, err
+	}
 	sameName, _, err := List(ctx, store, def.Name)
 	if err != nil {
 		return nil, err

@@ -61,6 +61,7 @@ type fakeCluster struct {
 	*world
 	id          string
 	collections []fakeCollection // by ID, from 1
+	forgotten   hlc.Timestamp    // it lists no collection that was dropped by this time
 }
 
 type fakeCollection struct {
@@ -145,12 +146,14 @@ func (c *fakeCluster) Relatives(_ context.Context, of admin.Snapshot) (cluster s
 		if origin := x.def.Origin; origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, origin.Opened, origin.Namesakes
 		}
-		if of.RelatedTo(r) {
+		if of.RelatedTo(r) && (!r.Dropped || r.DroppedAt > c.forgotten) {
 			relatives = append(relatives, r)
 		}
 	}
 	return c.id, relatives, nil
 }
+
+func (c *fakeCluster) Forgotten(context.Context) (hlc.Timestamp, error) { return c.forgotten, nil }
 
 func (c *fakeCluster) Takedowns(_ context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (admin.Reading, error) {
 	x, reading := c.collections[id-1], admin.Reading{Through: c.now}

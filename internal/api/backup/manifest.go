@@ -39,6 +39,8 @@ type Manifest struct {
 	Parts []Part
 	// Related lists the collections that share this one's rows, itself included.
 	Related []Related
+	// Forgotten is the latest time at which a collection was dropped that Related may lack, or 0.
+	Forgotten hlc.Timestamp `json:",omitempty"`
 	// Known has the related deletes, of keys that are among the backup's rows, that were in the cluster or the place
 	// when it was made. Its files are written by deletionWriter. Manifests before version 3 have none: see older.go.
 	Known []Part `json:",omitempty"`

@@ -18,6 +18,7 @@ import (
 // records is the part of admin.Client that tells of a cluster's deletes.
 type records interface {
 	Relatives(ctx context.Context, of admin.Snapshot) (cluster string, relatives []admin.Relative, err error)
+	Forgotten(ctx context.Context) (hlc.Timestamp, error)
 	Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (admin.Reading, error)
 	Settled(ctx context.Context, id catalog.ID, visit func(file []byte) error) (damaged int, err error)
 }
@@ -155,8 +156,12 @@ func (p *Plan) readDeletes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	forgotten, err := p.records.Forgotten(ctx)
+	if err != nil {
+		return err
+	}
 	here, err := p.readCluster(ctx, 0)
-	p.Gaps = slices.Concat(p.Gaps, elsewhere, here)
+	p.Gaps = slices.Concat(p.Gaps, elsewhere, p.gapsOfForgotten(forgotten, relatives), here)
 	return err
 }
 

@@ -8,16 +8,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // versionsAtOnce is how many catalogs History reads in parallel.
 const versionsAtOnce = 32
 
-// History lists every collection that a cluster has ever had. It reads each version of the
+// History lists every collection that a cluster has had, but for the Forgotten ones. It reads each version of the
 // catalog once, when first asked. The zero value is ready to use, and is safe for concurrent use.
 type History struct {
 	mu      sync.Mutex // guards the fields below
+	archive *archive   // the one that last began with, or nil
 	version uint64     // the last that was read
 	last    map[ID]*Collection
 	skipped map[uint64]bool // the versions up to that one which are worth trying again
@@ -39,14 +41,43 @@ func (h *History) Readable(ctx context.Context, store blob.Store, version uint64
 func (h *History) read(ctx context.Context, store blob.Store, version uint64, skipUnreadable bool) ([]*Collection, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.last == nil {
-		h.last, h.skipped = map[ID]*Collection{}, map[uint64]bool{}
+	ledger := NewLedger(store)
+	err := ledger.withArchive(ctx, func(a *archive) error {
+		if h.archive == nil || h.archive.blocks != a.blocks {
+			h.restart(a)
+		}
+		return h.advance(ctx, ledger, version, skipUnreadable)
+	})
+	if err != nil {
+		return nil, err
 	}
+	return byID(h.last), nil
+}
+
+// Forgotten returns the latest time at which a collection was dropped that the last list left out, or 0 if it had them all.
+func (h *History) Forgotten() hlc.Timestamp {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.archive == nil {
+		return 0
+	}
+	return h.archive.Forgotten
+}
+
+func (h *History) restart(a *archive) {
+	h.archive, h.version = a, max(a.end(), 1)-1
+	h.last, h.skipped = map[ID]*Collection{}, map[uint64]bool{}
+	for _, def := range a.Collections {
+		h.last[def.ID] = def
+	}
+}
+
+// advance reads the versions that h lacks, up to the one given.
+func (h *History) advance(ctx context.Context, ledger *Ledger, version uint64, skipUnreadable bool) error {
 	wanted := slices.Sorted(maps.Keys(h.skipped))
 	for n := h.version + 1; n <= version; n++ {
 		wanted = append(wanted, n)
 	}
-	ledger := NewLedger(store)
 	for some := range slices.Chunk(wanted, versionsAtOnce) {
 		catalogs, failed := make([]*Catalog, len(some)), make([]bool, len(some))
 		var reads errgroup.Group
@@ -58,7 +89,7 @@ func (h *History) read(ctx context.Context, store blob.Store, version uint64, sk
 			})
 		}
 		if err := reads.Wait(); err != nil && (!skipUnreadable || ctx.Err() != nil) {
-			return nil, err
+			return err
 		}
 		for i, n := range some {
 			h.add(n, catalogs[i])
@@ -68,7 +99,7 @@ func (h *History) read(ctx context.Context, store blob.Store, version uint64, sk
 			}
 		}
 	}
-	return byID(h.last), nil
+	return nil
 }
 
 // add takes the next version of the catalog, or one that was skipped. It is nil if it is lost.

@@ -40,11 +40,14 @@ type record struct {
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
-type Ledger struct{ records, summaries *blob.Ledger }
+type Ledger struct {
+	store              blob.Store
+	records, summaries *blob.Ledger
+}
 
 // NewLedger returns the ledger in store.
 func NewLedger(store blob.Store) *Ledger {
-	return &Ledger{blob.NewLedger(store, "catalog/"), blob.NewLedger(store, "catalog/summaries/")}
+	return &Ledger{store, blob.NewLedger(store, "catalog/"), blob.NewLedger(store, summaryFolder)}
 }
 
 // Latest returns the newest catalog, in memory that is the caller's own.
@@ -57,13 +60,22 @@ func (l *Ledger) Latest(ctx context.Context) (*Catalog, error) {
 }
 
 // Nonce returns the random number of a version, which tells it from the same version in another history
-// of the catalog. It returns 0 if that record is missing or damaged.
-func (l *Ledger) Nonce(ctx context.Context, version uint64) (uint64, error) {
+// of the catalog. It returns 0 if that record is missing or damaged, and ErrForgotten if it is too old.
+func (l *Ledger) Nonce(ctx context.Context, version uint64) (nonce uint64, err error) {
 	c, err := l.recall(ctx, version)
-	if c == nil {
+	if err != nil {
 		return 0, err
 	}
-	return c.nonce, nil
+	if c != nil {
+		return c.nonce, nil
+	}
+	err = l.withArchive(ctx, func(a *archive) (err error) {
+		if version < a.end() {
+			nonce, err = a.nonce(version)
+		}
+		return err
+	})
+	return nonce, err
 }
 
 func decode(version uint64, data []byte) (*Catalog, error) {

@@ -16,7 +16,9 @@ import (
 // PruneBlock is how many versions of the catalog are pruned together. Block k begins at version k*PruneBlock.
 const PruneBlock = 64
 
-// summary is what outlives a block of versions. Block k's is record k+1 of a ledger of its
+const summaryFolder = "catalog/summaries/"
+
+// summary is what outlives a block of versions, until the horizon. Block k's is record k+1 of a ledger of its
 // own, and is stored, with a spare, before any version in the block is deleted.
 type summary struct {
 	// Nonces lets a node that was away for any length of time detect a rollback. It has 0 for a version that was lost.
@@ -109,14 +111,21 @@ func (l *Ledger) recall(ctx context.Context, version uint64) (*Catalog, error) {
 	return c, err
 }
 
+func (l *Ledger) summary(ctx context.Context, block uint64) (s summary, err error) {
+	data, err := l.summaries.Get(ctx, block+1)
+	if err != nil {
+		return s, err
+	}
+	if err := json.Unmarshal(data, &s); err != nil {
+		return s, fmt.Errorf("the summary of the catalog's block %d: %w", block, err)
+	}
+	return s, nil
+}
+
 func (l *Ledger) getPruned(ctx context.Context, version uint64) (*Catalog, error) {
-	data, err := l.summaries.Get(ctx, version/PruneBlock+1)
+	s, err := l.summary(ctx, version/PruneBlock)
 	if err != nil {
 		return nil, err
-	}
-	var s summary
-	if err := json.Unmarshal(data, &s); err != nil {
-		return nil, fmt.Errorf("the summary of catalog %d: %w", version, err)
 	}
 	c := &Catalog{Version: version, nonce: s.Nonces[version%PruneBlock]}
 	if c.nonce == 0 {

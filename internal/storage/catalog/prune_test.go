@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 func must(t *testing.T, err error) {
@@ -143,16 +142,28 @@ func TestAWriterThatSleepsThroughPruning(t *testing.T) {
 	}
 }
 
+// Bug 297.
 func TestThePrunedCatalogLevelsOff(t *testing.T) {
-	summaries := func(blocks int) int {
-		store := blob.NewMemory()
-		churn(t, store, blocks*PruneBlock)
-		must(t, NewLedger(store).Prune(t.Context(), uint64(blocks*PruneBlock)))
-		objects, err := store.List(t.Context(), "catalog/summaries/")
-		must(t, err)
-		return len(objects)
+	longTest(t)
+	ctx, store := t.Context(), blob.NewMemory()
+	after := func(blocks int) (objects int, bytes int64) {
+		for range blocks {
+			churn(t, store, PruneBlock)
+			past := pastOf(t, store)
+			must(t, errors.Join(NewLedger(store).Prune(ctx, past.Version), NewLedger(store).Expire(ctx, past)))
+		}
+		for _, folder := range []string{summaryFolder, archiveFolder} {
+			listed, err := store.List(ctx, folder)
+			must(t, err)
+			for _, object := range listed {
+				objects, bytes = objects+1, bytes+object.Size
+			}
+		}
+		return objects, bytes
 	}
-	if early, late := summaries(10), summaries(30); late > 2*early {
-		regression.Fatalf(t, 297, "the summaries grew from %d objects to %d", early, late)
+	earlyObjects, earlyBytes := after(archivedNonces / PruneBlock)
+	objects, bytes := after(10)
+	if objects > earlyObjects || bytes > earlyBytes*102/100 {
+		t.Errorf("the summaries grew from %d objects and %d bytes to %d and %d", earlyObjects, earlyBytes, objects, bytes)
 	}
 }
