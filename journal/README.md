@@ -83,6 +83,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Letting binary formats gain fields](cluster/extensions.md)
 - [One cluster version, raised by the operator](cluster/cluster-version.md)
 - [Pruning the catalog](cluster/catalog-pruning.md)
+- [Forgetting the catalog's past](cluster/catalog-archive.md)
 - [Fields and types that can be added](api/field-ids.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)

@@ -328,7 +328,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [294](bug-294-expiry-by-an-old-horizon.md) | A paused replica expired deletes by a horizon that had been raised | fixed |
 | [295](bug-295-paused-listing-of-tombstones.md) | A publisher that was paused in a listing won a pruned number | fixed |
 | [296](bug-296-import-resumed-into-another-collection.md) | An import that was resumed into another collection left out its first rows | fixed |
-| [297](bug-297-catalog-summaries-grow.md) | The catalog's summaries grow for ever | open |
+| [297](bug-297-catalog-summaries-grow.md) | The catalog's summaries grew for ever | fixed |
 | [298](bug-298-retry-after-another-threads-challenge.md) | A retry replaced a relisting once another thread had passed a challenge | fixed |
 | [301](bug-301-relisted-key-slows-batches.md) | One relisted key slows every pymilvus batch that holds it | open |
 | [303](bug-303-banned-keys-of-a-partly-applied-call.md) | A ban that stopped a partly applied call did not list its keys | fixed |
