@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -66,9 +67,14 @@ func (ps *Tracker) Parts(regions []view.Region, last []Part) []Part {
 // for the sake of parts that nobody else has. It reports false if what has no owner
 // left would be worth a visit.
 func Assign(parts []Part, avoid []*Peer, prune bool) ([]Assignment, bool) {
+	return assign(parts, avoid, prune, wait.Elapsed())
+}
+
+// assign is Assign at a given time, which also seeds its choice among equals.
+func assign(parts []Part, avoid []*Peer, prune bool, now int64) ([]Assignment, bool) {
 	a := selectors.Get().(*selector)
 	defer selectors.Put(a)
-	if a.open(parts, avoid, prune) >= VisitCost {
+	if a.open(parts, avoid, prune, now) >= VisitCost {
 		return nil, false
 	}
 	assignments, taken := make([]Assignment, 0, min(len(a.candidates), 24)), make([]Part, 0, len(parts))
@@ -88,6 +94,7 @@ type selector struct {
 	byPeer     map[*Peer]int32 // positions in candidates
 	holdings   []holding
 	ranges     []holdingRange // one for each part
+	chance     rand.PCG
 }
 
 var selectors = sync.Pool{New: func() any { return &selector{byPeer: map[*Peer]int32{}} }}
@@ -114,10 +121,10 @@ type holding struct {
 type holdingRange struct{ first, end int32 }
 
 // open makes the candidates, and returns the benefit of the parts that nobody can be asked for.
-func (a *selector) open(parts []Part, avoid []*Peer, prune bool) (ownerless float32) {
+func (a *selector) open(parts []Part, avoid []*Peer, prune bool, now int64) (ownerless float32) {
 	clear(a.byPeer)
 	a.candidates, a.holdings, a.ranges = a.candidates[:0], a.holdings[:0], slices.Grow(a.ranges[:0], len(parts))[:len(parts)]
-	now := wait.Elapsed()
+	a.chance.Seed(uint64(now), uint64(now))
 	for i := len(parts) - 1; i >= 0; i-- { // so that each node's list is in the parts' order
 		first, worth, trusted := len(a.holdings), parts[i].weight(prune), false
 		for _, owner := range parts[i].Owners {
@@ -146,7 +153,7 @@ const suspectScore = 1e9
 func (a *selector) candidateOf(owner *Peer, now int64) int32 {
 	at, ok := a.byPeer[owner]
 	if !ok {
-		c := candidate{peer: owner, weight: 1 / owner.loadScore(), least: VisitCost, holding: -1, suspect: owner.suspected(now)}
+		c := candidate{peer: owner, weight: 1 / owner.loadScore(float64(a.chance.Uint64())/(1<<64)), least: VisitCost, holding: -1, suspect: owner.suspected(now)}
 		if c.suspect {
 			c.weight /= suspectScore
 		}

@@ -111,7 +111,8 @@ func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *test
 }
 
 func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
-	in := newInbox(3)
+	in := &newRunner().inbox
+	in.expect(3)
 	if in.put(outcome{}); len(in.wake) != 0 {
 		t.Error("woken with two subs still out")
 	}
@@ -208,14 +209,16 @@ func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
 	network.Handle(protocol.KindReadSealed, func(transport.Request) {})
 	parts := []Part{{Owners: client.QueryNodes.Resolve([]transport.Addr{network.Self()})}}
 	parts[0].Owners[0].storeNotice.Store(wait.Elapsed() + int64(time.Hour))
-	f := fanOut{Call: &Call{Client: client, Class: Interactive}, start: wait.Elapsed() - int64(time.Minute)}
-	f.subs = []subRequest{{Assignment: Assignment{Peer: parts[0].Owners[0], Parts: parts}, waiting: 1, hedged: true}}
+	r := begunAMinuteAgo(t, &Call{Client: client, Kind: protocol.KindReadSealed, Class: Interactive, Encode: func(*codec.Writer, []Part) {}}, Assignment{parts[0].Owners[0], parts})
+	f := &r.root
+	f.subs[0].hedged = true
 	f.subs[0].Peer.lastReply.Store(f.start)
-	must(t, f.checkLate(t.Context(), 1))
+	must(t, f.checkLate(wait.Elapsed()))
 
 	ending, stop := WithStoreDeadline(deadlineOnly{t.Context(), time.Now()})
 	defer stop()
-	must(t, f.checkLate(ending, 1))
+	r.ctx = ending
+	must(t, f.checkLate(wait.Elapsed()))
 	// The node sends no more notices, as when the store has answered too late.
 	f.subs[0].Peer.storeNotice.Store(f.start)
 	select {
@@ -225,7 +228,7 @@ func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
 	if err := context.Cause(ending); !errors.Is(err, ErrStoreTooSlow) {
 		t.Errorf("just before its deadline, the read got %v", err)
 	}
-	if err := f.checkLate(t.Context(), 1); !Retryable(err) {
+	if err := f.checkLate(wait.Elapsed()); !Retryable(err) {
 		t.Errorf("a minute after the node's last notice, the read got %v", err)
 	}
 }
@@ -246,6 +249,14 @@ func TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline(t *testing.T) {
 			cancel()
 		}
 	})
+}
+
+// begunAMinuteAgo starts a call of one assignment, and leaves it to the test to give the machine its events.
+func begunAMinuteAgo(t *testing.T, call *Call, only Assignment) *runner {
+	r := newRunner()
+	r.ctx = t.Context()
+	r.begin(wait.Elapsed()-int64(time.Minute), call, []Assignment{only}, nil)
+	return r
 }
 
 func must(t *testing.T, err error) {

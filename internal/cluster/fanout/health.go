@@ -43,8 +43,7 @@ func (p *Peer) lagging(now int64) bool { return now < p.suspectUntil.Load() }
 
 func (p *Peer) onProbation(now int64) bool { return now < p.probationEnd.Load() }
 
-func (p *Peer) suspect() {
-	now := wait.Elapsed()
+func (p *Peer) suspect(now int64) {
 	p.suspectUntil.Store(now + int64(min(max(time.Duration(now-p.lastReply.Load()), leastSuspicion), mostSuspicion)))
 }
 
@@ -79,14 +78,13 @@ func (ps *Tracker) hedgeDelay(usual time.Duration) time.Duration {
 }
 
 // ended notes how a call to p ended.
-func (ps *Tracker) ended(p *Peer, err error) {
+func (ps *Tracker) ended(p *Peer, err error, now int64) {
 	switch p.inFlight.Add(-1); {
 	case err == nil || errors.Is(err, failure.Overloaded):
-		now := wait.Elapsed()
 		p.lastReply.Store(now)
 		ps.lastReply.Store(now)
 	case !callersFault(err):
-		p.suspect()
+		p.suspect(now)
 	}
 }
 

@@ -1,14 +1,11 @@
 package fanout
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
@@ -23,9 +20,9 @@ const stalledChecks = 3
 // But if the others are silent too, it is more likely this gateway that is behind,
 // and hedging every sub-request would set it back further. A gateway that is merely behind soon reads
 // some reply, so if none comes the sub-requests are hedged after all: a whole zone may have stopped.
-func (f *fanOut) checkLate(ctx context.Context, left int) error {
-	now, delay := wait.Elapsed(), f.Client.QueryNodes.hedgeDelay(f.Class.HedgeAfter)
-	age, hearing := time.Duration(now-f.start), time.Duration(now-f.Client.QueryNodes.lastReply.Load()) < f.Class.HedgeAfter/4
+func (f *fanOut) checkLate(now int64) error {
+	left, delay := f.left, f.Client.QueryNodes.hedgeDelay(f.Class.HedgeAfter)
+	age, hearing := f.age(now), time.Duration(now-f.Client.QueryNodes.lastReply.Load()) < f.Class.HedgeAfter/4
 	deaf := !hearing && left > max(fewNodes, len(f.subs)/2)
 	if left != f.lastLeft {
 		f.lastLeft, f.stalls = left, 0
@@ -43,11 +40,11 @@ func (f *fanOut) checkLate(ctx context.Context, left int) error {
 		if age >= delay && (!deaf || stalled) {
 			silent := hearing && silence >= delay || silence >= delay+2*f.Class.HedgeAfter
 			if f.admitHedge(sub, silent, now) {
-				f.hedge(ctx, i)
+				f.hedge(i, now)
 			}
 			// A quick read that is late shows a long queue. A slow one may just have much to do.
 			if !deaf && (silent || age >= 2*delay && f.Class.Lane == Interactive.Lane && !f.MayUseStore) {
-				sub.Peer.suspect()
+				sub.Peer.suspect(now)
 			}
 		}
 		if f.stranded(sub, now) {
@@ -55,12 +52,12 @@ func (f *fanOut) checkLate(ctx context.Context, left int) error {
 		}
 		// A node sends no notice for a shorter wait, so an earlier one is about some other read.
 		if age >= protocol.StoreNoticeEvery && sub.Peer.awaitsStore(now, age-protocol.StoreNoticeEvery) {
-			noteReadAwaitsStore(ctx)
+			f.effects.awaitStore()
 		}
 		if sub.waiting == 1 && silence > f.Class.Timeout && !sub.Peer.awaitsStore(now, f.Class.Timeout) {
 			return failure.Unavailable.Errorf("%s has not answered for %v", sub.Peer.Addr, silence.Round(time.Millisecond))
 		}
-		f.retryFailedAttempt(ctx, i, now)
+		f.retryFailedAttempt(i, now)
 	}
 	return nil
 }
@@ -81,7 +78,7 @@ func (f *fanOut) admitHedge(sub *subRequest, silent bool, now int64) bool {
 // retryFailedAttempt repeats the attempt at a sub-request that has failed, if the other attempt seems to be waiting for a
 // node that has stopped. The owner that failed may be back long before that node's link breaks.
 // A quick read needs no such rule, because it soon runs out of timeout and starts again.
-func (f *fanOut) retryFailedAttempt(ctx context.Context, i int, now int64) {
+func (f *fanOut) retryFailedAttempt(i int, now int64) {
 	sub := &f.subs[i]
 	if !sub.retriable || f.Class.Lane == Interactive.Lane || !f.otherAttemptIsStuck(sub, sub.failedDirect, now) {
 		return
@@ -89,9 +86,9 @@ func (f *fanOut) retryFailedAttempt(ctx context.Context, i int, now int64) {
 	sub.retriable = false
 	if sub.failedDirect {
 		f.Client.metrics.hedges.Inc()
-		f.sendSub(new(codec.Writer), i)
+		f.callNode(i)
 	} else {
-		f.hedge(ctx, i)
+		f.hedge(i, now)
 	}
 }
 
@@ -112,7 +109,7 @@ func (f *fanOut) sharesSlowStore(sub *subRequest, now int64) bool {
 	if f.Class.Lane != Interactive.Lane || !sub.Peer.awaitsStore(now, lately) {
 		return false
 	}
-	assignments, _ := Assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune)
+	assignments, _ := assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune, now)
 	return slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.awaitsStore(now, lately) })
 }
 
@@ -126,43 +123,42 @@ const probationTime = 30 * time.Second
 
 // noteOvertaken is told that some backups have answered a sub-request before the node first asked. They
 // shared its work, so their time counts once for each of them.
-func (f *fanOut) noteOvertaken(sub *subRequest, backups int) {
+func (f *fanOut) noteOvertaken(sub *subRequest, backups int, now int64) {
 	f.Client.checkLink(sub.Peer)
-	now := wait.Elapsed()
 	if !f.MayUseStore && int64(backups)*(now-sub.hedgedAt) < sub.hedgedAt-f.start {
 		sub.Peer.probationEnd.Store(now + int64(probationTime))
 	}
 }
 
 // noteAnswered is told that the node first asked has answered a sub-request.
-func (f *fanOut) noteAnswered(sub *subRequest) {
+func (f *fanOut) noteAnswered(sub *subRequest, now int64) {
 	if f.Class.Lane == Interactive.Lane || sub.Peer.probationEnd.Load() == 0 {
 		return
 	}
-	if sub.waiting > 0 || time.Duration(wait.Elapsed()-f.start) < f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter) {
+	if sub.waiting > 0 || f.age(now) < f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter) {
 		sub.Peer.probationEnd.Store(0)
 	}
 }
 
-// earlyHedgeTimer says when to call hedgeEarly. It is nil if there is no need.
-func (f *fanOut) earlyHedgeTimer() <-chan time.Time {
+// earlyHedgeTime says when to call hedgeEarly.
+func (f *fanOut) earlyHedgeTime() int64 {
 	if f.Class.Lane == Interactive.Lane || f.MayUseStore {
-		return nil
+		return never
 	}
 	for i := range f.subs {
 		if f.subs[i].Peer.onProbation(f.start) {
-			return time.After(f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter))
+			return f.start + int64(f.Client.QueryNodes.hedgeDelay(Interactive.HedgeAfter))
 		}
 	}
-	return nil
+	return never
 }
 
 // hedgeEarly hedges the unanswered sub-requests of the nodes that are on probation, whatever the budget.
-func (f *fanOut) hedgeEarly(ctx context.Context) {
+func (f *fanOut) hedgeEarly(now int64) {
 	for i := range f.subs {
 		sub := &f.subs[i]
 		if !sub.done && !sub.hedged && sub.Peer.onProbation(f.start) {
-			f.hedge(ctx, i)
+			f.hedge(i, now)
 		}
 	}
 }
@@ -174,7 +170,7 @@ const restartWithin = 2 * time.Second
 // newest view may have had its only loaded copy there. An older view is then a quicker way to an answer than
 // waiting for the link to break. A quick read needs no such rule, because its own timeout is short.
 func (f *fanOut) stranded(sub *subRequest, now int64) bool {
-	if sub.refusal == nil || !f.CanRestart || f.Class.Lane == Interactive.Lane || time.Duration(now-f.start) > restartWithin {
+	if sub.refusal == nil || !f.CanRestart || f.Class.Lane == Interactive.Lane || f.age(now) > restartWithin {
 		return false
 	}
 	return f.otherAttemptIsStuck(sub, sub.refusedDirect, now)
@@ -183,30 +179,24 @@ func (f *fanOut) stranded(sub *subRequest, now int64) bool {
 // hasHealthyBackups reports whether a sub-request's backups are likely to be quicker than it is. When
 // both owners of a popular region are behind, hedges would only give each the other's work.
 func (f *fanOut) hasHealthyBackups(sub *subRequest, now int64) bool {
-	assignments, ok := Assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune)
+	assignments, ok := assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune, now)
 	return ok && !slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.suspected(now) })
 }
 
 // hedge asks the other owners of a sub-request's parts, and reports whether there are any.
-func (f *fanOut) hedge(ctx context.Context, i int) bool {
+func (f *fanOut) hedge(i int, now int64) bool {
 	sub := &f.subs[i]
-	sub.hedged, sub.hedgedAt = true, wait.Elapsed()
-	s, parts, inbox, avoid := f.Call, sub.Parts, f.inbox, append(slices.Clip(f.avoid), sub.Peer)
-	if _, ok := Assign(parts, avoid, s.Prune); !ok {
+	sub.hedged, sub.hedgedAt = true, now
+	avoid := append(slices.Clip(f.avoid), sub.Peer)
+	assignments, ok := assign(sub.Parts, avoid, f.Prune, now)
+	if !ok {
 		return false
 	}
 	f.Client.metrics.hedges.Inc()
-	if sub.stopHedge != nil {
-		sub.stopHedge() // That hedge has failed.
-	}
-	ctx, sub.stopHedge = context.WithCancel(ctx)
 	sub.waiting++
-	go func() {
-		result := outcome{sub: i}
-		defer func() { inbox.put(result) }()
-		defer s.Client.panics.Recover("", "a hedged read", &result.err)
-		result.replies, result.err = s.Ask(ctx, parts, avoid)
-	}()
+	sub.backups = &fanOut{machine: f.machine, parent: f, parentSub: i, avoid: avoid}
+	f.hedges = append(f.hedges, sub.backups)
+	sub.backups.ask(now, assignments)
 	return true
 }
 

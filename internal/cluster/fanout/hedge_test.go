@@ -38,8 +38,8 @@ func TestOnlyAHedgeThatIsFarQuickerPutsANodeOnProbation(t *testing.T) {
 		"a wait for the store":          {time.Hour, time.Minute, 1, true, false},
 	} {
 		sub := &subRequest{Assignment: Assignment{Peer: &Peer{}}, hedgedAt: wait.Elapsed() - int64(c.hedgeTook)}
-		f := fanOut{Call: &Call{Client: &Client{}, MayUseStore: c.mayUseStore}, start: sub.hedgedAt - int64(c.headStart)}
-		f.noteOvertaken(sub, c.backups)
+		f := fanOut{machine: &machine{Call: &Call{Client: &Client{}, MayUseStore: c.mayUseStore}}, start: sub.hedgedAt - int64(c.headStart)}
+		f.noteOvertaken(sub, c.backups, wait.Elapsed())
 		if sub.Peer.onProbation(0) != c.want || sub.Peer.suspected(wait.Elapsed()) {
 			t.Errorf("after %s, on probation: %t, and passed over: %t", name, sub.Peer.onProbation(0), sub.Peer.suspected(wait.Elapsed()))
 		}
@@ -79,9 +79,9 @@ func TestASilentNodeIsNotHedgedOntoTheSameSlowStore(t *testing.T) {
 				owner.storeNotice.Store(wait.Elapsed() + int64(time.Hour))
 			}
 		}
-		f := fanOut{Call: s, start: wait.Elapsed() - int64(time.Minute), inbox: newInbox(1), subs: []subRequest{{Assignment: first, waiting: 1}}}
+		f := &begunAMinuteAgo(t, s, first).root
 		first.Peer.lastReply.Store(f.start)
-		must(t, f.checkLate(t.Context(), 1))
+		must(t, f.checkLate(wait.Elapsed()))
 		if both := awaiting == 3; f.subs[0].hedged == both {
 			t.Errorf("with the nodes %02b waiting for the store, the read was hedged: %t", awaiting, f.subs[0].hedged)
 		}

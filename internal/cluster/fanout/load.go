@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -33,9 +32,9 @@ const (
 )
 
 // loadScore returns what it costs to ask p, as a multiple of an idle node. A little
-// chance spreads the reads among equals.
-func (p *Peer) loadScore() float64 {
-	queue := float64(p.inFlight.Load()) + rand.Float64()
+// chance, from 0 to 1, spreads the reads among equals.
+func (p *Peer) loadScore(chance float64) float64 {
+	queue := float64(p.inFlight.Load()) + chance
 	if p.local {
 		return localScore + queue/longQueue
 	}
