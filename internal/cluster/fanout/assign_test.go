@@ -121,7 +121,7 @@ func TestOnlyAWeakPartMayGoWithoutAnOwner(t *testing.T) {
 }
 
 func TestABusySmallNodeYieldsToItsPartner(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	members := []meta.Member{{Roles: []string{meta.GatewayRole}, Alive: true}}
 	for addr, cores := range map[transport.Addr]int{"busy": 1, "idle": 1, "large": 4} {
 		members = append(members, meta.Member{Addr: addr, Cores: cores, Roles: []string{meta.QueryRole}, Alive: true})

@@ -43,7 +43,7 @@ func tardy(r transport.Request) {
 
 // askThree asks about three parts, each of which two of the three nodes own.
 func askThree(t *testing.T, times int, patience time.Duration, handlers ...func(transport.Request)) error {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	var addrs []transport.Addr
 	for _, handler := range handlers {
 		network := listen(t)
@@ -94,7 +94,7 @@ func TestAPartWithNoOwnerLeftFailsTheRead(t *testing.T) {
 }
 
 func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	behind, slow := listen(t), listen(t)
 	behind.Handle(protocol.KindReadSealed, refusing)
 	slow.Handle(protocol.KindReadSealed, honest)
@@ -145,7 +145,7 @@ func TestHedgesWaitLongerOnlyWhenMostCallsAreSlow(t *testing.T) {
 }
 
 func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	client.QueryNodes.lastReply.Store(-int64(time.Hour))
 	parts := make([]Part, 2*fewNodes)
 	for i := range parts {
@@ -165,7 +165,7 @@ func TestAGatewayThatHearsNobodyBlamesNobody(t *testing.T) {
 }
 
 func TestAnIdleGatewayHedgesWhenEveryNodeAskedIsInAZoneThatHasStopped(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	client.QueryNodes.lastReply.Store(-int64(time.Hour))
 	assignments := make([]Assignment, 2*fewNodes)
 	for i := range assignments {
@@ -183,7 +183,7 @@ func TestAnIdleGatewayHedgesWhenEveryNodeAskedIsInAZoneThatHasStopped(t *testing
 
 func TestASlowReadGivesUpAViewWhoseOnlyLoadedCopyHasStopped(t *testing.T) {
 	for first := range 2 {
-		client := NewClient(listen(t), nil, nil)
+		client := NewClient(listen(t), nil)
 		behind, stopped := listen(t), listen(t)
 		behind.Handle(protocol.KindReadSealed, refusing)
 		stopped.Handle(protocol.KindReadSealed, silent)
@@ -204,7 +204,7 @@ type deadlineOnly struct {
 func (c deadlineOnly) Deadline() (time.Time, bool) { return c.at, true }
 
 func TestAReadWaitsForANodeThatAwaitsTheStore(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	network := listen(t)
 	network.Handle(protocol.KindReadSealed, func(transport.Request) {})
 	parts := []Part{{Owners: client.QueryNodes.Resolve([]transport.Addr{network.Self()})}}
@@ -275,7 +275,7 @@ func (h *slotHolder) ReleaseSlot() { h.released = true }
 
 func TestALateReplyWithVectorsIsNotBlamedOnTheNode(t *testing.T) {
 	for _, usesStore := range []bool{false, true} {
-		client, network, caller := NewClient(listen(t), nil, nil), listen(t), &slotHolder{}
+		client, network, caller := NewClient(listen(t), nil), listen(t), &slotHolder{}
 		network.Handle(protocol.KindReadSealed, func(r transport.Request) {
 			time.AfterFunc(10*Interactive.HedgeAfter, func() { r.Reply(codec.Marshal(&read.Result{})) })
 		})

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -26,15 +25,14 @@ type Client struct {
 	QueryNodes Tracker
 
 	net        *transport.Network
-	panics     *panics.Monitor
 	hedges     hedgeBudget
 	linkChecks chan *Peer // those whose links are to be measured
 	metrics    struct{ calls, hedges prometheus.Counter }
 }
 
 // NewClient returns a Client, and registers its handler and its metrics.
-func NewClient(net *transport.Network, monitor *panics.Monitor, registry prometheus.Registerer) *Client {
-	c := &Client{net: net, panics: monitor, linkChecks: make(chan *Peer, maxLinkChecks)}
+func NewClient(net *transport.Network, registry prometheus.Registerer) *Client {
+	c := &Client{net: net, linkChecks: make(chan *Peer, maxLinkChecks)}
 	c.QueryNodes.self = net.Self()
 	c.metrics.calls = promauto.With(registry).NewCounter(prometheus.CounterOpts{
 		Name: "tidewater_read_calls_total", Help: "Calls made to other nodes to answer reads.",

@@ -17,7 +17,7 @@ import (
 // twoOwners returns a slow read's scatter, and an assignment that is first asked of the first of two nodes.
 // Its usual hedge would come only after an hour.
 func twoOwners(t *testing.T, first, second func(transport.Request)) (*Call, Assignment) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	a, b := listen(t), listen(t)
 	a.Handle(protocol.KindReadSealed, first)
 	b.Handle(protocol.KindReadSealed, second)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestANodeIsPassedOverForAsLongAsItsLinkIsSlow(t *testing.T) {
-	client := NewClient(listen(t), nil, nil)
+	client := NewClient(listen(t), nil)
 	far, near := client.QueryNodes.of(listen(t).Self()), &Peer{}
 	ctx, stop := context.WithCancel(t.Context())
 	var checking sync.WaitGroup

@@ -71,7 +71,7 @@ func (*fakeLogs) Peek(shardclient.Freshness) (shardclient.Snapshot, bool) {
 // newReader returns a reader on a host of its own, and that host's network.
 func newReader(t testing.TB, logs readreplica.Logs) (*Reader, *transport.Network) {
 	net := listen(t)
-	host := NewHost(fanout.NewClient(net, nil, nil), slog.Default(), nil, prometheus.NewCounter(prometheus.CounterOpts{}))
+	host := NewHost(fanout.NewClient(net, nil), slog.Default(), nil, prometheus.NewCounter(prometheus.CounterOpts{}))
 	host.samples = make(chan sample, 1)
 	return host.Open(readreplica.NewHost(net).Attach(logs), func(_ string, recovered any) { panic(recovered) }), net
 }

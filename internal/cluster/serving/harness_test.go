@@ -37,6 +37,6 @@ func (idleLogs) Epoch() catalog.Epoch { return 0 }
 func newCollection(t testing.TB) *Collection {
 	g := &Host{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
 	c := &Collection{host: g, replica: readreplica.NewHost(g.Net).Attach(idleLogs{})}
-	c.reader = reader.NewHost(fanout.NewClient(g.Net, nil, nil), slog.Default(), nil, g.metrics.keyedToQuery).Open(c.replica, nil)
+	c.reader = reader.NewHost(fanout.NewClient(g.Net, nil), slog.Default(), nil, g.metrics.keyedToQuery).Open(c.replica, nil)
 	return c
 }

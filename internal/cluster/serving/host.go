@@ -70,7 +70,7 @@ func NewHost(node cluster.Node) *Host {
 		keeper:    keydir.NewKeeper(node),
 		startedAt: node.State.Catalog().Version,
 	}
-	h.fanout = fanout.NewClient(node.Net, node.Panics, node.Metrics)
+	h.fanout = fanout.NewClient(node.Net, node.Metrics)
 	h.readers = reader.NewHost(h.fanout, node.Log, node.Metrics, h.metrics.keyedToQuery)
 	h.adoptions = make(chan struct{}, adoptionsAtOnce)
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
