@@ -41,6 +41,11 @@ var allActions = []action{
 	{"iterate", 6, 0, (*caller).iterate},
 	{"search", 70, 40, (*caller).search},
 	{"range search", 20, 0, (*caller).rangeSearch},
+	{"grouped search", 12, 0, (*caller).groupedSearch},
+	{"search by ID", 6, 0, (*caller).searchByID},
+	{"iterate a search", 6, 0, (*caller).iterateSearch},
+	{"ordered query", 12, 0, (*caller).orderedQuery},
+	{"facets", 10, 0, (*caller).facets},
 
 	{"flush", 10, 0, (*caller).flush},
 	{"compact", 5, 0, (*caller).compact},

@@ -24,12 +24,18 @@ type search struct {
 	exact     bool
 	rounding  float64 // the most by which round_decimal can move a score
 	near, far float64 // the range of distances, which are infinite if it is open
+
+	like   any      // the key of a search by ID, whose vector takes the place of vectors
+	pinned *outcome // the first page of the iterator of which this is a later one
+	// narrow, if set, says which of the rows that pass the filter the search had to consider.
+	narrow func(all []candidate, got hits, metric string) ([]candidate, error)
 }
 
 // hits is the answer for one vector.
 type hits struct {
 	rows   []object
 	scores []float32
+	cursor string // where an iterator's page ends
 }
 
 // scoreField says how to decode the score of a hit over REST.
@@ -99,12 +105,14 @@ func (c *caller) rangeSearch() error {
 	return nil
 }
 
-func (c *caller) runSearch(s search) {
+// runSearch makes a search and queues its check. It returns the hits only of an iterator's page.
+func (c *caller) runSearch(s search) (*outcome, hits) {
 	m := c.model
 	var result *milvuspb.SearchResults
 	var reply struct {
-		Data  []restRow
-		Topks []int64
+		Data   []restRow
+		Topks  []int64
+		Cursor string
 	}
 	k := call{text: fmt.Sprintf("search %d vectors %v", len(s.vectors), s.selection), body: s.restBody(), reply: &reply}
 	k.grpc = func(ctx context.Context, api stub) (any, error) {
@@ -114,19 +122,26 @@ func (c *caller) runSearch(s search) {
 		if err != nil {
 			return nil, err
 		}
-		result, err = api.Search(ctx, &milvuspb.SearchRequest{
+		request := &milvuspb.SearchRequest{
 			CollectionName: m.name, Dsl: s.filter.text, ExprTemplateValues: toTemplates(s.filter.templates), OutputFields: s.fields,
 			SearchInput: &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group}, Nq: int64(len(s.vectors)),
 			SearchParams: s.pairs(), ConsistencyLevel: s.level, UseDefaultConsistency: s.useDefault, GuaranteeTimestamp: s.guarantee,
-		})
+		}
+		if s.like != nil {
+			request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: toIDs(s.like)}
+		}
+		result, err = api.Search(ctx, request)
 		return result, err
 	}
 	if s.guarantee == 0 {
 		k.route, k.body["data"], k.body["searchParams"] = "entities/search", s.vectors, object{"params": s.params}
 	}
-	c.read(k, func(o *outcome, in settings) error {
-		var all hits
-		counts := reply.Topks
+	if s.like != nil {
+		delete(k.body, "data")
+		k.body["ids"], k.text = []any{s.like}, fmt.Sprintf("%s like %#v", k.text, s.like)
+	}
+	decode := func(o *outcome) (all hits, counts []int64, err error) {
+		counts, all.cursor = reply.Topks, reply.Cursor
 		if o.rest {
 			for _, raw := range reply.Data {
 				raw = maps.Clone(raw)
@@ -137,18 +152,37 @@ func (c *caller) runSearch(s search) {
 		} else {
 			rows, err := fromColumns(result.Results.GetFieldsData())
 			if err != nil {
+				return all, nil, err
+			}
+			all, counts = hits{rows, result.Results.GetScores(), result.Results.GetSearchIteratorV2Results().GetToken()}, result.Results.GetTopks()
+			if !slices.Equal(fromIDs(result.Results.GetIds()), convert(rows, func(row object) any { return row[keyField] })) {
+				return all, nil, fmt.Errorf("the IDs differ from the key column")
+			}
+		}
+		return all, counts, s.checkSnapshot(o)
+	}
+	judge := func(s search) func(*outcome, settings) error {
+		return func(o *outcome, in settings) error {
+			all, counts, err := decode(o)
+			if err != nil {
 				return err
 			}
-			all, counts = hits{rows, result.Results.GetScores()}, result.Results.GetTopks()
-			if !slices.Equal(fromIDs(result.Results.GetIds()), convert(rows, func(row object) any { return row[keyField] })) {
-				return fmt.Errorf("the IDs differ from the key column")
-			}
+			return m.checkSearch(s.window(o), s, in, all, counts)
 		}
-		if err := s.checkSnapshot(o); err != nil {
-			return err
-		}
-		return m.checkSearch(s.window(o), s, in, all, counts)
-	})
+	}
+	if s.like != nil {
+		o := c.send(k)
+		m.expect(func() error {
+			return m.checkSearchByID(o, s, func(s search) error { return m.explain(o, true, judge(s)) })
+		})
+		return o, hits{}
+	}
+	o := c.read(k, judge(s))
+	if o.err != nil || s.params["iterator"] == nil {
+		return o, hits{}
+	}
+	page, _, _ := decode(o) // The check reports any error.
+	return o, page
 }
 
 func (m *model) checkSearch(w window, s search, in settings, all hits, counts []int64) error {
@@ -163,11 +197,18 @@ func (m *model) checkSearch(w window, s search, in settings, all hits, counts []
 		s.exact = s.exact || x.kind == "FLAT"
 	}
 	candidates := m.candidates(w, s.filter)
+	if s.narrow != nil {
+		var err error
+		candidates, err = s.narrow(candidates, all, in.metric)
+		if err != nil {
+			return err
+		}
+	}
 	for i, n := range counts {
-		if err := m.checkHits(s, in.metric, s.vectors[i], candidates, hits{all.rows[:n], all.scores[:n]}); err != nil {
+		if err := m.checkHits(s, in.metric, s.vectors[i], candidates, hits{rows: all.rows[:n], scores: all.scores[:n]}); err != nil {
 			return fmt.Errorf("under %s, for vector %d, %.150s: %w", in.metric, i, encodeJSON(s.vectors[i]), err)
 		}
-		all = hits{all.rows[n:], all.scores[n:]}
+		all = hits{rows: all.rows[n:], scores: all.scores[n:]}
 	}
 	return nil
 }

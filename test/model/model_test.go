@@ -85,6 +85,8 @@ func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
 		{"insert", 60, d.insert}, {"delete", 25, d.delete}, {"delete by filter", 4, d.deleteGroup},
 		{"search", 50, d.search}, {"count", 25, d.count}, {"scan", 20, d.scan}, {"get", 10, d.get},
 		{"ordinary search", 50, d.searchRoughly}, {"range search", 20, d.searchRange},
+		{"grouped search", 12, d.searchGrouped}, {"search by ID", 6, d.searchByID}, {"search iterator", 4, d.iterateSearch},
+		{"ordered scan", 8, d.scanOrdered}, {"facets", 8, d.facets},
 		{"flush", 4, d.flush},
 		{"compact", 2, d.compact},
 		{"kill or restart", 4, d.killOrRestart},

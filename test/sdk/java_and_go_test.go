@@ -60,7 +60,11 @@ func (s *seller) ordinaryCalls(collection string) {
 		s.must("upsert", collection, key+3)
 	}
 	s.must("delete", collection, "tag == 2")
-	for _, read := range [][3]string{{"search", "tag in [2, 3]", "[3]"}, {"query", "id < 4", "[0 1 3]"}, {"iterate", "tag > 0", "[1 3 4 5]"}} {
+	reads := [][3]string{{"search", "tag in [2, 3]", "[3]"}, {"query", "id < 4", "[0 1 3]"}, {"iterate", "tag > 0", "[1 3 4 5]"}}
+	if strings.HasPrefix(collection, "java") { // The older Go SDK has no search iterator.
+		reads = append(reads, [3]string{"iterate_search", "tag > 0", "[1 3 4 5]"})
+	}
+	for _, read := range reads {
 		s.send(read[0], collection, read[1])
 		if got := strings.ReplaceAll(s.result(), ",", ""); got != read[2] {
 			s.t.Errorf("%s %s: got %s, want %s", read[0], read[1], got, read[2])

@@ -40,6 +40,10 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, python, "-m", "unittest", "-v", "pymilvus_test")
 	})
+	t.Run("pages", func(t *testing.T) {
+		t.Parallel()
+		run(t, gateways, python, "-m", "unittest", "-v", "pages_test")
+	})
 	t.Run("node", func(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, "node", "--test", "node.test.js")
@@ -61,7 +65,7 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		testRESTUnderLoad(t, gateways)
 	})
-	for name, document := range map[string]string{"readme": "README.md", "guide to retries": "docs/guide/retries.md"} {
+	for name, document := range map[string]string{"readme": "README.md", "guide to pages": "docs/guide/pages.md", "guide to retries": "docs/guide/retries.md"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			example, want := documented(t, document, "python", `(?m)^print\(.*# (.*\n)`)

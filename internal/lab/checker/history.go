@@ -98,7 +98,10 @@ type Call struct {
 	K        int           `json:",omitempty"`
 	Level    Level         `json:",omitempty"`
 	Bound    time.Duration `json:",omitempty"`
-	// Opened is when the first page of this page's iterator returned.
+	Form     Form          `json:",omitempty"`
+	Earlier  []int64       `json:",omitempty"` // the keys of the search's earlier pages
+	cursor   string        // where a search iterator's page begins, and once it has returned, where it ends
+	// Opened is when the first page of this page's iterator returned, or when a Retained page's first was sent.
 	Opened time.Duration `json:",omitempty"`
 
 	// Only the calls of an Episode have these.
@@ -180,6 +183,9 @@ func (c *Call) String() string {
 	}
 	if c.Band != (Band{}) {
 		what += fmt.Sprintf(" scoring in [%g, %g)", c.Band.From, c.Band.To)
+	}
+	if c.Form != "" {
+		what += ", " + string(c.Form)
 	}
 	if c.REST {
 		what += " over REST"

@@ -33,11 +33,14 @@ func (j *judge) read(c *Call) {
 		listed[row.Key] = true
 		j.row(c, row)
 	}
+	if c.Form != "" {
+		j.form(c, listed)
+	}
 	switch c.Kind {
 	case Get:
 		for key := range j.asked(c) {
 			if !listed[key] {
-				j.explain(c, key, "lacks", c.omits)
+				j.explain(c, key, "lacks", func(w *write) bool { return c.omits(w) || c.passesOver(w) })
 			}
 		}
 	case Exact, Search:
@@ -161,7 +164,7 @@ func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 	floor := float64(c.Band.From) * (1 + 2*c.tolerance())
 	target := vectorOf(c.Near.Key, c.Near.Version)
 	within := func(w *write) bool {
-		if c.omits(w) {
+		if c.omits(w) || c.passesOver(w) {
 			return false
 		}
 		distance := target.distance(&w.vector)
@@ -188,7 +191,7 @@ func (j *judge) leftOut(c *Call, listed map[int64]bool) {
 // freshness counts an ordinary search for a row that it surely had to see.
 func (j *judge) freshness(c *Call, listed map[int64]bool) {
 	w := j.insert(c.Near.Key, c.Near.Version)
-	if c.Kind != Search || c.To != 0 || c.Band.From != 0 || w == nil || c.omits(w) || w.Returned < c.Sent-justWritten {
+	if c.Kind != Search || c.Form != "" || c.To != 0 || c.Band.From != 0 || w == nil || c.omits(w) || w.Returned < c.Sent-justWritten {
 		return
 	}
 	if j.scratch = c.states(j.scratch[:0], j.writes(c.Near.Key)); len(j.scratch) == 1 && j.scratch[0] == w {

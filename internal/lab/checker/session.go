@@ -120,7 +120,7 @@ func (s *session) once(ctx context.Context, c Call) *Call {
 	g, m, token := s.gateways[c.Gateway], manner{[]string{"id", "version"}, s.token, s.tracksReads}, uint64(0)
 	if n := s.rand.IntN(4); n == 0 {
 		m.fields = append(m.fields, "vector")
-	} else if n == 1 && c.Kind != Get {
+	} else if n == 1 && c.Kind != Get && c.Form == "" {
 		m.fields = nil
 	}
 	s.record(ctx, &c, s.patience, func(ctx context.Context) {

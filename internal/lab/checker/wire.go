@@ -182,7 +182,7 @@ func (g *gateway) read(ctx context.Context, c *Call, m manner) (token uint64) {
 	if c.Kind == Get || c.Kind == Count {
 		ask = g.query
 	}
-	status, err := ask(ctx, c, m.fields, options, guarantee)
+	status, err := ask(ctx, c, m.fields, append(options, c.formOptions()...), guarantee)
 	if c.Outcome = OK; failed(status, err) != nil {
 		c.Outcome, c.Error, c.Code = Refused, failed(status, err).Error(), status.GetCode()
 	}
@@ -194,12 +194,18 @@ func (g *gateway) query(ctx context.Context, c *Call, fields []string, options [
 	if c.Kind == Count {
 		fields = []string{"count(*)"}
 	}
+	if c.Form == Faceted {
+		fields = facetFields
+	}
 	reply, err := g.api.Query(ctx, &milvuspb.QueryRequest{
 		CollectionName: g.collection, Expr: c.filter(), OutputFields: fields, QueryParams: options,
 		ConsistencyLevel: levels[c.Level], GuaranteeTimestamp: guarantee,
 	})
 	c.Timestamp = reply.GetSessionTs()
 	c.Rows = rows(longsOf(reply.GetFieldsData(), "id"), nil, reply.GetFieldsData())
+	if c.Form == Faceted {
+		c.Rows = facetRows(reply.GetFieldsData())
+	}
 	for _, count := range longsOf(reply.GetFieldsData(), "count(*)") {
 		c.Count += count
 	}
@@ -229,15 +235,23 @@ func (g *gateway) search(ctx context.Context, c *Call, fields []string, options 
 	if err != nil {
 		return nil, err
 	}
-	reply, err := g.api.Search(ctx, &milvuspb.SearchRequest{
+	request := &milvuspb.SearchRequest{
 		CollectionName: g.collection, Dsl: c.filter(), DslType: commonpb.DslType_BoolExprV1, OutputFields: fields, Nq: 1,
 		SearchInput:      &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group},
 		SearchParams:     append(options, pairs("topk", strconv.Itoa(c.K), "params", c.params())...),
 		ConsistencyLevel: levels[c.Level], GuaranteeTimestamp: guarantee,
-	})
+	}
+	if c.Form == ByID {
+		request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: &schemapb.IDs{IdField: &schemapb.IDs_IntId{IntId: &schemapb.LongArray{Data: []int64{c.Near.Key}}}}}
+	}
+	reply, err := g.api.Search(ctx, request)
 	results := reply.GetResults()
 	c.Timestamp = reply.GetSessionTs()
 	c.Rows = rows(results.GetIds().GetIntId().GetData(), results.GetScores(), results.GetFieldsData())
+	c.cursor = results.GetSearchIteratorV2Results().GetToken()
+	if c.Form == ByID {
+		c.resolveID()
+	}
 	return reply.GetStatus(), err
 }
 

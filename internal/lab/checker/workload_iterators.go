@@ -15,7 +15,7 @@ const (
 	pageAttempts = 4
 )
 
-// iterate runs two iterators at a time over the main collection, while the usual clients change it.
+// iterate runs two query iterators, a search iterator and the other forms of read over the main collection, while the usual clients change it.
 func (r *Recorder) iterate(ctx context.Context) {
 	var clients sync.WaitGroup
 	for range 2 {
@@ -26,6 +26,13 @@ func (r *Recorder) iterate(ctx context.Context) {
 			}
 		})
 	}
+	searcher, shopper := r.newSession(), r.newSession()
+	clients.Go(func() {
+		for ctx.Err() == nil {
+			searcher.iterateSearch(ctx)
+		}
+	})
+	every(2*pace, shopper.shopByPages)(ctx)
 	clients.Wait()
 }
 

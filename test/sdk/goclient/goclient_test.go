@@ -137,6 +137,18 @@ func TestListings(t *testing.T) {
 		iterated = append(iterated, values(page.GetColumn("id"))...)
 	}
 	expect(t, iterated, "[1 2 3 9223372036854775807]")
+	var nearest []any
+	for pages := must(reader.SearchIterator(ctx, milvus.NewSearchIteratorOption(name, entity.FloatVector{2.5, 0}).WithBatchSize(1))); ; {
+		page, err := pages.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		check(err)
+		nearest = append(nearest, values(page.IDs)...)
+	}
+	expect(t, nearest, "[2 3 1 9223372036854775807]")
+	grouped := must(reader.Search(ctx, milvus.NewSearchOption(name, 3, []entity.Vector{entity.FloatVector{0, 0}}).WithGroupByField("seller")))
+	expect(t, values(grouped[0].GroupByValue), "[ann bob cy]")
 
 	must(writer.Delete(ctx, milvus.NewDeleteOption(name).WithInt64IDs("id", []int64{last})))
 	expect(t, must(writer.Delete(ctx, milvus.NewDeleteOption(name).WithExpr(`seller == "bob"`))).DeleteCount, "2")

@@ -48,6 +48,14 @@ public class Driver {
                 c.query(QueryReq.builder().collectionName(name).filter(argument).consistencyLevel(STRONG).build())
                     .getQueryResults().forEach(row -> keys.add(row.getEntity().get("id")));
                 return keys;
+            case "iterate_search":
+                var request = SearchIteratorReqV2.builder().collectionName(name).vectors(List.of(new FloatVec(new float[] {1, 1})));
+                var nearest = c.searchIteratorV2(request.vectorFieldName("vector").filter(argument).batchSize(1).build());
+                for (var page = nearest.next(); !page.isEmpty(); page = nearest.next()) {
+                    page.forEach(hit -> keys.add(hit.getId()));
+                }
+                keys.sort(null);
+                return keys;
             case "iterate":
                 var pages = c.queryIterator(QueryIteratorReq.builder().collectionName(name).expr(argument).batchSize(2).consistencyLevel(STRONG).build());
                 for (var page = pages.next(); !page.isEmpty(); page = pages.next()) {
