@@ -109,7 +109,9 @@ func (o *options) set(p param) (err error) {
 	case "anns_field":
 		o.vectorField = p.value
 	case "metric_type":
-		o.metric = p.value
+		if p.value != "INVALID" { // which is how the Java SDK's search iterator names no metric
+			o.metric = p.value
+		}
 	// An exact search gains the true nearest rows, where the default aims for a recall of at least 0.95. It is off
 	// because it is slow: its median was about 0.7 s at 10M rows under load, when the p99 of other searches was under
 	// 20 ms. Ask for it when no row may be missed, or to measure recall. See journal/search/exact-search.md.
@@ -144,7 +146,7 @@ func (o *options) set(p param) (err error) {
 		if o.recall, err = strconv.ParseFloat(p.value, 64); err != nil || !(o.recall > 0 && o.recall <= 1) {
 			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)
 		}
-	case "ef", "nprobe", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
+	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
 		"reduce_stop_for_best":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:

@@ -44,9 +44,13 @@ func (r *Reader) scanSifted() error {
 	if !r.Patient {
 		return ErrSlow
 	}
-	r.openIndexes()
+	if r.q.Filter != nil {
+		r.openIndexes()
+	}
 	for _, s := range r.sources[:r.asked] {
-		r.narrow(s)
+		if r.q.Filter != nil {
+			r.narrow(s)
+		}
 		if err := r.scan(s); err != nil {
 			return err
 		}
