@@ -71,7 +71,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,
 				ReadPause: env.Net.IntakePause,
 			})
-			p.roles = append(p.roles, p.gateway, &api{API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway})
+			p.roles = append(p.roles, p.gateway, gateway.Purger{Gateway: p.gateway}, &api{API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway})
 		}
 	}
 }

@@ -65,8 +65,14 @@ class LangChain(unittest.TestCase):
             return await store.asimilarity_search("red bike")
         self.assertEqual(texts(asyncio.run(story())), ["blue sofa", "green lamp"])
 
+    def test_partition_key(self):
+        store = self.store(partition_key_field="seller")
+        store.add_documents(DOCUMENTS, ids=IDS)
+        seller = DOCUMENTS[0].metadata["seller"]
+        self.assertCountEqual(texts(store.similarity_search("red bike", expr=f"seller == {seller!r}")),
+                              [d.page_content for d in DOCUMENTS if d.metadata["seller"] == seller])
+
     def test_refusals(self):
-        for options in [dict(partition_key_field="seller", enable_dynamic_field=True),
-                        dict(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])]:
+        for options in [dict(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])]:
             with self.assertRaisesRegex(MilvusException, "refused.*not supported"):
                 self.store(**options).add_documents(DOCUMENTS, ids=IDS)

@@ -88,7 +88,7 @@ test('a declared schema with string keys', async t => {
 
 test('what is unsupported is refused, and does not look like success', async t => {
   const c = await create(t, 'node_refusals', { dimension: 2 });
-  await refused('CreatePartition', client.createPartition({ ...c, partition_name: 'p' }));
+  await refused('CreateResourceGroup', client.createResourceGroup({ resource_group: 'group' }));
   await refused('ListCredUsers', client.listUsers());
   await refused('radius', client.search({ ...c, data: [1, 0], params: { radius: 1, range_filter: 0.5 } }));
   await refused('expected', client.delete({ ...c, filter: 'id in [' }));

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -71,7 +72,7 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if err := out.answer(Snapshot{s.ClusterID, def, v.Frontier}); err != nil {
 		return err
 	}
-	return s.sendRows(ctx, v, h, out)
+	return s.sendRows(ctx, v, def.Visible(time.Now()), h, out)
 }
 
 // viewThrough returns the newest view, which must have reached a time that is known to be sealed.
@@ -85,7 +86,7 @@ func (s *Server) viewThrough(ctx context.Context, def *catalog.Collection, seale
 	return v, err
 }
 
-func (s *Server) sendRows(ctx context.Context, v *view.View, h *hold, out reply) error {
+func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Expr, h *hold, out reply) error {
 	var rows schema.Rows
 	size, read := 0, 0
 	send := func() error {
@@ -100,6 +101,9 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, h *hold, out reply)
 		for _, holding := range holdings {
 			for i := 0; i < holding.Len() && err == nil; i++ {
 				row := holding.Row(i)
+				if !visible.Match(row.Key, row.Attrs) {
+					continue
+				}
 				rows.Append(row)
 				if size += len(row.Key.Str) + 4*len(row.Vector) + len(row.Attrs); size >= chunkBytes {
 					err = send()

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -30,6 +31,10 @@ type collection struct {
 
 	fields      []field // as declared, and then the dynamic field
 	key, vector *field
+
+	// These are set only in one call's own copy. See scope.go.
+	scope  *filter.Expr        // the rows that a read may see, or nil for all
+	target []catalog.Partition // the one that a write names, or nil
 }
 
 // field says where one of a client's fields is in a row.

@@ -16,9 +16,8 @@ import (
 const (
 	// version is that of the protocol, since clients choose features by it.
 	version = "v2.6.18-tidewater"
-	// There is one database, and each collection has one partition.
-	defaultDatabase  = "default"
-	defaultPartition = "_default"
+	// There is one database.
+	defaultDatabase = "default"
 )
 
 func checkDatabase(ctx context.Context, request any) error {
@@ -31,19 +30,6 @@ func checkDatabase(ctx context.Context, request any) error {
 	}
 	if name != "" && name != defaultDatabase {
 		return unsupported("database %.80q, or any but %q,", name, defaultDatabase)
-	}
-	return nil
-}
-
-// checkScope refuses a call that is aimed at a part of a collection.
-func checkScope(namespace string, partitions ...string) error {
-	if namespace != "" {
-		return unsupported("a namespace")
-	}
-	for _, name := range partitions {
-		if name != "" && name != defaultPartition {
-			return unsupported("partition %.80q, or any but %q,", name, defaultPartition)
-		}
 	}
 	return nil
 }
@@ -84,20 +70,4 @@ func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest
 
 func listAliases(_ context.Context, r *milvuspb.ListAliasesRequest) (*milvuspb.ListAliasesResponse, error) {
 	return &milvuspb.ListAliasesResponse{Status: success, DbName: defaultDatabase, CollectionName: r.CollectionName}, nil
-}
-
-func (s *server) showPartitions(ctx context.Context, r *milvuspb.ShowPartitionsRequest) (*milvuspb.ShowPartitionsResponse, error) {
-	c, err := s.described(ctx, r.CollectionName)
-	if err != nil {
-		return nil, err
-	}
-	return &milvuspb.ShowPartitionsResponse{
-		Status: success, PartitionNames: []string{defaultPartition}, PartitionIDs: []int64{int64(c.ID)},
-		CreatedTimestamps: []uint64{uint64(c.created)}, CreatedUtcTimestamps: []uint64{c.createdMillis()},
-	}, nil
-}
-
-func (s *server) hasPartition(ctx context.Context, r *milvuspb.HasPartitionRequest) (*milvuspb.BoolResponse, error) {
-	_, err := s.described(ctx, r.CollectionName)
-	return &milvuspb.BoolResponse{Status: success, Value: r.PartitionName == defaultPartition}, err
 }

@@ -37,15 +37,15 @@ func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
 	declared.Fields = slices.DeleteFunc(declared.Fields, func(f *schemapb.FieldSchema) bool {
 		return declared.EnableDynamicField && f.IsDynamic && f.Name == schema.DynamicField
 	})
+	s.Timezone, _ = propertyIn(declared.Properties, timezoneKey)
 	for _, f := range declared.Fields {
-		f.FieldID, f.AutoID = int64(s.NextFieldID()), f.AutoID || f.IsPrimaryKey && declared.AutoID
-		slices.SortFunc(f.TypeParams, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
+		f.AutoID = f.AutoID || f.IsPrimaryKey && declared.AutoID
 		if err := addField(&s, f); err != nil {
 			return s, err
 		}
 	}
-	if s.Dynamic = declared.EnableDynamicField; s.Dynamic {
-		s.Attrs = append(s.Attrs, schema.Field{ID: s.NextFieldID(), Name: schema.DynamicField, Type: schema.JSON, Nullable: true})
+	if declared.EnableDynamicField {
+		s.EnableDynamic()
 	}
 	if declared.AutoID, declared.DbName = s.AutoID, ""; s.Dim == 0 {
 		return s, invalid("the schema needs a FloatVector field with a dimension of 1 to %d", schema.MaxDim)
@@ -60,6 +60,8 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 	if err := checkField(f); err != nil {
 		return err
 	}
+	f.FieldID = int64(s.NextFieldID())
+	slices.SortFunc(f.TypeParams, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
 	if precision, isVector := vectorTypes[f.DataType]; isVector && !f.IsPrimaryKey {
 		if s.Vector != "" {
 			return unsupported("a second vector field (%.80q)", f.Name)
@@ -98,8 +100,6 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 
 func checkField(f *schemapb.FieldSchema) error {
 	switch {
-	case f.IsPartitionKey || f.IsClusteringKey:
-		return unsupported("a partition or clustering key (field %.80q)", f.Name)
 	case f.AutoID && !f.IsPrimaryKey:
 		return invalid("field %.80q has auto_id but is not the primary key", f.Name)
 	case strings.HasPrefix(f.Name, "$"): // as the hidden fields do
@@ -113,11 +113,10 @@ func checkField(f *schemapb.FieldSchema) error {
 	return checkOptions("field parameter", f.TypeParams, "dim", "max_length", "max_capacity")
 }
 
-// checkOptions refuses any option that is turned on and is not among those given.
-// Whether files are mapped is a hint, which changes no answer.
+// checkOptions refuses any option that is turned on and is neither a hint nor among those given.
 func checkOptions(kind string, options []*commonpb.KeyValuePair, known ...string) error {
 	for _, option := range options {
-		if !isOff(option.Value) && option.Key != "mmap.enabled" && !slices.Contains(known, option.Key) {
+		if !isOff(option.Value) && !isHint(option.Key) && !slices.Contains(known, option.Key) {
 			return unsupported("the %s %.80q", kind, option.Key)
 		}
 	}

@@ -205,3 +205,42 @@ func (s *server) indexProgress(ctx context.Context, r *milvuspb.GetIndexBuildPro
 	rows := found.IndexDescriptions[0].TotalRows
 	return &milvuspb.GetIndexBuildProgressResponse{Status: success, IndexedRows: rows, TotalRows: rows}, nil
 }
+
+// alterIndex sets or drops an index's hints.
+func (s *server) alterIndex(ctx context.Context, r *milvuspb.AlterIndexRequest) (*commonpb.Status, error) {
+	if err := checkAlteration(r.ExtraParams, r.DeleteKeys); err != nil {
+		return nil, err
+	}
+	for _, key := range append(convert(r.ExtraParams, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...) {
+		if !isHint(key) {
+			return nil, invalid("%.80q is not a property of an index that can be altered", key)
+		}
+	}
+	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
+		x, found := c.Indexes[r.IndexName]
+		if !found {
+			return coded{failure.NotFound.Errorf("index not found[collection=%s][index=%.80s]", c.Name, r.IndexName), indexNotFound}
+		}
+		x.Params = maps.Collect(maps.All(x.Params))
+		for _, p := range r.ExtraParams {
+			x.Params[p.Key] = p.Value
+		}
+		for _, key := range r.DeleteKeys {
+			delete(x.Params, key)
+		}
+		c.Indexes[r.IndexName] = x
+		return nil
+	})
+}
+
+// restAlterIndex serves both alter_properties and drop_properties.
+func (s *server) restAlterIndex(ctx context.Context, r struct {
+	inCollection
+	IndexName    string
+	Properties   object
+	PropertyKeys []string
+}) (restReply, error) {
+	return done(s.alterIndex(ctx, &milvuspb.AlterIndexRequest{
+		CollectionName: r.CollectionName, IndexName: r.IndexName, ExtraParams: r.Properties.pairs(), DeleteKeys: r.PropertyKeys,
+	}))
+}

@@ -21,11 +21,12 @@ func TestEveryMethodHasItsLevel(t *testing.T) {
 	}
 	for level, want := range map[auth.Level]string{
 		auth.Read: "AllocTimestamp CheckHealth Connect DescribeCollection DescribeIndex GetCollectionStatistics GetIndexBuildProgress " +
-			"GetIndexState GetLoadState GetLoadingProgress GetPersistentSegmentInfo GetQuerySegmentInfo GetVersion HasCollection " +
+			"GetIndexState GetLoadState GetLoadingProgress GetPartitionStatistics GetPersistentSegmentInfo GetQuerySegmentInfo GetVersion HasCollection " +
 			"HasPartition ListAliases ListDatabases Query Search ShowCollections ShowPartitions",
-		auth.Write: "Ban Delete Flush GetBans GetFlushState Insert ListBans LoadCollection Upsert",
-		auth.Admin: "AlterCollection CreateCollection CreateIndex DropCollection DropIndex GetCompactionState GetCompactionStateWithPlans " +
-			"ManualCompaction ReleaseCollection Unban",
+		auth.Write: "Ban Delete Flush GetBans GetFlushState Insert ListBans LoadCollection LoadPartitions Upsert",
+		auth.Admin: "AddCollectionField AlterCollection AlterCollectionField AlterCollectionSchema AlterIndex " +
+			"CreateCollection CreateIndex CreatePartition DropCollection DropIndex DropPartition GetCompactionState GetCompactionStateWithPlans " +
+			"ManualCompaction ReleaseCollection ReleasePartitions Unban",
 	} {
 		if names := strings.Join(got[level], " "); names != want || len(got[level]) != len(levels[level]) {
 			t.Errorf("level %d is for %s, and the table lists %v", level, names, levels[level])

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,9 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if def.Schema, err = define(declared); err != nil {
 		return nil, err
 	}
-	def.Properties = takeProperties(declared)
+	if err := cmp.Or(defineKeys(&def, declared, r.NumPartitions), takeProperties(&def, declared)); err != nil {
+		return nil, err
+	}
 	text, err := protojson.Marshal(declared)
 	if err != nil {
 		return nil, invalid("the schema: %v", err)
@@ -65,7 +68,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if c, err = s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
-	if !proto.Equal(c.declared, wanted) ||
+	if !proto.Equal(c.declared, wanted) || c.PartitionKey != def.PartitionKey ||
 		c.level != r.ConsistencyLevel || r.ShardsNum != 0 && int(r.ShardsNum) != len(c.Shards) {
 		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
 	}
@@ -79,8 +82,6 @@ func declaredSchema(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*
 	switch {
 	case r.ShardsNum < 0:
 		return nil, invalid("shards_num is %d; 0 asks for the default", r.ShardsNum)
-	case r.NumPartitions > 1:
-		return nil, unsupported("num_partitions")
 	case commonpb.ConsistencyLevel_name[int32(r.ConsistencyLevel)] == "":
 		return nil, invalid("there is no consistency level %d", r.ConsistencyLevel)
 	case proto.Size(r) > maxDefinition:
@@ -119,9 +120,9 @@ func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCol
 	}
 	return &milvuspb.DescribeCollectionResponse{
 		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.Name, DbName: defaultDatabase,
-		ShardsNum: int32(len(c.Shards)), NumPartitions: 1, ConsistencyLevel: c.describedLevel(ctx), Properties: c.declared.Properties,
-		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.created),
-		UpdateTimestampStr: strconv.FormatUint(uint64(c.created), 10),
+		ShardsNum: int32(len(c.Shards)), NumPartitions: int64(len(c.AllPartitions())), ConsistencyLevel: c.describedLevel(ctx), Properties: c.declared.Properties,
+		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.schemaTime()),
+		UpdateTimestampStr: strconv.FormatUint(uint64(c.schemaTime()), 10),
 	}, nil
 }
 
@@ -181,24 +182,30 @@ func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollection
 // loadCollection undoes a release. Otherwise a collection is always loaded, all
 // of it, in two copies.
 func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionRequest) (*commonpb.Status, error) {
-	if r.ReplicaNumber > 2 {
-		return nil, unsupported("a replica_number over 2")
+	if err := checkPlacement(r.ReplicaNumber, r.ResourceGroups); err != nil {
+		return nil, err
 	}
-	if slices.ContainsFunc(r.ResourceGroups, func(name string) bool { return name != "__default_resource_group" }) {
-		return nil, unsupported("a resource group")
-	}
-	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.Released {
+	if c, err := s.described(ctx, r.CollectionName); err != nil || !c.Released && !c.PartlyReleased() {
 		return success, err
 	}
 	return success, s.guardAddition(ctx, "load "+r.CollectionName, func(attempt addition) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if !c.Released {
+			if !c.SetReleased(convert(c.AllPartitions(), partitionName), false) {
 				return nil
 			}
-			c.Released = false
 			return attempt.checkLast(c, catalog.Release)
 		})
 	})
+}
+
+func checkPlacement(replicas int32, groups []string) error {
+	if replicas > 2 {
+		return unsupported("a replica_number over 2")
+	}
+	if slices.ContainsFunc(groups, func(name string) bool { return name != "__default_resource_group" }) {
+		return unsupported("a resource group")
+	}
+	return nil
 }
 
 // releaseCollection stops searches and queries until the next load. It frees no memory.
@@ -219,10 +226,11 @@ func (s *server) loadingProgress(ctx context.Context, r *milvuspb.GetLoadingProg
 	if err != nil {
 		return nil, err
 	}
-	if c.Released {
+	state, err := c.stateOf(r.PartitionNames)
+	if err == nil && state != commonpb.LoadState_LoadStateLoaded {
 		return nil, c.errNotLoaded()
 	}
-	return &milvuspb.GetLoadingProgressResponse{Status: success, Progress: 100, RefreshProgress: 100}, checkScope("", r.PartitionNames...)
+	return &milvuspb.GetLoadingProgressResponse{Status: success, Progress: 100, RefreshProgress: 100}, err
 }
 
 func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest) (*milvuspb.GetLoadStateResponse, error) {
@@ -233,9 +241,10 @@ func (s *server) loadState(ctx context.Context, r *milvuspb.GetLoadStateRequest)
 	case err != nil:
 		return nil, err
 	default:
-		reply.State = c.loadState()
+		reply.State, err = c.stateOf(r.PartitionNames)
+		return reply, err
 	}
-	return reply, checkScope("", r.PartitionNames...)
+	return reply, nil
 }
 
 func (c *collection) loadState() commonpb.LoadState {
@@ -251,14 +260,18 @@ func (s *server) statistics(ctx context.Context, r *milvuspb.GetCollectionStatis
 	return &milvuspb.GetCollectionStatisticsResponse{Status: success, Stats: stats}, err
 }
 
-// liveRows counts at the Strong level.
-func (s *server) liveRows(ctx context.Context, name string) (int64, error) {
+// liveRows counts at the Strong level, in some partitions or else in all.
+func (s *server) liveRows(ctx context.Context, name string, partitions ...string) (int64, error) {
 	return withCurrentDefinition(ctx, func() (int64, error) {
 		c, err := s.described(ctx, name)
 		if err != nil {
 			return 0, err
 		}
-		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Count(nil)}})
+		named, err := c.partitions(partitions)
+		if err != nil {
+			return 0, err
+		}
+		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Count(c.visibleIn(named))}})
 		if err != nil {
 			return 0, err
 		}

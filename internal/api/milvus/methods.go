@@ -55,6 +55,19 @@ func (s *server) handlers() map[string]handler {
 		"GetLoadState":            asks(&s.budgets.Others, s.loadState),
 		"GetCollectionStatistics": asks(&s.budgets.Reads, s.statistics),
 
+		"AddCollectionField":    changes(&s.budgets.Others, s.addCollectionField),
+		"AlterCollectionSchema": changes(&s.budgets.Others, s.alterCollectionSchema),
+		"AlterCollectionField":  changes(&s.budgets.Others, s.alterCollectionField),
+
+		"CreatePartition":        changes(&s.budgets.Others, s.createPartition),
+		"DropPartition":          changes(&s.budgets.Others, s.dropPartition),
+		"LoadPartitions":         changes(&s.budgets.Others, s.loadPartitions),
+		"ReleasePartitions":      changes(&s.budgets.Others, s.releasePartitions),
+		"ShowPartitions":         asks(&s.budgets.Others, s.showPartitions),
+		"HasPartition":           asks(&s.budgets.Others, s.hasPartition),
+		"GetPartitionStatistics": asks(&s.budgets.Reads, s.partitionStatistics),
+
+		"AlterIndex":            changes(&s.budgets.Others, s.alterIndex),
 		"CreateIndex":           changes(&s.budgets.Others, s.createIndex),
 		"DropIndex":             changes(&s.budgets.Others, s.dropIndex),
 		"DescribeIndex":         asks(&s.budgets.Reads, s.describeIndex),
@@ -75,8 +88,6 @@ func (s *server) handlers() map[string]handler {
 		"ListDatabases":  asks(&s.budgets.Others, listDatabases),
 		"CheckHealth":    asks(&s.budgets.Others, s.checkHealth),
 		"ListAliases":    asks(&s.budgets.Others, listAliases),
-		"ShowPartitions": asks(&s.budgets.Others, s.showPartitions),
-		"HasPartition":   asks(&s.budgets.Others, s.hasPartition),
 	}
 }
 
@@ -87,12 +98,13 @@ var levels = map[auth.Level][]string{
 		"Search", "Query", "DescribeCollection", "HasCollection", "ShowCollections", "GetLoadingProgress", "GetLoadState",
 		"GetCollectionStatistics", "DescribeIndex", "GetIndexState", "GetIndexBuildProgress", "GetPersistentSegmentInfo",
 		"GetQuerySegmentInfo", "Connect", "GetVersion", "AllocTimestamp", "ListDatabases", "CheckHealth", "ListAliases",
-		"ShowPartitions", "HasPartition",
+		"ShowPartitions", "HasPartition", "GetPartitionStatistics",
 	},
-	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "Flush", "GetFlushState", "Ban", "GetBans", "ListBans"},
+	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "LoadPartitions", "Flush", "GetFlushState", "Ban", "GetBans", "ListBans"},
 	auth.Admin: {
 		"CreateCollection", "DropCollection", "ReleaseCollection", "CreateIndex", "DropIndex",
 		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans", "AlterCollection", "Unban",
+		"AddCollectionField", "AlterCollectionSchema", "AlterCollectionField", "AlterIndex", "CreatePartition", "DropPartition", "ReleasePartitions",
 	},
 }
 
@@ -168,6 +180,7 @@ func (s *server) service() *grpc.ServiceDesc {
 	for _, name := range ownMethods {
 		add(name, new(milvuspb.StringResponse).ProtoReflect().Type())
 	}
+	add("AlterCollectionSchema", new(milvuspb.StringResponse).ProtoReflect().Type()) // Its reply too has the Status first.
 	methods := milvuspb.File_milvus_proto.Services().ByName("MilvusService").Methods()
 	for i := range methods.Len() {
 		method := methods.Get(i)

@@ -244,9 +244,10 @@ func (c *collection) page(f shardclient.Freshness, o options) (*gateway.Page, er
 	return &gateway.Page{Snapshot: f.Token}, nil
 }
 
+// filter parses a client's filter, and limits it to the call's scope.
 func (c *collection) filter(ctx context.Context, source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
 	if source == "" && len(values) == 0 {
-		return nil, nil
+		return c.scope, nil
 	}
 	call, listed := callOf(ctx), 0
 	for _, value := range values {
@@ -270,7 +271,8 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 		}
 		templates[name] = t
 	}
-	return filter.ParseWithin(source, &c.Schema, templates, call.reserve)
+	which, err := filter.ParseWithin(source, &c.Schema, templates, call.reserve)
+	return which.And(c.scope), err
 }
 
 func templateOf(value *schemapb.TemplateValue) (t filter.Template, ok bool) {

@@ -1,7 +1,9 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -17,73 +20,176 @@ import (
 // if every delete is a takedown. See journal/api/bans-api.md.
 const banProperty = "tidewater.deletes_are_bans"
 
-// checkProperties refuses any collection property that is not supported.
-func checkProperties(properties []*commonpb.KeyValuePair) error {
-	for _, p := range properties {
-		if p.Key == banProperty && !isOff(p.Value) && !strings.EqualFold(p.Value, "true") {
-			return invalid("the property %s must be true or false, not %.40q", banProperty, p.Value)
-		}
-	}
-	return checkOptions("collection property", properties, banProperty)
+// Milvus's properties.
+const (
+	ttlProperty         = "collection.ttl.seconds"
+	ttlFieldProperty    = "ttl_field"
+	dynamicProperty     = "dynamicfield.enabled"
+	givenKeysProperty   = "allow_insert_auto_id"
+	descriptionProperty = "collection.description"
+	isolationProperty   = "partitionkey.isolation"
+	mmapProperty        = "mmap.enabled"
+	lazyProperty        = "lazyload.enabled"
+)
+
+// isHint reports whether a property of a collection, a field or an index only tunes how Milvus
+// keeps its data. Those change no answer, so they are recorded and described back.
+func isHint(key string) bool {
+	return key == mmapProperty || key == lazyProperty || key == isolationProperty || isWarmup(key)
 }
 
-// banPropertyIn returns the last value of banProperty in a list, and whether there is one.
-func banPropertyIn(properties []*commonpb.KeyValuePair) (on, found bool) {
+func isWarmup(key string) bool {
+	return slices.Contains([]string{"warmup", "warmup.scalarField", "warmup.scalarIndex", "warmup.vectorField", "warmup.vectorIndex"}, key)
+}
+
+// checkValues refuses a value that its property cannot have.
+func checkValues(properties []*commonpb.KeyValuePair) error {
+	switches := []string{banProperty, dynamicProperty, givenKeysProperty, isolationProperty, mmapProperty, lazyProperty}
 	for _, p := range properties {
-		if p.Key == banProperty {
-			on, found = !isOff(p.Value), true
+		if slices.Contains(switches, p.Key) && !isOff(p.Value) && !strings.EqualFold(p.Value, "true") {
+			return invalid("the property %s must be true or false, not %.40q", p.Key, p.Value)
+		}
+		if isWarmup(p.Key) && !slices.Contains([]string{"sync", "async", "disable"}, p.Value) {
+			return invalid("the property %.80s must be sync, async or disable, not %.40q", p.Key, p.Value)
 		}
 	}
-	return on, found
+	return nil
+}
+
+// checkProperties refuses any collection property that is not supported.
+func checkProperties(properties []*commonpb.KeyValuePair) error {
+	return cmp.Or(checkValues(properties), checkOptions("collection property", properties,
+		banProperty, ttlProperty, ttlFieldProperty, dynamicProperty, givenKeysProperty, descriptionProperty, timezoneKey))
+}
+
+// checkAlteration checks a call that sets or drops properties.
+func checkAlteration(set []*commonpb.KeyValuePair, drop []string) error {
+	switch {
+	case len(set)+len(drop) == 0:
+		return invalid("name a property to set or drop")
+	case len(set) > 0 && len(drop) > 0:
+		return invalid("one call cannot both set and drop a property")
+	case len(set)+len(drop) > maxAltered:
+		return invalid("one call can set or drop %d properties at most", maxAltered)
+	}
+	return checkValues(set)
+}
+
+const maxAltered = 256
+
+// propertyIn returns the last value of a property in a list, and whether there is one.
+func propertyIn(properties []*commonpb.KeyValuePair, key string) (value string, found bool) {
+	for _, p := range properties {
+		if p.Key == key {
+			value, found = p.Value, true
+		}
+	}
+	return value, found
+}
+
+func isOn(properties []*commonpb.KeyValuePair, key string) bool {
+	value, _ := propertyIn(properties, key)
+	return !isOff(value)
+}
+
+// withPairs returns a list with some pairs set and others dropped.
+func withPairs(old, set []*commonpb.KeyValuePair, drop []string) []*commonpb.KeyValuePair {
+	return append(slices.DeleteFunc(old, func(p *commonpb.KeyValuePair) bool {
+		_, replaced := propertyIn(set, p.Key)
+		return replaced || slices.Contains(drop, p.Key)
+	}), set...)
 }
 
 func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
 
-// takeProperties removes the properties that have an effect from a declared schema, and returns them.
-func takeProperties(declared *schemapb.CollectionSchema) catalog.Properties {
-	on, _ := banPropertyIn(declared.Properties)
-	if on {
+// takeProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
+func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema) error {
+	def.Properties.DeletesAreBans = isOn(declared.Properties, banProperty)
+	if def.Properties.DeletesAreBans {
 		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
 	}
-	return catalog.Properties{DeletesAreBans: on}
+	if description, found := propertyIn(declared.Properties, descriptionProperty); found {
+		declared.Description, declared.Properties = description, withPairs(declared.Properties, nil, []string{descriptionProperty})
+	}
+	def.Schema.Timezone, _ = propertyIn(declared.Properties, timezoneKey)
+	if isOn(declared.Properties, dynamicProperty) && !def.Schema.Dynamic {
+		def.Schema.EnableDynamic()
+		declared.EnableDynamicField = true
+		declared.Version++
+	}
+	if isOn(declared.Properties, isolationProperty) && !def.Keyed() {
+		return invalid("the property %s needs a partition key", isolationProperty)
+	}
+	ttl, err := ttlIn(declared.Properties)
+	if err != nil {
+		return err
+	}
+	return def.SetTTL(ttl, failpoint.Wall())
 }
 
-// showProperties is the reverse of takeProperties.
+func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
+	if field, _ := propertyIn(properties, ttlFieldProperty); !isOff(field) {
+		ttl.Field = field
+	}
+	if seconds, _ := propertyIn(properties, ttlProperty); !isOff(seconds) && seconds != "-1" {
+		ttl.Seconds, err = param{ttlProperty, seconds}.integer(0, catalog.MaxTTLSeconds)
+	}
+	return ttl, err
+}
+
+// showProperties puts banProperty back in a declared schema.
 func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
 	if p.DeletesAreBans {
 		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}
 }
 
-// alterCollection sets or drops banProperty. Dropping it is guarded against retries as a release is, and setting it as a load is.
+// takesGivenKeys reports whether an insert to a collection with auto IDs brings its own keys, and may.
+func (c *collection) takesGivenKeys(data []*schemapb.FieldData) bool {
+	return isOn(c.declared.Properties, givenKeysProperty) && slices.ContainsFunc(data, func(d *schemapb.FieldData) bool {
+		n, _ := valuesOf(d.GetScalars(), c.key.Type)
+		return d.FieldName == c.key.Name && n > 0
+	})
+}
+
+// alterCollection sets or drops properties. A late retry that changed the TTL, or dropped banProperty, would do lasting
+// harm. So those are guarded against retries as a release is, and setting banProperty as a load is.
 func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
-	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
-	if len(names) == 0 {
-		return nil, invalid("name a property to set or drop")
-	}
-	if i := slices.IndexFunc(names, func(name string) bool { return name != banProperty }); i >= 0 {
-		return nil, unsupported("altering the collection property %.80q", names[i])
-	}
-	if err := checkProperties(r.Properties); err != nil {
+	if err := cmp.Or(checkAlteration(r.Properties, r.DeleteKeys), checkProperties(r.Properties)); err != nil {
 		return nil, err
 	}
-	on, set := banPropertyIn(r.Properties)
-	if set && len(r.DeleteKeys) > 0 {
-		return nil, invalid("one call cannot both set and drop a property")
-	}
+	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if c.Properties.DeletesAreBans == on {
-				return nil
-			}
-			c.Properties.DeletesAreBans = on
-			return check(c, catalog.BanPropertyDrop)
-		})
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, check) })
 	}
-	if on {
+	switch {
+	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
+		request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
+		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
+	case isOn(r.Properties, banProperty):
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
 	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
+}
+
+func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, check func(*collection, catalog.Removal) error) error {
+	_, setsDynamic := propertyIn(r.Properties, dynamicProperty)
+	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
+		return unsupported("turning dynamic fields off")
+	}
+	before := c.Properties
+	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
+	err := takeProperties(c.Collection, c.declared)
+	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
+		err = check(c, catalog.BanPropertyDrop)
+	}
+	if err == nil && c.Properties.TTL != before.TTL {
+		err = check(c, catalog.TTLChange)
+	}
+	if err != nil {
+		return err
+	}
+	return c.saveDeclared()
 }
 
 func (s *server) restAlterProperties(ctx context.Context, r struct {

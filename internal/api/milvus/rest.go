@@ -70,6 +70,20 @@ func (s *server) routes() map[string]route {
 		"collections/get_stats":      takes("GetCollectionStatistics", s.restStatistics),
 		"collections/flush":          takes("Flush", s.restFlush),
 
+		"collections/fields/add":              takes("AddCollectionField", s.restAddField),
+		"collections/fields/alter_properties": takes("AlterCollectionField", s.restAlterField),
+
+		"partitions/create":    takes("CreatePartition", s.restCreatePartition),
+		"partitions/drop":      takes("DropPartition", s.restDropPartition),
+		"partitions/load":      takes("LoadPartitions", s.restLoadPartitions),
+		"partitions/release":   takes("ReleasePartitions", s.restReleasePartitions),
+		"partitions/has":       takes("HasPartition", s.restHasPartition),
+		"partitions/list":      takes("ShowPartitions", s.restListPartitions),
+		"partitions/get_stats": takes("GetPartitionStatistics", s.restPartitionStatistics),
+
+		"indexes/alter_properties": takes("AlterIndex", s.restAlterIndex),
+		"indexes/drop_properties":  takes("AlterIndex", s.restAlterIndex),
+
 		"indexes/create":   takes("CreateIndex", s.restCreateIndexes),
 		"indexes/describe": takes("DescribeIndex", s.restDescribeIndex),
 		"indexes/list":     takes("DescribeIndex", s.restListIndexes),

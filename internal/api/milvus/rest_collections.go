@@ -39,19 +39,17 @@ func (s *server) restStatistics(ctx context.Context, r inCollection) (restReply,
 	return restReply{Data: record{"rowCount": rows}}, err
 }
 
-func (s *server) restLoadState(ctx context.Context, r struct {
-	inCollection
-	PartitionNames []string
-}) (restReply, error) {
+func (s *server) restLoadState(ctx context.Context, r inPartitions) (restReply, error) {
 	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err
 	}
-	state := record{"loadState": c.loadState().String()}
-	if !c.Released {
+	loaded, err := c.stateOf(r.PartitionNames)
+	state := record{"loadState": loaded.String()}
+	if loaded == commonpb.LoadState_LoadStateLoaded {
 		state["loadProgress"] = 100
 	}
-	return restReply{Data: state}, checkScope("", r.PartitionNames...)
+	return restReply{Data: state}, err
 }
 
 func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, error) {
@@ -63,7 +61,7 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 	for i, f := range c.declared.Fields {
 		fields[i] = record{
 			"id": f.FieldID, "name": f.Name, "type": f.DataType.String(), "description": f.Description,
-			"primaryKey": f.IsPrimaryKey, "autoId": f.AutoID, "nullable": f.Nullable, "partitionKey": false, "clusteringKey": false,
+			"primaryKey": f.IsPrimaryKey, "autoId": f.AutoID, "nullable": f.Nullable, "partitionKey": f.IsPartitionKey, "clusteringKey": f.IsClusteringKey,
 			"params": convert(f.TypeParams, pairRecord),
 		}
 		if placed := c.fields[i]; !placed.fallback.Null() {
@@ -77,7 +75,7 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 		"collectionName": c.Name, "collectionID": c.ID, "description": c.declared.Description,
 		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields,
 		"indexes": convert(c.indexNames("", ""), c.indexRecord), "load": c.loadState().String(),
-		"shardsNum": len(c.Shards), "partitionsNum": 1, "consistencyLevel": c.level.String(),
+		"shardsNum": len(c.Shards), "partitionsNum": len(c.AllPartitions()), "consistencyLevel": c.level.String(),
 		"aliases": []string{}, "properties": convert(c.declared.Properties, pairRecord),
 	}}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 
@@ -22,11 +23,14 @@ type restDefinition struct {
 	Schema                        *restSchema
 	IndexParams                   []restIndex
 	Description, ConsistencyLevel string
+	Properties                    object
 	Params                        struct {
-		ConsistencyLevel   string
-		ShardsNum          json.Number
-		EnableDynamicField json.RawMessage // these two are for a quick setup
-		MaxLength          json.RawMessage `json:"max_length"`
+		ConsistencyLevel                     string
+		ShardsNum, PartitionsNum, TTLSeconds json.Number
+		PartitionKeyIsolation                json.RawMessage
+		Mmap                                 json.RawMessage `json:"mmap.enabled"`
+		EnableDynamicField                   json.RawMessage // these two are for a quick setup
+		MaxLength                            json.RawMessage `json:"max_length"`
 	}
 }
 
@@ -95,6 +99,10 @@ func (r *restDefinition) translate() (*milvuspb.CreateCollectionRequest, error) 
 	if err != nil {
 		return nil, err
 	}
+	partitions, err := param{"partitionsNum", cmp.Or(r.Params.PartitionsNum.String(), "0")}.integer(0, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
 	declared := &schemapb.CollectionSchema{Description: r.Description, AutoID: r.Schema.AutoID, EnableDynamicField: r.Schema.EnableDynamicField}
 	for _, f := range r.Schema.Fields {
 		field, err := f.translate()
@@ -104,7 +112,17 @@ func (r *restDefinition) translate() (*milvuspb.CreateCollectionRequest, error) 
 		declared.Fields = append(declared.Fields, field)
 	}
 	encoded, err := proto.Marshal(declared)
-	return &milvuspb.CreateCollectionRequest{CollectionName: r.CollectionName, Schema: encoded, ShardsNum: int32(shards), ConsistencyLevel: level}, err
+	return &milvuspb.CreateCollectionRequest{
+		CollectionName: r.CollectionName, Schema: encoded, ShardsNum: int32(shards), NumPartitions: partitions,
+		ConsistencyLevel: level, Properties: r.properties(),
+	}, err
+}
+
+// properties includes those that REST spells as parameters.
+func (r *restDefinition) properties() []*commonpb.KeyValuePair {
+	params := object{ttlProperty: json.RawMessage(r.Params.TTLSeconds), isolationProperty: r.Params.PartitionKeyIsolation, mmapProperty: r.Params.Mmap}
+	maps.DeleteFunc(params, func(_ string, value json.RawMessage) bool { return len(value) == 0 })
+	return append(r.Properties.pairs(), params.pairs()...)
 }
 
 func (f restField) translate() (*schemapb.FieldSchema, error) {

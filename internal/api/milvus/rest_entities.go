@@ -43,7 +43,8 @@ func (s *server) restWrite(ctx context.Context, r restPut, verb string) (restRep
 		return restReply{}, err
 	}
 	result, err := s.put(r.addTo(ctx), &milvuspb.InsertRequest{
-		CollectionName: c.Name, SchemaTimestamp: uint64(c.created), FieldsData: columns, NumRows: uint32(len(r.Data.list)),
+		CollectionName: c.Name, PartitionName: r.PartitionName, SchemaTimestamp: uint64(c.schemaTime()),
+		FieldsData: columns, NumRows: uint32(len(r.Data.list)),
 	}, verb == "upsert")
 	return restReply{Data: record{verb + "Count": result.GetInsertCnt(), verb + "Ids": spellerOf(ctx).keys(result.GetIDs())}}, err
 }

@@ -67,7 +67,7 @@ var restRefusals = []struct{ route, body, words string }{
 	{"collections/has", `{"collectionName":"` + strings.Repeat("x", 4*maxDefinition) + `"}`, "too large"},
 	{"collections/create", `{"collectionName":"c"}`, "dimension"},
 	{"collections/create", `{"collectionName":"c","dimension":2,"metricType":"HAMMING"}`, "HAMMING"},
-	{"collections/create", `{"collectionName":"c","dimension":2,"params":{"ttlSeconds":5}}`, "ttlSeconds"},
+	{"collections/create", `{"collectionName":"c","dimension":2,"params":{"ttlMinutes":5}}`, "ttlMinutes"},
 	{"collections/create", `{"collectionName":"c","metricType":"IP","schema":{}}`, "either"},
 	{"collections/create", `{"collectionName":"c","schema":{"fields":[{"fieldName":"n","dataType":"Int32","defaultValue":4294967296}]}}`, "Int32"},
 	{"indexes/create", `{@"indexParams":[{"fieldName":"vector","metricType":"IP"},{"fieldName":"vector","indexName":"again"}]}`, "different index"},
@@ -164,7 +164,7 @@ func TestRESTGoesByTheToken(t *testing.T) {
 		switch _, verb, _ := strings.Cut(route, "/"); verb {
 		case "insert", "upsert", "delete", "load", "flush":
 			need = auth.Write
-		case "create", "drop", "release", "lift", "alter_properties", "drop_properties":
+		case "create", "drop", "release", "lift", "alter_properties", "drop_properties", "fields/add", "fields/alter_properties":
 			need = auth.Admin
 		}
 		if strings.HasPrefix(route, "bans/") && route != "bans/lift" {

@@ -109,7 +109,10 @@ func (c *collection) attrs(columns []column, n int) ([][]byte, error) {
 	attrs := make([][]byte, n)
 	values, dynamic := make([]schema.Value, len(c.Schema.Attrs)), c.Schema.DynamicAttr()
 	var all []byte // rows share it, so that there is no allocation for each
-	for i := 0; i < n && len(columns) > 0; i++ {
+	if c.target != nil && c.target[0].ID != 0 {
+		values[c.Schema.Attr(schema.PartitionField)] = intValue(c.target[0].ID)
+	}
+	for i := 0; i < n && len(values) > 0; i++ {
 		var err error
 		for j := 0; j < len(columns) && err == nil; j++ {
 			values[columns[j].attr], err = columns[j].next(i)

@@ -6,7 +6,10 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // scopedRead is a search or a query.
@@ -22,7 +25,11 @@ func (s *server) readableIn(ctx context.Context, r scopedRead, params []*commonp
 	if err != nil {
 		return nil, err
 	}
-	if err := checkScope(r.GetNamespace(), r.GetPartitionNames()...); err != nil {
+	if r.GetNamespace() != "" {
+		return nil, errNamespace
+	}
+	c, err = s.narrow(ctx, c, func(c *collection) (*collection, error) { return c.reading(r.GetPartitionNames()) })
+	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(c.Schema.Attrs, func(f schema.Field) bool { return f.Type == schema.Timestamp }) {
@@ -35,6 +42,74 @@ func (s *server) readableIn(ctx context.Context, r scopedRead, params []*commonp
 		return err
 	})
 	return c, err
+}
+
+var errNamespace = unsupported("a namespace")
+
+// narrow applies a function that looks partitions up. Its refusal never reaches the logs, so that needs a current definition.
+func (s *server) narrow(ctx context.Context, c *collection, limit func(*collection) (*collection, error)) (*collection, error) {
+	if limited, err := limit(c); err == nil {
+		return limited, nil
+	}
+	current, err := s.described(ctx, c.Name)
+	if err != nil {
+		return nil, err
+	}
+	if current.ID != c.ID {
+		return nil, errRedefined
+	}
+	return limit(current)
+}
+
+// reading returns c with the scope of a read of some partitions or, if it names none, of all that are loaded.
+func (c *collection) reading(names []string) (*collection, error) {
+	partitions, err := c.partitions(names)
+	if err != nil {
+		return nil, err
+	}
+	if c.Released {
+		return nil, c.errNotLoaded()
+	}
+	if i := slices.IndexFunc(partitions, isReleased); i >= 0 {
+		return nil, coded{invalid("partition not loaded[partition=%s]", partitions[i].Name), partitionNotLoaded}
+	}
+	if partitions == nil && c.PartlyReleased() {
+		partitions = slices.DeleteFunc(slices.Clone(c.Partitions), isReleased)
+	}
+	if partitions == nil && !c.HidesRows() {
+		return c, nil
+	}
+	scoped := *c
+	scoped.scope = c.visibleIn(partitions)
+	return &scoped, nil
+}
+
+// visibleIn returns a filter for the rows that clients may see in some partitions, or in all if those are nil.
+func (c *collection) visibleIn(partitions []catalog.Partition) *filter.Expr {
+	visible := c.Visible(failpoint.Wall())
+	if partitions == nil {
+		return visible
+	}
+	return visible.And(c.InPartitions(partitions))
+}
+
+// writing returns c for a write that names a partition.
+func (c *collection) writing(name string) (*collection, error) {
+	if c.Keyed() {
+		return nil, catalog.ErrKeyed
+	}
+	named, err := c.partitions([]string{name})
+	scoped := *c
+	scoped.target = named
+	return &scoped, err
+}
+
+// inTarget limits a filter to the partition that a write names, if it names one.
+func (c *collection) inTarget(which *filter.Expr) *filter.Expr {
+	if c.target == nil {
+		return which
+	}
+	return which.And(c.InPartitions(c.target))
 }
 
 // timezoneKey names a parameter of a read, and a property of a collection.

@@ -44,6 +44,7 @@ type Gateway interface {
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	Purge(ctx context.Context, id catalog.ID) error
 	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)

@@ -44,9 +44,11 @@ var milvusCodes = map[failure.Code]milvusCode{
 
 // Failures that clients tell apart more finely than failure.Code does.
 var (
-	notLoaded      = milvusCode{101, commonpb.ErrorCode_UnexpectedError}
-	schemaMismatch = milvusCode{109, commonpb.ErrorCode_SchemaMismatch}
-	indexNotFound  = milvusCode{700, commonpb.ErrorCode_IndexNotExist}
+	notLoaded          = milvusCode{101, commonpb.ErrorCode_UnexpectedError}
+	schemaMismatch     = milvusCode{109, commonpb.ErrorCode_SchemaMismatch}
+	partitionNotFound  = milvusCode{200, commonpb.ErrorCode_UnexpectedError}
+	partitionNotLoaded = milvusCode{201, commonpb.ErrorCode_UnexpectedError}
+	indexNotFound      = milvusCode{700, commonpb.ErrorCode_IndexNotExist}
 )
 
 // coded is an error that is reported under a milvusCode of its own.

@@ -57,14 +57,14 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		return nil, err
 	}
 	var mismatch error
-	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.created {
-		mismatch = coded{invalid("collection schema mismatch: %q has been created anew", c.Name), schemaMismatch}
+	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.schemaTime() {
+		mismatch = coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}
 		call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
 	}
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
-	keyed := upsert || !c.Schema.AutoID
+	keyed := upsert || !c.Schema.AutoID || c.takesGivenKeys(r.GetFieldsData())
 	since, err := conditionOf(ctx)
 	if err == nil && since != 0 && !keyed {
 		err = invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
@@ -173,13 +173,16 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 	if err == nil {
 		err = call.applyHorizon(s.gateway.Horizon())
 	}
-	if err == nil {
-		err = checkScope(namespace, partition)
+	if err == nil && namespace != "" {
+		err = errNamespace
 	}
 	if err != nil {
 		return nil, call, err
 	}
 	c, err := s.collection(ctx, name)
+	if err == nil && partition != "" {
+		c, err = s.narrow(ctx, c, func(c *collection) (*collection, error) { return c.writing(partition) })
+	}
 	if err != nil && failure.CodeOf(err) == failure.Internal {
 		err = failure.Unavailable.Errorf("%v", err) // nothing has been sent yet
 	}
@@ -197,6 +200,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
 		return nil, s.explainDrop(ctx, c, err)
 	}
+	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
 	keys, _, sufficient := which.Keys()
 	if sufficient && options != (deleteOptions{}) {

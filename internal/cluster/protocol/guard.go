@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // SendTimeLife is how long a client usually goes on sending one call with the same send time, and so how long
@@ -72,6 +73,8 @@ type GuardFlags struct {
 	// Stated, unless zero, is the send time by the client's clock. A delete's is recorded if it is ahead of the log's time,
 	// by SendTimeLife at most. An insert's is compared with that, so neither depends on the cluster's clocks being right.
 	Stated hlc.Timestamp
+	// BeforeEpoch, unless zero, has the write refused as Redefined once the collection has reached that epoch.
+	BeforeEpoch catalog.Epoch
 	// New says that the call has been shown to repeat no other, so its Fingerprint is only recorded.
 	New bool
 	// Unkeyed says that any repetition does harm, since it would write other keys: the
@@ -107,6 +110,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
+	w.Uint(uint64(g.BeforeEpoch))
 }
 
 // Decode implements codec.Decoder.
@@ -117,4 +121,5 @@ func (g *Guard) Decode(r *codec.Reader) {
 		*flag = bits&(1<<i) != 0
 	}
 	g.GapsSince, g.Began, g.Stated = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
+	g.BeforeEpoch = catalog.Epoch(r.Uint())
 }

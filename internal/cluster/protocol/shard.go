@@ -201,6 +201,7 @@ const (
 	Stale                      // the leader cannot look back to an Edit's snapshot, or too many of its rows have changed since
 	RowsMissing                // some keys of an Edit have no rows, and it must not skip them
 	Overflow                   // an Edit would take a value past its limit
+	Redefined                  // the collection has reached the Guard's BeforeEpoch
 	Expired                    // Expiry has passed, or is too far ahead to remember
 	Superseded                 // the write could undo or repeat a later one: see Guard
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may

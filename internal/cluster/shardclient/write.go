@@ -56,6 +56,9 @@ type Write struct {
 // protocol.Guard or its send time. Other shards may have applied their parts.
 var ErrSuperseded = errors.New("a delayed or resent write must not undo a later one")
 
+// ErrRedefined is matched by the error of a write that some shard refused because of its BeforeEpoch. Others may have applied their parts.
+var ErrRedefined = errors.New("the collection's definition changed during the write")
+
 // ErrTwins is the ErrSuperseded of the verdict protocol.SupersededTwins.
 var ErrTwins = fmt.Errorf("%w", ErrSuperseded)
 
@@ -300,6 +303,8 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.end(p.call.noteBanned(outcome.Skipped))
 	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
 		p.settleEdit(outcome)
+	case protocol.Redefined:
+		p.end(failure.Unavailable.Errorf("%w; retry", ErrRedefined))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
 	case protocol.Expired:
@@ -357,7 +362,7 @@ func PartlyApplied(err error) error {
 type cause struct{ error }
 
 func (c cause) Is(target error) bool {
-	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned || target == ErrClosed) && errors.Is(c.error, target)
+	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned || target == ErrRedefined || target == ErrClosed) && errors.Is(c.error, target)
 }
 
 // As lets callers see a BannedError too.

@@ -67,8 +67,12 @@ func bucketOf(v schema.Value, buckets int64) schema.Value {
 	return integer(int64(schema.Key{Int: v.Int, Str: transient(v.Bytes)}.Shard(int(buckets))))
 }
 
-// NullOrAbove returns a filter for the rows whose attribute i, an integer or a Timestamp, is null or over a bound.
-func NullOrAbove(s *schema.Schema, i int, bound int64) *Expr {
-	attr := attrNode(s, i)
-	return newExpr(node{op: opOr, args: []node{{op: opLess, args: []node{literal(integer(bound)).node, attr}}, {op: opIsNull, args: []node{attr}}}})
+// NullOrAbove returns a filter for the rows in which any of some Timestamp attributes is null or over a bound.
+func NullOrAbove(s *schema.Schema, bound int64, attrs ...int) *Expr {
+	either := node{op: opOr}
+	for _, i := range attrs {
+		attr := attrNode(s, i)
+		either.args = append(either.args, node{op: opLess, args: []node{literal(integer(bound)).node, attr}}, node{op: opIsNull, args: []node{attr}})
+	}
+	return newExpr(either)
 }

@@ -66,7 +66,7 @@ func (e *Expr) WithValues(f Field, values []schema.Value) *Expr {
 	if null {
 		listed = node{op: opOr, args: []node{f.isNull(), listed}}
 	}
-	return e.narrowed(listed)
+	return e.and(listed)
 }
 
 // WithoutValues returns a filter for the rows that pass e, but not e.WithValues.
@@ -74,9 +74,9 @@ func (e *Expr) WithoutValues(f Field, values []schema.Value) *Expr {
 	listed, null := f.among(values)
 	unlisted := node{op: opNot, args: []node{listed}}
 	if null {
-		return e.narrowed(node{op: opAnd, args: []node{{op: opNot, args: []node{f.isNull()}}, unlisted}})
+		return e.and(node{op: opAnd, args: []node{{op: opNot, args: []node{f.isNull()}}, unlisted}})
 	}
-	return e.narrowed(node{op: opOr, args: []node{unlisted, f.isNull()}})
+	return e.and(node{op: opOr, args: []node{unlisted, f.isNull()}})
 }
 
 // among returns a test for those values that are not null, and whether any is.
@@ -87,13 +87,6 @@ func (f *Field) among(values []schema.Value) (test node, null bool) {
 }
 
 func (f *Field) isNull() node { return node{op: opIsNull, args: []node{f.node}} }
-
-func (e *Expr) narrowed(condition node) *Expr {
-	if e == nil {
-		return newExpr(condition)
-	}
-	return newExpr(node{op: opAnd, args: []node{condition, e.root}})
-}
 
 // Encode implements codec.Encoder.
 func (f *Field) Encode(w *codec.Writer) {

@@ -17,6 +17,11 @@ const maxJSONDigits = 4300
 // CheckNew is Check for a value that is not yet in any collection. It adds the rules that rows
 // written by earlier versions may break, and which must not keep those from being restored.
 func (f *Field) CheckNew(v Value) error {
+	if f.Lowered != nil {
+		lowered := *f
+		lowered.MaxLength, lowered.MaxCapacity = f.Lowered.MaxLength, f.Lowered.MaxCapacity
+		return lowered.Check(v)
+	}
 	if err := f.Check(v); err != nil || v.Type != JSON {
 		return err
 	}

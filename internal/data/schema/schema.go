@@ -20,6 +20,8 @@ type Field struct {
 	// Element is the type of an Array's elements, and MaxCapacity is the most that it can have.
 	Element     Type `json:"Element,omitempty"`
 	MaxCapacity int  `json:"MaxCapacity,omitempty"`
+	// Lowered, unless nil, has tighter limits for new values. MaxLength and MaxCapacity never fall, so every stored row meets those.
+	Lowered *Limits `json:"Lowered,omitempty"`
 	// Backfill is the encoded value that a null in this field is read as. It is set if the field was added, with a
 	// default, to a collection that may have had rows. Those rows are never rewritten. See Filled.
 	Backfill []byte `json:"Backfill,omitempty"`

@@ -191,7 +191,7 @@ func checkCapacity(c *catalog.Catalog, added *catalog.Collection, members []meta
 }
 
 // Alter applies edit to a copy of the newest definition, perhaps more than once. It may change
-// the metric, the notes and which fields are indexed. If clients can observe the change, edit
+// anything but its shards, key and vector. If clients can observe the change, edit
 // must raise the epoch, and Alter then returns only when no gateway can answer without it.
 func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error {
 	var def *catalog.Collection

@@ -11,7 +11,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -50,6 +49,7 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 		}
 	}
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	g.stamp(c.Def(), &e.Patches) // for those that become new rows
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedEdit || e.OnMissing == schema.FailMissing || !e.Idempotent()
@@ -105,16 +105,16 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	}
 	newest := c.Newest()
 	for i := range w.Parts {
+		g.stamp(c.Def(), &w.Parts[i].Rows)
 		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
 	}
-	return c.Logs.Write(ctx, w)
+	return g.send(ctx, c, w)
 }
 
 // readForEdit returns the whole rows of an edit's keys, and the snapshot at which it read them.
 func (g *Gateway) readForEdit(ctx context.Context, def *catalog.Collection, e *Edit, strong bool) (map[schema.Key]schema.Row, hlc.Timestamp, error) {
 	keys := slices.Compact(slices.SortedFunc(slices.Values(e.Patches.Keys), schema.Key.Compare))
-	var everyRow *filter.Expr
-	request := read.Scan(everyRow.Among(&def.Schema, keys), len(keys))
+	request := read.Scan(def.Visible(failpoint.Wall()).Among(&def.Schema, keys), len(keys))
 	request.WantAttrs, request.WantVector = true, len(e.Patches.Vectors) == 0
 	q := Query{Requests: []read.Request{request}, Reserve: e.Reserve}
 	if !strong {

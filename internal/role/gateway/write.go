@@ -56,6 +56,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			return 0, nil, err
 		}
 	}
+	if !m.Restore {
+		g.stamp(c.Def(), &m.Rows)
+	}
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
 	bans, banMode := m.bans(parts, c.Def(), g.Net.Cluster())
@@ -74,7 +77,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	for i := range parts {
 		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
-	at, skipped, err := c.Logs.Write(ctx, shardclient.Write{
+	at, skipped, err := g.send(ctx, c, shardclient.Write{
 		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
 	})
 	return at, skipped, g.Explain(id, err)

@@ -84,6 +84,15 @@ type Collection struct {
 	// Released is set from a release until the next load. Reads are refused meanwhile.
 	Released   bool       `json:"Released,omitempty"`
 	Properties Properties `json:"Properties,omitzero"`
+	// Partitions is nil until one is created, and then begins with the default partition. See AllPartitions.
+	Partitions   []Partition  `json:"Partitions,omitempty"`
+	PartitionKey PartitionKey `json:"PartitionKey,omitzero"`
+	// ClusteringKey names a field that the client expects to filter by. It is indexed, as a partition key is.
+	ClusteringKey string `json:"ClusteringKey,omitempty"`
+	// DroppedPartitions has the IDs of those whose rows may not all have been purged.
+	DroppedPartitions []int64 `json:"DroppedPartitions,omitempty"`
+	// Expired has the cutoff that each earlier TTL had reached, by its field, until its rows have been purged.
+	Expired map[string]int64 `json:"Expired,omitempty"`
 	// LastRemovals has the last call of each kind that took effect.
 	LastRemovals map[Removal]Drop `json:"LastRemovals,omitempty"`
 	Shards       []Shard          `json:"Shards"`

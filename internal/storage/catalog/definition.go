@@ -1,5 +1,11 @@
 package catalog
 
+import (
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
 // Index is an index that a client asked for. Tidewater indexes every vector in its own way,
 // so on the vector field only the metric and the type FLAT change what it does.
 type Index struct {
@@ -12,6 +18,7 @@ type Index struct {
 type Properties struct {
 	// DeletesAreBans makes every delete a ban.
 	DeletesAreBans bool `json:"DeletesAreBans,omitempty"`
+	TTL            TTL  `json:"TTL,omitzero"`
 }
 
 // Removal is a kind of call that takes something from a collection, and that a late retry must neither repeat nor undo.
@@ -21,16 +28,23 @@ type Removal string
 const (
 	Release         Removal = "last_release"
 	IndexDrop       Removal = "last_index_drop"
+	PartitionDrop   Removal = "last_partition_drop"
+	TTLChange       Removal = "last_ttl_change"
 	BanPropertyDrop Removal = "last_ban_property_drop"
 )
 
 // IndexedFields names the fields whose scalar indexes are made before a filter needs them.
 // That spares a field's first searches a scan: on a busy cluster of 11M rows, a filter that one row in 10,007
-// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. None is named by default, since each
+// passed took 263 and 1,063 ms before its index was made, and 5 to 7 ms after. Only those that partitions and expiry use are named by default, since each
 // takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
 // journal/search/filter-layout.md.
 func (c *Collection) IndexedFields() (names []string) {
+	expiry, _ := c.Properties.TTL.cutoff(time.Time{})
 	for _, attr := range c.Schema.Attrs {
+		if attr.Name == schema.PartitionField || attr.Name == c.PartitionKey.Field || attr.Name == c.ClusteringKey || attr.Name == expiry {
+			names = append(names, attr.Name)
+			continue
+		}
 		for _, index := range c.Indexes {
 			if index.Field == attr.Name {
 				names = append(names, attr.Name)

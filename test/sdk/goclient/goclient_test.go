@@ -82,7 +82,7 @@ func TestQuickSetup(t *testing.T) {
 	refused(t, err, "not loaded")
 	loading := must(writer.LoadCollection(ctx, milvus.NewLoadCollectionOption(name)))
 	check(loading.Await(ctx))
-	refused(t, writer.CreatePartition(ctx, milvus.NewCreatePartitionOption(name, "p")), "not supported")
+	refused(t, writer.CreateResourceGroup(ctx, milvus.NewCreateResourceGroupOption("group")), "not supported")
 	check(writer.DropCollection(ctx, milvus.NewDropCollectionOption(name)))
 	expect(t, must(reader.HasCollection(ctx, milvus.NewHasCollectionOption(name))), "false")
 }

@@ -118,6 +118,9 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if l.expired(a, t) {
 		return protocol.Expired
 	}
+	if before := a.Guard.BeforeEpoch; before != 0 && max(l.epoch, l.publishedEpoch) >= before {
+		return protocol.Redefined
+	}
 	if overfull && (a.Write.Rows.Len() > 0 || a.Edit != nil) || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
 	}

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// An expired row, like a row of a dropped partition, is first hidden by a filter on every read, and
+// then purged by ordinary deletes. See journal/api/time-to-live.md.
+
+// MaxTTLSeconds is a hundred years, as in Milvus.
+const MaxTTLSeconds = 3155760000
+
+// TTL says when a collection's rows expire. With the zero value they never do.
+type TTL struct {
+	// Seconds is how long a row lives after it was last written.
+	Seconds int64 `json:"Seconds,omitempty"`
+	// Field names a Timestamp field that holds each row's own expiry, or null for none.
+	Field string `json:"Field,omitempty"`
+}
+
+// cutoff returns the field that decides whether a row has expired, and its last value that has. The field is empty if none does.
+func (t TTL) cutoff(now time.Time) (field string, through int64) {
+	if t.Seconds > 0 {
+		return schema.WrittenField, now.UnixMicro() - t.Seconds*1e6
+	}
+	return t.Field, now.UnixMicro()
+}
+
+// SetTTL changes when rows expire. Those that have expired by now stay so. Rows that were written
+// before the collection first had a TTL have no time of their own, and count as written then.
+func (c *Collection) SetTTL(ttl TTL, now time.Time) error {
+	if ttl == c.Properties.TTL {
+		return nil
+	}
+	if ttl.Seconds > 0 && ttl.Field != "" {
+		return failure.Invalid.Errorf("rows can expire after some seconds or at the time in a field, but not both")
+	}
+	if i := c.Schema.Attr(ttl.Field); ttl.Field != "" && (i < 0 || c.Schema.Attrs[i].Type != schema.Timestamp || c.Schema.Attrs[i].Hidden()) {
+		return failure.Invalid.Errorf("the ttl_field %.80q is not a Timestamptz field of the collection", ttl.Field)
+	}
+	if field, through := c.Properties.TTL.cutoff(now); field != "" {
+		c.Expired = maps.Collect(maps.All(c.Expired))
+		c.Expired[field] = max(c.Expired[field], through)
+	}
+	c.Properties.TTL = ttl
+	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, now.UnixMicro())
+	return nil
+}
+
+// HidesRows reports whether some stored rows may be hidden from clients.
+func (c *Collection) HidesRows() bool {
+	return c.Properties.TTL != TTL{} || len(c.Expired) > 0 || len(c.DroppedPartitions) > 0
+}
+
+// Visible returns a filter for the rows that have neither expired nor been dropped with their partition.
+// It is true or false of every row, so its negation gives the rows to purge. It is nil unless c HidesRows.
+func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
+	s := &c.Schema
+	if field, through := c.Properties.TTL.cutoff(now); field != "" {
+		visible = filter.NullOrAbove(s, through, s.Attr(field))
+	}
+	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
+		visible = visible.And(filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField)))
+	}
+	if len(c.DroppedPartitions) > 0 {
+		visible = visible.And(filter.AttrIn(s, s.Attr(schema.PartitionField), c.DroppedPartitions).Not())
+	}
+	return visible
+}
+
+// ForgetPurged is called once no row is left that an earlier definition of c hid. Reads then need not filter for those.
+func (c *Collection) ForgetPurged(earlier *Collection) {
+	c.DroppedPartitions = slices.DeleteFunc(slices.Clone(c.DroppedPartitions), func(id int64) bool {
+		return slices.Contains(earlier.DroppedPartitions, id)
+	})
+	c.Expired = maps.Clone(c.Expired)
+	maps.DeleteFunc(c.Expired, func(field string, through int64) bool { return through <= earlier.Expired[field] })
+}
