@@ -341,5 +341,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [291](bug-291-copy-under-its-originals-name.md) | A copy restored under its original's name undid a later namesake's takedowns | fixed |
 | [300](bug-300-second-restore-after-staging-bans.md) | After a staging copy was emptied by bans, a second restore succeeded with no rows | fixed |
 | [304](bug-304-a-load-shuts-out-new-listings.md) | Under the limit on inserts, a load shut out new listings | fixed |
-| [305](bug-305-recall-of-a-rare-kind-of-vector.md) | A rare kind of query that differs only in its vector can miss its recall | open |
+| [305](bug-305-recall-of-a-rare-kind-of-vector.md) | A rare kind of query that differs only in its vector can miss its recall | fixed |
 | [306](bug-306-commands-at-a-gateway-without-etcd.md) | Operators' commands found no gateway at one that had not reached etcd | fixed |

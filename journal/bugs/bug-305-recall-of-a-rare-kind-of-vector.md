@@ -1,6 +1,6 @@
 # Bug 305: a rare kind of query that differs only in its vector can miss its recall
 
-State: open
+State: fixed
 
 Found by: [an independent review](../reviews/review-of-short-codes-and-the-budget.md). ef1d3e8 has it too. It breaks promise 12 (P36).
 
@@ -18,15 +18,40 @@ These are the recalls at k = 10 with default settings, from one run of each buil
 
 If every query has an attribute, each hundred averages 0.96 or more. If traffic turns wholly to such queries, the fix of [bug 196](bug-196-recall-after-a-class-becomes-harder.md) brings COSINE back to 0.95 within 300 searches.
 
-## Likely cause
+## Cause
 
-The same index serves these queries well when they are alone, so the loss is in the effort that they are given. It is calibrated on the average of a class, and they seem to share one with the easy queries.
-That was not traced.
+The lost neighbours lay in cells that were not probed. The codes were not at fault. The stopping rule's classes are bins of depth, a sixth of a Spread wide, which suits the benchmark's data, whose depths run from -0.33 to 0.
+Here the usual searches lie between -0.19 and -0.11, and the rare ones between -0.10 and -0.01. So the rule could tell them apart, but both fell in one bin, and the many easy searches set its correction.
 
-## What would fix it
+## Fix
 
-The stopping rule needs a sign that tells such a search from an easy one, or the calibration must aim at a low quantile of its samples instead of their mean. Either costs cells, and needs measuring on the main benchmark.
+Each kind remembers 256 of its recent first rounds. A search is an outlier if its depth or its Spread lies far above their median, measured in gaps between the median and the lower quartile. There are two fences,
+at three gaps and at five, and the searches beyond each have their own classes. So the bins now follow the scale of the traffic.
+
+These runs used the production reader and query nodes in one process, with 100,000 rows in 391 cells and 6,000 searches (40,000 for the rarest). Each figure is the recall of the rare kind, and in brackets that of its first hundred, from one run.
+
+| The rare kind | Its share | Before | One fence | Two fences |
+|---|---|---|---|---|
+| An attribute of size 3, as above | 1/10 | 0.907 (0.904) | 0.970 (0.975) | 0.978 (0.978) |
+| | 1/100 | 0.912 (0.915) | 0.960 (0.941) | 0.982 (0.980) |
+| | 1/3 | 0.941 (0.962) | 0.956 (0.980) | 0.973 (0.984) |
+| | 1/2 | 0.958 (0.951) | 0.972 (0.972) | 0.963 (0.970) |
+| An attribute of size 2; of size 5 | 1/10 | 0.975; 0.959 | 0.985; 0.993 | 0.986; 0.992 |
+| Rows and queries with 32 more dimensions; a distant cluster with 48 more | 1/10 | 0.987; 0.988 | 0.985; 0.988 | 0.987; 0.988 |
+| Queries with noise off the rows' subspace | 1/10 | 0.989 | 0.989 | 0.989 |
+| On the benchmark's rows: the mean of two queries; a noisy query | 1/10 | 0.978; 0.985 | 0.979; 0.984 | 0.979; 0.984 |
+
+One fence was our first version. About 4% of the usual searches stray beyond it, and they outnumbered a kind with a share of 1%.
+
+We did not try narrower fixed bins, because [splitting the usual searches](../search/fewer-cells.md) into easy and hard classes had cost an eighth more cells.
+A harder kind whose depth and Spread both lie among the usual ones still shares their calibration.
+
+## Cost
+
+On 1M of the benchmark's rows, the second half of 100,000 searches probed 57 cells before, 52 with one fence and 60 with two, in one run each. Those differences are about the calibrator's own noise.
+There were 1,407 samples in place of 1,131, since the new classes need their own. On the small sets above, all searches together probed from 7% fewer cells to 22% more.
 
 ## Tests
 
-`test_recall_of_a_rare_and_harder_kind_of_vector`, in test/regression/test_search.py.
+`test_recall_of_a_rare_and_harder_kind_of_vector`, in test/regression/test_search.py, and `TestAHarderSortOfSearchInTheCommonBinHasItsRecall`, in internal/index/recall, which gives 0.70 to 0.91 without the fences.
+That test takes the mean of eight seeds: one run of 500 searches varies by 0.007, and with a share of 1/4 the first seed that we tried gave 0.948 where the mean is 0.962.

@@ -70,6 +70,7 @@ type kind struct {
 	firstRound float64 // as a multiple of usualNProbe
 	sufficed   int     // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
+	baseline   baseline
 	pooled     class   // has the samples of all the classes
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
@@ -90,6 +91,7 @@ type Search struct {
 	calibrator *Calibrator
 	kind       *kind
 	limit      uint8   // as in classKey
+	outlier    uint8   // likewise
 	firstClass *class  // as of the first call of Growth
 	class      *class  // as of the last
 	budget     float64 // the fraction of the neighbours that the class plans to miss
@@ -137,6 +139,9 @@ func (c *Calibrator) addKind(of Kind) *kind {
 func (s *Search) Growth(p *Progress) float64 {
 	key, missed := p.class(), p.missed()
 	s.calibrator.mu.Lock()
+	if s.firstClass == nil {
+		s.outlier = s.kind.baseline.observe(p.hardness())
+	}
 	s.enter(key)
 	s.calibrator.mu.Unlock()
 	s.predicted = missed
@@ -149,7 +154,7 @@ func (s *Search) Growth(p *Progress) float64 {
 // enter puts the search in a class. The calibrator must be locked.
 func (s *Search) enter(key classKey) {
 	k := s.kind
-	key.limit = s.limit
+	key.limit, key.outlier = s.limit, s.outlier
 	if k.classes[key] == nil {
 		k.classes[key] = &class{}
 	}

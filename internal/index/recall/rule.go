@@ -114,6 +114,8 @@ type classKey struct {
 	// limit tells apart the limits of one Kind. Where rows come in groups of twelve, ten
 	// neighbours are easy to find and fifteen are hard.
 	limit uint8
+	// outlier grades how much harder the first round looked than is usual for the Kind. See baseline.
+	outlier uint8
 }
 
 // flatSlope is in Spreads. It must lie well below the slopes of ordinary searches, because a flat

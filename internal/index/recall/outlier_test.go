@@ -1,0 +1,40 @@
+package recall
+
+import "testing"
+
+// Both sorts of search lie in one of classKey's bins of depth.
+func TestAHarderSortOfSearchInTheCommonBinHasItsRecall(t *testing.T) {
+	for _, every := range []int{4, 10, 100} {
+		const rareSearches = 500
+		rare := meanOverSeeds(t, func(tr *traffic) (rare float64) {
+			for range rareSearches {
+				for range every - 1 {
+					tr.search(usual, 0.04+0.01*tr.random.NormFloat64(), 0.5)
+				}
+				missed, _ := tr.search(usual, 0.12+0.01*tr.random.NormFloat64(), 4)
+				rare += (1 - missed) / rareSearches
+			}
+			return rare
+		})
+		if rare < Default {
+			t.Errorf("as one search in %d, the harder sort had a recall of %.3f", every, rare)
+		}
+	}
+}
+
+func TestFewUsualSearchesAreOutliersEvenAfterADrift(t *testing.T) {
+	const searches = 20_000
+	var b baseline
+	random := newTraffic().random
+	for _, mean := range []float64{0, 5, -5} {
+		outliers := 0
+		for i := range 2 * searches {
+			if b.observe(hardness{mean + random.NormFloat64(), random.NormFloat64()}) > 0 && i >= searches {
+				outliers++
+			}
+		}
+		if outliers > searches/12 {
+			t.Errorf("around %v, %d searches of %d are outliers", mean, outliers, searches)
+		}
+	}
+}
