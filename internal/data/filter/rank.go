@@ -16,7 +16,7 @@ type Rank uint64
 const (
 	rankNull Rank = iota
 	rankMissing
-	rankCompound // a JSON array or object
+	rankCompound // an Array, a Geometry, or a JSON array or object
 	rankFalse
 	rankTrue
 	rankUndecided                     // of arithmetic that needs math/big; the row may pass any test, and is left to Match
@@ -44,6 +44,8 @@ func rankOf(v schema.Value) Rank {
 		if v.Bytes == nil {
 			return rankMissing
 		}
+		return rankCompound
+	case schema.Array, schema.Geometry:
 		return rankCompound
 	}
 	return rankNull

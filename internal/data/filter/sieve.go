@@ -253,6 +253,7 @@ func (m *mesh) join(arg mesh) {
 		combine = intersection
 	}
 	t.may, t.sure = combine(t.may, arg.test.may), combine(t.sure, arg.test.sure)
+	t.bloom |= arg.test.bloom
 }
 
 // testOf returns the test that a condition amounts to, or nil.

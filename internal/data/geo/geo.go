@@ -24,6 +24,8 @@ const (
 	maxCollections = 32
 )
 
+var errTooLarge = fmt.Errorf("the geometry takes over %d bytes, at 16 for each vertex", MaxBytes)
+
 // Parse turns WKT into WKB. It refuses an invalid shape, such as a polygon that crosses itself.
 func Parse(text string) ([]byte, error) {
 	if len(text) > maxText {
@@ -45,8 +47,8 @@ func Check(wkb []byte) error {
 	if x, y, ok := Point(wkb); ok && !math.IsInf(x, 0) && !math.IsInf(y, 0) {
 		return nil
 	}
-	if err := checkLimits(geom.Geometry{}, len(wkb)); err != nil {
-		return err
+	if len(wkb) > MaxBytes {
+		return errTooLarge
 	}
 	g, err := geom.UnmarshalWKB(wkb)
 	if err != nil {
@@ -57,9 +59,9 @@ func Check(wkb []byte) error {
 
 func checkLimits(g geom.Geometry, size int) error {
 	if size > MaxBytes {
-		return fmt.Errorf("the geometry takes %d bytes, over the limit of %d", size, MaxBytes)
+		return errTooLarge
 	}
-	if len(g.AppendWKT(nil)) > maxText { // Backups hold this text, in which 1e300 has all its digits.
+	if len(format(g)) > maxText { // Backups hold this text, in which 1e300 has all its digits.
 		return fmt.Errorf("the geometry's text is over %d bytes once its numbers are written in full", maxText)
 	}
 	if g.CoordinatesType() != geom.DimXY {
@@ -69,11 +71,19 @@ func checkLimits(g geom.Geometry, size int) error {
 }
 
 // Format turns WKB that has passed Check into WKT.
-func Format(wkb []byte) []byte { return unmarshal(wkb).AppendWKT(nil) }
+func Format(wkb []byte) []byte { return format(unmarshal(wkb)) }
+
+// spacer gives the library's text the spaces that Milvus and Shapely write: after a type's name, and after a comma.
+var spacer = strings.NewReplacer("T(", "T (", "G(", "G (", "N(", "N (", ",", ", ")
+
+func format(g geom.Geometry) []byte { return []byte(spacer.Replace(g.AsText())) }
 
 // unmarshal reads WKB that has passed Check. Anything else gives an empty geometry.
 func unmarshal(wkb []byte) geom.Geometry {
-	g, _ := geom.UnmarshalWKB(wkb, geom.NoValidate{})
+	g, err := geom.UnmarshalWKB(wkb, geom.NoValidate{})
+	if err != nil {
+		return geom.Point{}.AsGeometry()
+	}
 	return g
 }
 

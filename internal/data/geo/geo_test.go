@@ -1,0 +1,119 @@
+package geo
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/peterstace/simplefeatures/geom"
+)
+
+func parse(t *testing.T, text string) []byte {
+	t.Helper()
+	wkb, err := Parse(text)
+	if err := errors.Join(err, Check(wkb)); err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return wkb
+}
+
+func match(t *testing.T, row string, relation Relation, shape string, metres float64) bool {
+	t.Helper()
+	q, err := NewQuery(relation, parse(t, shape), metres)
+	if err != nil {
+		t.Fatal(err)
+	}
+	related, err := q.Match(parse(t, row))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return related
+}
+
+var shapes = []string{
+	"POINT (1 1)", "POINT (0 2)", "POINT (4 4)", "POINT (2.5 2.5)", "POINT (-0.1275 51.507222)",
+	"LINESTRING (0 0, 4 4)", "LINESTRING (-1 2, 5 2)", "MULTIPOINT ((1 1), (9 9))", "MULTILINESTRING ((0 0, 1 1), (7 7, 8 8))",
+	"POLYGON ((0 0, 4 0, 4 4, 0 4, 0 0))", "POLYGON ((0 0, 4 0, 4 4, 0 4, 0 0), (2 2, 3 2, 3 3, 2 3, 2 2))",
+	"MULTIPOLYGON (((3 3, 6 3, 6 6, 3 3)))", "GEOMETRYCOLLECTION (POINT (1 1), LINESTRING (5 5, 6 6))", "POINT EMPTY", "GEOMETRYCOLLECTION EMPTY",
+}
+
+func TestTextComesBackAsItWasWritten(t *testing.T) {
+	for _, text := range shapes {
+		if got := string(Format(parse(t, text))); got != text {
+			t.Errorf("%s comes back as %s", text, got)
+		}
+	}
+}
+
+func TestBadTextIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"": "WKT", "POINT (1)": "WKT", "POINT (1 2) x": "WKT", "POINT (NaN 1)": "WKT", "POINT (1e999 1)": "WKT",
+		"POLYGON ((0 0, 2 2, 2 0, 0 2, 0 0))": "WKT", "POINT Z (1 2 3)": "two coordinates",
+		"LINESTRING (0 0" + strings.Repeat(", 1 1", 5000) + ")":        "over 65536",
+		"LINESTRING (0 0" + strings.Repeat(", 1e300 1e300", 999) + ")": "in full",
+		strings.Repeat("GEOMETRYCOLLECTION (", 99):                     "collections",
+	} {
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.40s: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestTheShortCutsAgreeWithTheLibrary(t *testing.T) {
+	for _, row := range shapes {
+		for _, shape := range shapes {
+			for relation, overlay := range overlays {
+				want, err := overlay(unmarshal(parse(t, row)), unmarshal(parse(t, shape)))
+				if got := match(t, row, Relation(relation), shape, 0); got != want || err != nil {
+					t.Errorf("relation %d of %s to %s is %v, want %v, %v", relation, row, shape, got, want, err)
+				}
+			}
+		}
+	}
+}
+
+func TestDistancesAreInMetres(t *testing.T) {
+	for _, c := range []struct {
+		row, centre string
+		metres      float64
+	}{
+		{"POINT (2.3522 48.8566)", "POINT (-0.1276 51.5072)", 343_500}, // Paris and London
+		{"POINT (179.5 0)", "POINT (-179.5 0)", 111_195},
+		{"POINT (180 89.5)", "POINT (0 89.5)", 111_195},
+		{"LINESTRING (-1 1, 1 1)", "POINT (0 0)", 111_200},
+		{"POLYGON ((1 -1, 2 -1, 2 1, 1 1, 1 -1))", "POINT (0 0)", 111_195},
+	} {
+		if match(t, c.row, Near, c.centre, c.metres*0.999) || !match(t, c.row, Near, c.centre, c.metres*1.001) {
+			t.Errorf("%s is not %v m from %s", c.row, c.metres, c.centre)
+		}
+	}
+	if !match(t, "POLYGON ((0 0, 4 0, 4 4, 0 0))", Near, "POINT (3 1)", 0) || match(t, "POINT EMPTY", Near, "POINT (3 1)", 1e9) {
+		t.Error("a polygon must be at no distance from its inside, and an empty shape near nothing")
+	}
+}
+
+func TestBoundsHoldEveryPointInRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	point := func() geom.XY { return geom.XY{X: 360*random.Float64() - 180, Y: 180*random.Float64() - 90} }
+	for range 100_000 {
+		a, b := point(), point()
+		b = a.Add(b.Sub(a).Scale(1 / float64(int(1)<<random.IntN(20))))
+		if box := circleBounds(a.X, a.Y, distance(a, b)); !box.has(b.X, b.Y) {
+			t.Fatalf("%v round %v lacks %v", box, a, b)
+		}
+	}
+}
+
+func TestLargeShapesAreNotOverlaid(t *testing.T) {
+	zigzag := "LINESTRING (0 0"
+	for i := range maxOverlayVertices {
+		zigzag += fmt.Sprintf(", %d %d", i%2, i)
+	}
+	wkb := parse(t, zigzag+")")
+	q, _ := NewQuery(Crosses, wkb, 0)
+	if _, err := q.Match(wkb); !errors.Is(err, ErrTooComplex) {
+		t.Fatal(err)
+	}
+}
