@@ -39,6 +39,10 @@ type Spec struct {
 	Dim    int
 	Metric Metric // L2 if empty
 	Shards int    // the cluster's default if zero
+
+	VectorType Type          // FloatVector if empty
+	Fields     []Field       // those with a declared type
+	TTL        time.Duration // how long a row lives after it is written, in whole seconds; for ever if zero
 }
 
 // Collection is one session with one collection. It is safe for concurrent use.
@@ -51,6 +55,10 @@ type Collection[K Key] struct {
 	dynamic     bool
 	autoID      bool // the cluster chooses the keys of new rows
 
+	// These are set by Partition. The session's token is then that of whole.
+	partition string
+	whole     *Collection[K]
+
 	token atomic.Uint64 // the latest write or snapshot that the session has seen
 }
 
@@ -60,9 +68,16 @@ func Create[K Key](ctx context.Context, c *Client, spec Spec) (*Collection[K], e
 	if key.DataType == schemapb.DataType_VarChar {
 		key.TypeParams = pairs("max_length", "512")
 	}
-	schema, err := proto.Marshal(&schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
-		key, {Name: "vector", DataType: schemapb.DataType_FloatVector, TypeParams: pairs("dim", strconv.Itoa(spec.Dim))},
-	}})
+	declared := &schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
+		key, {Name: "vector", DataType: cmp.Or(spec.VectorType, FloatVector).number(), TypeParams: pairs("dim", strconv.Itoa(spec.Dim))},
+	}}
+	for _, f := range spec.Fields {
+		declared.Fields = append(declared.Fields, f.declared())
+	}
+	if spec.TTL != 0 {
+		declared.Properties = pairs("collection.ttl.seconds", strconv.FormatFloat(spec.TTL.Seconds(), 'f', -1, 64))
+	}
+	schema, err := proto.Marshal(declared)
 	if err == nil {
 		err = c.call(ctx, "CreateCollection", repeatable, &milvuspb.CreateCollectionRequest{
 			CollectionName: spec.Name, Schema: schema, ShardsNum: int32(spec.Shards), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
@@ -108,10 +123,11 @@ func (c *Client) Drop(ctx context.Context, name string) error {
 }
 
 // Token returns what the session has seen, so that another can Observe it.
-func (c *Collection[K]) Token() Timestamp { return Timestamp(c.token.Load()) }
+func (c *Collection[K]) Token() Timestamp { return Timestamp(cmp.Or(c.whole, c).token.Load()) }
 
 // Observe makes every later read at the Session level reflect t.
 func (c *Collection[K]) Observe(t Timestamp) {
+	c = cmp.Or(c.whole, c)
 	for old := c.token.Load(); old < uint64(t) && !c.token.CompareAndSwap(old, uint64(t)); {
 		old = c.token.Load()
 	}

@@ -35,6 +35,7 @@ type Options struct {
 	Level        Level
 	MaxStaleness time.Duration // for Bounded; 2 s if zero
 	Filter       string        // a Milvus expression, such as `price < 10 and colour == "red"`
+	Partitions   []string      // those to read; all if empty
 	Fields       []string      // what to return beside the key; "*" for everything
 	// Exact gains the true nearest rows, where the default aims for a recall of at least 0.95. It is off because it is
 	// slow: its median was about 0.7 s at 10M rows under load, when the p99 of other searches was under 20 ms. Set it
@@ -74,7 +75,7 @@ func (c *Collection[K]) Search(ctx context.Context, vector []float32, k int, o O
 func (c *Collection[K]) searchRequest(k int, o Options, params ...string) *milvuspb.SearchRequest {
 	return &milvuspb.SearchRequest{
 		CollectionName: c.name, Dsl: o.Filter, OutputFields: o.Fields, SearchParams: o.params(append(params, "topk", strconv.Itoa(k))...),
-		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
+		PartitionNames: c.partitions(o), ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
 	}
 }
 
@@ -130,7 +131,7 @@ func (c *Collection[K]) Count(ctx context.Context, o Options) (Result[K], error)
 func (c *Collection[K]) queryRequest(o Options, params ...string) *milvuspb.QueryRequest {
 	return &milvuspb.QueryRequest{
 		CollectionName: c.name, Expr: o.Filter, OutputFields: o.Fields, QueryParams: o.params(params...),
-		ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
+		PartitionNames: c.partitions(o), ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
 	}
 }
 
@@ -166,7 +167,7 @@ func (c *Collection[K]) read(ctx context.Context, method string, request, reply 
 
 func (c *Collection[K]) guarantee(level Level) uint64 {
 	if level == Session {
-		return max(c.token.Load(), 1) // 0 would ask for Strong
+		return max(uint64(c.Token()), 1) // 0 would ask for Strong
 	}
 	return 0
 }

@@ -41,7 +41,7 @@ func (c *Collection[K]) Insert(ctx context.Context, rows ...Row[K]) (Timestamp, 
 	if err != nil {
 		return 0, err
 	}
-	request := &milvuspb.UpsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows))}
+	request := &milvuspb.UpsertRequest{CollectionName: c.name, PartitionName: c.partition, FieldsData: columns, NumRows: uint32(len(rows))}
 	return c.write(identified(ctx), "Upsert", repeatable, request)
 }
 
@@ -61,7 +61,7 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 		return nil, 0, err
 	}
 	columns = slices.DeleteFunc(columns, func(column *schemapb.FieldData) bool { return column.FieldName == c.key.Name })
-	request := &milvuspb.InsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows))}
+	request := &milvuspb.InsertRequest{CollectionName: c.name, PartitionName: c.partition, FieldsData: columns, NumRows: uint32(len(rows))}
 	var reply milvuspb.MutationResult
 	if err := c.client.call(dated(ctx), "Insert", once, request, &reply); err != nil {
 		return nil, 0, err
@@ -73,7 +73,7 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 // Delete removes rows. Once it has succeeded no later read returns them, through
 // any gateway, unless that read opts for more staleness than the default.
 func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error) {
-	request := &milvuspb.DeleteRequest{CollectionName: c.name}
+	request := &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition}
 	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
 	return c.write(identified(ctx), "Delete", repeatable, request)
 }
@@ -81,7 +81,7 @@ func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error
 // DeleteWhere removes the rows that pass a filter. It is not retried once an
 // attempt may have applied, since the next would also match newer rows.
 func (c *Collection[K]) DeleteWhere(ctx context.Context, filter string) (Timestamp, error) {
-	return c.write(dated(ctx), "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, Expr: filter})
+	return c.write(dated(ctx), "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition, Expr: filter})
 }
 
 func (c *Collection[K]) write(ctx context.Context, method string, effect effect, request proto.Message) (Timestamp, error) {

@@ -61,7 +61,7 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 		return err
 	}
 	f.FieldID = int64(s.NextFieldID())
-	slices.SortFunc(f.TypeParams, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
+	sortPairs(f.TypeParams)
 	if precision, isVector := vectorTypes[f.DataType]; isVector && !f.IsPrimaryKey {
 		if s.Vector != "" {
 			return unsupported("a second vector field (%.80q)", f.Name)
@@ -121,6 +121,10 @@ func checkOptions(kind string, options []*commonpb.KeyValuePair, known ...string
 		}
 	}
 	return nil
+}
+
+func sortPairs(pairs []*commonpb.KeyValuePair) {
+	slices.SortStableFunc(pairs, func(a, b *commonpb.KeyValuePair) int { return strings.Compare(a.Key, b.Key) })
 }
 
 func isOff(value string) bool { return value == "" || strings.EqualFold(value, "false") }

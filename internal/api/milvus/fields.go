@@ -21,6 +21,21 @@ import (
 // describes the collection again if it is told that they were made for another.
 func (c *collection) schemaTime() hlc.Timestamp { return c.created + hlc.Timestamp(c.declared.Version) }
 
+// sameSchema ignores how a schema came about, so a program may create a collection with the fields that it has since added.
+func sameSchema(a, b *schemapb.CollectionSchema) bool {
+	plain := func(s *schemapb.CollectionSchema) *schemapb.CollectionSchema {
+		s = proto.CloneOf(s)
+		s.Version = 0
+		sortPairs(s.Properties)
+		for _, f := range s.Fields {
+			f.FieldID = 0
+			sortPairs(f.TypeParams)
+		}
+		return s
+	}
+	return proto.Equal(plain(a), plain(b))
+}
+
 // saveDeclared checks a definition that is being altered, and puts its changed declared schema back in it.
 func (c *collection) saveDeclared() error {
 	if proto.Size(c.declared) > maxDefinition {

@@ -22,8 +22,9 @@ import (
 
 // The types of index that change only how fast, or how nearly, a query is answered.
 var (
-	vectorIndexes = strings.Fields("AUTOINDEX FLAT HNSW HNSW_SQ HNSW_PQ HNSW_PRQ IVF_FLAT IVF_SQ8 IVF_PQ IVF_RABITQ SCANN DISKANN")
-	scalarIndexes = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID RTREE")
+	vectorIndexes   = strings.Fields("AUTOINDEX FLAT HNSW HNSW_SQ HNSW_PQ HNSW_PRQ IVF_FLAT IVF_SQ8 IVF_PQ IVF_RABITQ SCANN DISKANN")
+	scalarIndexes   = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID")
+	geometryIndexes = strings.Fields("AUTOINDEX RTREE")
 )
 
 func parseMetric(name string) (vector.Metric, error) {
@@ -75,6 +76,9 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 
 func (c *collection) addIndex(name string, x catalog.Index) (err error) {
 	types := scalarIndexes
+	if f := c.field(x.Field); f != nil && f.Type == schema.Geometry {
+		types = geometryIndexes
+	}
 	if x.Field == c.Schema.Vector {
 		// COSINE is what Milvus takes if no metric is named.
 		if c.Metric, err = parseMetric(cmp.Or(x.Params["metric_type"], "COSINE")); err != nil {

@@ -68,7 +68,7 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	if c, err = s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
-	if !proto.Equal(c.declared, wanted) || c.PartitionKey != def.PartitionKey ||
+	if !sameSchema(c.declared, wanted) || c.PartitionKey != def.PartitionKey ||
 		c.level != r.ConsistencyLevel || r.ShardsNum != 0 && int(r.ShardsNum) != len(c.Shards) {
 		return nil, failure.Exists.Errorf("collection %q was created with different parameters", c.Name)
 	}

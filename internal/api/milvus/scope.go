@@ -67,6 +67,9 @@ func (c *collection) reading(names []string) (*collection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.Keyed() && partitions != nil {
+		return nil, catalog.ErrKeyed
+	}
 	if c.Released {
 		return nil, c.errNotLoaded()
 	}
