@@ -29,7 +29,7 @@ func TestAutoIDsOfADroppedCollection(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.gateway = droppedMeanwhile{g}
-	if _, err := s.chooseKeys(t.Context(), c, make([]schema.Key, 1), shardclient.Retry{}); !errors.Is(err, failure.NotFound) {
+	if _, err := gateway.ChooseKeys(t.Context(), s.gateway, c.Collection, make([]schema.Key, 1), shardclient.Retry{}); !errors.Is(err, failure.NotFound) {
 		t.Errorf("the insert fails with %v, which invites a retry; want not found", err)
 	}
 }
@@ -68,11 +68,11 @@ func TestARowWhoseAutoIDIsTakenMeanwhileGetsAnother(t *testing.T) {
 		for i := range 3 {
 			rows.Append(schema.Row{Vector: []float32{float32(i + 1), 0}})
 		}
-		free, err := s.chooseKeys(t.Context(), c, rows.Keys, shardclient.Retry{})
+		free, err := gateway.ChooseKeys(t.Context(), s.gateway, c.Collection, rows.Keys, shardclient.Retry{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, keys, err := s.insertNew(t.Context(), c, rows, free, shardclient.Retry{})
+		_, keys, err := gateway.InsertNew(t.Context(), s.gateway, c.Collection, rows, free, shardclient.Retry{})
 		if then != nil {
 			if failure.CodeOf(err) != failure.Unknown {
 				t.Errorf("an insert that was partly applied ends with %v", err)

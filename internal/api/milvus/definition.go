@@ -19,6 +19,9 @@ var fieldTypes = map[schemapb.DataType]schema.Type{
 	schemapb.DataType_Array: schema.Array, schemapb.DataType_Timestamptz: schema.Timestamp, schemapb.DataType_Geometry: schema.Geometry,
 }
 
+// autoIDLength is the most digits that an auto ID has.
+const autoIDLength = 16
+
 // define turns a client's schema into ours, and puts the client's in the form in
 // which it is described and compared.
 func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {

@@ -99,7 +99,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		call.Identify(sdkretry.Keyed, hashRows(c, &rows))
 	} else {
 		call.Identify(sdkretry.Unkeyed, hashRows(c, &rows))
-		free, err = s.chooseKeys(ctx, c, rows.Keys, call.Retry)
+		free, err = gateway.ChooseKeys(ctx, s.gateway, c.Collection, rows.Keys, call.Retry)
 	}
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 			paced = true
 		}
 		if !keyed {
-			t, keys, err := s.insertNew(ctx, c, rows, free, retry)
+			t, keys, err := gateway.InsertNew(ctx, s.gateway, c.Collection, rows, free, retry)
 			result.Timestamp, result.IDs = uint64(t), idsOf(c.key.Type, keys, itself)
 			return s.explainDrop(ctx, c, err)
 		}

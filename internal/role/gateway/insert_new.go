@@ -1,4 +1,4 @@
-package milvus
+package gateway
 
 import (
 	"context"
@@ -13,18 +13,20 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-const (
-	// autoIDLength is the most digits that an auto ID has.
-	autoIDLength = 16
-	// An insert whose keys are skipped is sent again after a pause that doubles, for about 10 s in all.
-	firstSkipPause, lastSkipPause = 5 * time.Millisecond, 6 * time.Second
-)
+// An insert whose keys are skipped is sent again after a pause that doubles, for about 10 s in all.
+const firstSkipPause, lastSkipPause = 5 * time.Millisecond, 6 * time.Second
 
-// chooseKeys fills in keys with auto IDs, and returns a time at which no row had any of them.
-func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Key, retry shardclient.Retry) (hlc.Timestamp, error) {
+// Inserter is the part of a Gateway that an insert with auto IDs needs.
+type Inserter interface {
+	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
+	WriteIf(context.Context, catalog.ID, Mutation, protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+}
+
+// ChooseKeys fills in keys with auto IDs, and returns a time at which no row had any of them.
+func ChooseKeys(ctx context.Context, g Inserter, c *catalog.Collection, keys []schema.Key, retry shardclient.Retry) (hlc.Timestamp, error) {
 	// All the keys fall on one shard, which the request decides. So every attempt at a call
 	// goes to the shard that knows whether an earlier one was applied.
 	shards := max(len(c.Shards), 1)
@@ -32,7 +34,7 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 	free := hlc.Max
 	for len(keys) > 0 {
 		n := int64(len(keys))
-		first, at, err := s.gateway.TakeAutoIDs(ctx, c.ID, shard, n)
+		first, at, err := g.TakeAutoIDs(ctx, c.ID, shard, n)
 		if errors.Is(err, failure.NotFound) {
 			return 0, err
 		}
@@ -42,7 +44,7 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 		free = min(free, at)
 		for id := first; id < first+n; id++ {
 			key := schema.Key{Int: id}
-			if c.key.Type == schema.String {
+			if c.Schema.Key.Type == schema.String {
 				key = schema.Key{Str: strconv.FormatInt(id, 10)}
 			}
 			if key.Shard(shards) == shard {
@@ -53,12 +55,12 @@ func (s *server) chooseKeys(ctx context.Context, c *collection, keys []schema.Ke
 	return free, nil
 }
 
-// insertNew writes rows whose auto IDs were free at some time, and returns the keys that they ended up
+// InsertNew writes rows whose auto IDs were free at some time, and returns the keys that they ended up
 // with. The shard skips a key that has been written since, is banned, or that it cannot check. That row gets another ID.
-func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows, free hlc.Timestamp, retry shardclient.Retry) (hlc.Timestamp, []schema.Key, error) {
+func InsertNew(ctx context.Context, g Inserter, c *catalog.Collection, rows schema.Rows, free hlc.Timestamp, retry shardclient.Retry) (hlc.Timestamp, []schema.Key, error) {
 	keys, pending := slices.Clone(rows.Keys), rows
 	for pause := firstSkipPause; ; pause *= 2 {
-		t, skipped, err := s.gateway.WriteIf(ctx, c.ID, gateway.Mutation{Rows: pending, Retry: retry, SkipBanned: true}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
+		t, skipped, err := g.WriteIf(ctx, c.ID, Mutation{Rows: pending, Retry: retry, SkipBanned: true}, protocol.Condition{UnchangedSince: free, AutoIDs: true})
 		if err == nil && len(skipped) == 0 {
 			return t, keys, nil
 		}
@@ -69,7 +71,7 @@ func (s *server) insertNew(ctx context.Context, c *collection, rows schema.Rows,
 			pending, positions = selectRows(&rows, keys, skipped)
 			err = failure.Overloaded.Errorf("the shard is too busy to check that these auto IDs are unused; retry later, or send fewer rows at once")
 			if pause <= lastSkipPause && wait.Sleep(ctx, pause) == nil {
-				free, err = s.chooseKeys(ctx, c, pending.Keys, retry)
+				free, err = ChooseKeys(ctx, g, c, pending.Keys, retry)
 			}
 			for i, position := range positions {
 				keys[position] = pending.Keys[i]
