@@ -103,6 +103,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## The API
 
 - [The choice of API](api/api.md)
+- [Importing files as they are saved](api/import-of-saved-files.md)
 - [Bans and compare-and-set, as clients see them](api/bans-api.md)
 - [REST on the gRPC port, and what stock clients found](api/rest-and-clients.md)
 - [Costly reads: cancellation, a meter and classes](api/costly-reads.md)

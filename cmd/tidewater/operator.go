@@ -75,7 +75,13 @@ func atGateway(cmd *cobra.Command, run func(gateway admin.Client, args []string)
 
 // transfer is atGateway, for a command whose first argument is a collection.
 func transfer(cmd *cobra.Command, run func(job backup.Job, place string) error) {
+	transferAll(cmd, func(job backup.Job, places []string) error { return run(job, places[0]) })
 	cmd.Args = cobra.ExactArgs(2)
+}
+
+// transferAll is transfer, for a command that takes several places.
+func transferAll(cmd *cobra.Command, run func(job backup.Job, places []string) error) {
+	cmd.Args = cobra.MinimumNArgs(2)
 	atGateway(cmd, func(gateway admin.Client, args []string) error {
 		var shown time.Time
 		return run(backup.Job{Gateway: gateway, Collection: args[0], Progress: func(rows int64, share float64) {
@@ -83,7 +89,7 @@ func transfer(cmd *cobra.Command, run func(job backup.Job, place string) error) 
 				shown = time.Now()
 				cmd.PrintErrf("%3.0f%%  %d rows\n", 100*share, rows)
 			}
-		}}, args[1])
+		}}, args[1:])
 	})
 }
 

@@ -18,7 +18,7 @@ Raising a counter on each upsert cannot protect a block that another gateway is 
 
 - A [gateway](../../internal/cluster/serving/autoid.go) that reserves a block reads which rows lie in it, and starts after them.
 - It then watches its mirrors for keys in the rest of the block. If it misses part of a log, it reads the block again.
-- The [insert](../../internal/api/milvus/autoid.go) is a conditional write: the leader skips a key that has changed since the gateway last looked. That row gets another ID.
+- The [insert](../../internal/role/gateway/insert_new.go) is a conditional write: the leader skips a key that has changed since the gateway last looked. That row gets another ID.
 - For that check the [leader](../../internal/role/stream/shard/condition.go) keeps the last 262,144 keys that clients gave, so neither seals nor other inserts with auto IDs get in its way.
 
 ## Tests

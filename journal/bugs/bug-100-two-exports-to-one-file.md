@@ -14,7 +14,7 @@ Both wrote to one draft, `FILE.partial`, so the first went on writing into the f
 
 ## Fix
 
-Each [export](../../cmd/tidewater/parquet.go) creates a draft with a random name. It also syncs the folder after the rename, before it reports success.
+Each [export](../../cmd/tidewater/export.go) creates a draft with a random name. It also syncs the folder after the rename, before it reports success.
 
 ## Tests
 

@@ -2,12 +2,15 @@ package operations
 
 import (
 	"math"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/parcelbright/tidewater/client"
 )
 
 // Rows that are removed from the start of a file must not make a resumed import skip others (bug 269).
@@ -48,4 +51,36 @@ func TestAnImportResumesOnlyAfterTheRowsThatItWrote(t *testing.T) {
 	// Another collection lacks the rows that would be skipped (bug 296).
 	s.create("other")
 	s.refuses("another collection", "import", "other", file, "--skip", skip[1])
+}
+
+func TestImportOfFilesFromElsewhere(t *testing.T) {
+	t.Parallel()
+	s, folder := start(t, small), t.TempDir()
+	save := func(name, text string) string {
+		s.check(os.WriteFile(filepath.Join(folder, name), []byte(text), 0o666))
+		return filepath.Join(folder, name)
+	}
+	expectCount := func(name, filter string, want int64) {
+		t.Helper()
+		if got, err := s.open(name).Count(t.Context(), client.Options{Level: client.Strong, Filter: filter}); err != nil || int64(got.Count) != want {
+			t.Errorf("%d rows of %s have %s, want %d: %v", got.Count, name, filter, want, err)
+		}
+	}
+
+	const parts = "../../internal/storage/dataset/testdata/spark"
+	s.run("import", "made", parts, "--create", "--dry-run")
+	s.refuses("--create", "import", "made", parts)
+	s.run("import", "made", parts, "--create", "--metric", "L2")
+	expectCount("made", "id > 0", 3)
+	expectCount("made", `array_contains(tags, "oak") and price == 19.99 and seller["stars"][1] == 5 and category == "home/garden"`, 1)
+
+	s.create("listings")
+	s.run("import", "listings", save("a.csv", "id,vector\n1,[1 0 0 0]\n2,[2 0 0 0]"), save("b.jsonl", `{"id": 2, "vector": [3, 0, 0, 0]}`))
+	s.expect("listings", rows{1: 1, 2: 3})
+
+	keyless := save("c.jsonl", `{"vector": [0.5, 0, 0, 0]} {"vector": [0.5, 0, 0, 0]}`)
+	s.run("import", "auto", keyless, "--create", "--auto-id")
+	s.run("import", "auto", keyless)
+	s.refuses("chooses its own IDs", "import", "auto", filepath.Join(folder, "a.csv"))
+	expectCount("auto", "id > 0", 4)
 }

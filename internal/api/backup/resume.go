@@ -52,11 +52,17 @@ type importProgress struct {
 
 	// These belong to the reader.
 	rows    int64
+	share   float64 // of the files
 	hash    *xxhash.Digest
 	encoded codec.Writer
 
 	mu        sync.Mutex
-	unwritten []ResumePoint // the end of each batch between the two; guarded by mu
+	unwritten []batchEnd // of each batch between the two; guarded by mu
+}
+
+type batchEnd struct {
+	point ResumePoint
+	share float64
 }
 
 // newImportProgress seeds the checksum with the collection, since one that has taken its name lacks the rows that were done.
@@ -77,7 +83,7 @@ func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error
 		return nil
 	}
 	p.mu.Lock()
-	p.unwritten = append(p.unwritten, p.point())
+	p.unwritten = append(p.unwritten, batchEnd{p.point(), p.share})
 	p.mu.Unlock()
 	return write(&schema.Rows{Keys: batch.Keys[skipped:], Vectors: batch.Vectors[skipped*batch.Dim():], Attrs: batch.Attrs[skipped:]})
 }
@@ -103,9 +109,10 @@ func (p *importProgress) end() error {
 	return nil
 }
 
-// wrote records that the oldest unwritten batch has been acknowledged.
-func (p *importProgress) wrote() {
+// wrote records that the oldest unwritten batch has been acknowledged, and returns the share that is now done.
+func (p *importProgress) wrote() (share float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.done, p.unwritten = p.unwritten[0], p.unwritten[1:]
+	p.done, share, p.unwritten = p.unwritten[0].point, p.unwritten[0].share, p.unwritten[1:]
+	return share
 }

@@ -31,8 +31,8 @@ func (s *server) createCollection(ctx context.Context, r *milvuspb.CreateCollect
 	return s.createIndexed(ctx, r, nil)
 }
 
-// createIndexed creates a collection and its indexes in one step.
-func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollectionRequest, indexes []*milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
+// requestedCollection returns the collection that a request asks for, which has no indexes yet.
+func requestedCollection(ctx context.Context, r *milvuspb.CreateCollectionRequest) (*collection, error) {
 	declared, err := declaredSchema(ctx, r)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,12 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 	}
 	def.Declared = string(text)
 	def.Notes = map[string]string{catalog.NoteCreated: strconv.FormatUint(uint64(hlc.At(failpoint.Wall())), 10)}
-	c, err := newCollection(&def)
+	return newCollection(&def)
+}
+
+// createIndexed creates a collection and its indexes in one step.
+func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollectionRequest, indexes []*milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
+	c, err := requestedCollection(ctx, r)
 	if err == nil {
 		err = s.addIndexes(c, indexes...)
 	}
@@ -58,13 +63,13 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 		return nil, err
 	}
 	err = s.guardAddition(ctx, "create "+r.CollectionName, func(attempt addition) error {
-		return s.gateway.CreateIf(ctx, def, int(r.ShardsNum), attempt.check)
+		return s.gateway.CreateIf(ctx, *c.Collection, int(r.ShardsNum), attempt.check)
 	})
 	if !errors.Is(err, failure.Exists) {
 		return success, err
 	}
 	// Creating the same collection twice succeeds, so that it is safe to retry.
-	wanted := c.declared
+	wanted, def := c.declared, c.Collection
 	if c, err = s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}

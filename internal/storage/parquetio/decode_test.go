@@ -44,15 +44,15 @@ func TestColumnsKeepTheirMeaningOrAreRefused(t *testing.T) {
 		value         parquet.Value
 		refusal, kept string
 	}{
-		{name: "seller", node: parquet.UUID(), value: parquet.FixedLenByteArrayValue(bytes.Repeat([]byte{0x80}, 16)), refusal: "UUID"},
+		{name: "seller", node: parquet.UUID(), value: parquet.FixedLenByteArrayValue(bytes.Repeat([]byte{0x80}, 16)), kept: `"80808080-8080-8080-8080-808080808080"`},
 		{name: "title", node: half, value: parquet.FixedLenByteArrayValue([]byte{0, 0x3c}), refusal: "FIXED_LEN"},
 		{name: "photo", node: binary, value: parquet.ValueOf("abc"), refusal: "BYTE_ARRAY"},
 		{name: "title", node: binary, value: parquet.ValueOf("\x80"), refusal: "UTF-8"},
 		{name: "title", node: binary, value: parquet.ValueOf("bike"), kept: "bike"},
 		{name: "note", node: parquet.String(), value: parquet.ValueOf("\x80"), refusal: "UTF-8"},
-		{name: "day", node: parquet.Date(), value: parquet.Int32Value(20000), refusal: "DATE"},
-		{name: "count", node: parquet.Timestamp(parquet.Millisecond), value: parquet.Int64Value(1)},
-		{name: "title", node: parquet.Leaf(parquet.Int96Type), value: parquet.Int96Value([3]uint32{1}), refusal: "INT96"},
+		{name: "day", node: parquet.Date(), value: parquet.Int32Value(20000), kept: `"day":"2024-10-04"`},
+		{name: "count", node: parquet.Timestamp(parquet.Millisecond), value: parquet.Int64Value(1), refusal: "--time-unit"},
+		{name: "title", node: parquet.Leaf(parquet.Int96Type), value: parquet.Int96Value([3]uint32{1, 0, 2440589}), kept: "1970-01-02T00:00:00.000000001Z"},
 		{name: "size", node: parquet.JSON(), value: parquet.ValueOf(`{"eu":"<42"}`), kept: `{"n":1,"size":{"eu":"<42"}}`},
 		{name: "size", node: parquet.JSON(), value: parquet.ValueOf(`"\ud83d"`), refusal: "surrogate"},
 		{name: "n", node: parquet.Int(64), value: parquet.Int64Value(2), refusal: "both a column"},

@@ -9,13 +9,10 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
-
-// batchBytes makes a write large enough to be quick, and small enough that it
-// holds up the other writes to its shard for only a few milliseconds.
-const batchBytes = 2 << 20
 
 // File is a Parquet file, written by any program.
 type File struct {
@@ -89,21 +86,40 @@ func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) (err error) {
 	}
 }
 
-// Read passes the rows to visit, which owns them, in order
-// and a batch at a time. Columns are matched to the fields of s by name.
-// A file with a damaged page is refused before any row is passed on.
+// Read passes the rows to visit, which owns them, in order and a batch at a time. Columns are matched
+// to the fields of s by name. A file with a damaged page is refused before any row is passed on.
 func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
-	d, err := newDecoder(f.file.Schema(), s, f.Collection != nil)
+	options := record.Options{Exported: f.Collection != nil}
+	if err := f.CheckColumns(s, options); err != nil {
+		return err
+	}
+	if err := f.VerifyPages(); err != nil {
+		return err
+	}
+	return record.Rows(f.Records, s, options, visit)
+}
+
+// CheckColumns says why the file's columns do not fit a schema.
+func (f *File) CheckColumns(s *schema.Schema, options record.Options) error {
+	a, err := newAssembler(f.file.Schema())
 	if err != nil {
 		return err
 	}
-	err = f.verify()
+	return record.CheckColumns(a.sample, s, options)
+}
+
+// VerifyPages checks that no page is damaged.
+func (f *File) VerifyPages() error { return f.verify() }
+
+// Records is a record.Source. Verify the pages first, since the library trusts them.
+func (f *File) Records(visit func(record.Record) error) error {
+	a, err := newAssembler(f.file.Schema())
 	if err != nil {
 		return err
 	}
 	reader := parquet.NewGenericReader[any](f.file)
 	defer reader.Close()
-	batch, size, buffer := &schema.Rows{}, 0, make([]parquet.Row, 64)
+	buffer := make([]parquet.Row, 16)
 	for number := int64(0); number < f.Rows; {
 		n, err := readRows(reader, buffer)
 		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
@@ -111,16 +127,12 @@ func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
 		}
 		for _, values := range buffer[:n] {
 			number++
-			row, err := d.decode(values)
+			r, err := a.assemble(values)
+			if err == nil {
+				err = visit(r)
+			}
 			if err != nil {
 				return fmt.Errorf("row %d: %w", number, err)
-			}
-			batch.Append(row)
-			if size += 16 + len(row.Key.Str) + 4*s.Dim + len(row.Attrs); size >= batchBytes || number == f.Rows {
-				if err := visit(batch); err != nil {
-					return err
-				}
-				batch, size = &schema.Rows{}, 0
 			}
 		}
 	}

@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/api/milvus"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/record"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/dataset"
+)
+
+// Import upserts the rows of some files, in order.
+type Import struct {
+	Job
+	Data *dataset.Dataset
+	// Skip is how far an earlier attempt got.
+	Skip     ResumePoint
+	TimeUnit record.TimeUnit
+	// Create, unless nil, says how to create a missing collection from files that are not an export.
+	Create *Creation
+	// DryRun reads every row, and changes nothing.
+	DryRun bool
+
+	// Created is told of a collection that was created, or in a dry run would be.
+	Created func(*catalog.Collection)
+	// Banned is told the key of each row that is left out because it is banned.
+	Banned func(schema.Key)
+}
+
+// Creation is what files cannot say about a new collection.
+type Creation struct {
+	record.Choices
+	Metric string
+}
+
+// Run returns the point up to which the rows are certainly done, which is where to resume after an error.
+func (x Import) Run(ctx context.Context) (ResumePoint, error) {
+	def, isNew, err := x.destination(ctx)
+	if err != nil {
+		return x.Skip, err
+	}
+	options, err := x.options(def, isNew)
+	if err != nil {
+		return x.Skip, err
+	}
+	if err := x.Data.Verify(&def.Schema, options); err != nil {
+		return x.Skip, err
+	}
+	if isNew && !x.DryRun {
+		def, err = x.Gateway.Create(ctx, x.Collection, *def, nil)
+		if err != nil {
+			return x.Skip, err
+		}
+	}
+	if isNew {
+		x.Created(def)
+	}
+	return x.write(ctx, def, options)
+}
+
+// destination returns the collection's definition, or the one that it is to be created with.
+func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew bool, _ error) {
+	def, err := x.Gateway.Describe(ctx, x.Collection)
+	switch {
+	case err == nil && def.Restoring():
+		return nil, false, fmt.Errorf("collection %q is being restored", def.Name)
+	case !errors.Is(err, failure.NotFound):
+		return def, false, err
+	case x.Data.Collection != nil:
+		like := x.Data.Collection.ImportedAt(hlc.At(time.Now()))
+		err = like.SkipImportedKeys(x.Data.Keys)
+		return &like, true, err
+	case x.Create == nil:
+		return nil, false, fmt.Errorf("%w; create it first, or add --create", err)
+	}
+	inferred, err := record.Infer(x.records(new(float64)), x.Create.Choices)
+	if err != nil {
+		return nil, false, err
+	}
+	def, err = milvus.Declare(x.Collection, inferred, x.Create.Metric)
+	return def, true, err
+}
+
+func (x Import) options(def *catalog.Collection, isNew bool) (record.Options, error) {
+	options := record.Options{TimeUnit: x.TimeUnit, Exported: x.Data.Collection != nil}
+	var err error
+	safeKeys := !def.Schema.AutoID
+	switch {
+	case safeKeys:
+	case options.Exported && isNew:
+		safeKeys = true
+	case options.Exported:
+		safeKeys, err = def.MayImport(x.Data.Collection, x.Data.Keys)
+	default:
+		var columns []string
+		columns, err = x.Data.Columns()
+		options.WithoutKeys, safeKeys = true, !slices.Contains(columns, def.Schema.Key.Name)
+	}
+	if err == nil && !safeKeys {
+		err = fmt.Errorf("collection %q chooses its own IDs, which could collide with the file's; import into a new one, or remove the column %q",
+			def.Name, def.Schema.Key.Name)
+	}
+	if err == nil {
+		options.Defaults, err = milvus.Defaults(def)
+	}
+	return options, err
+}
+
+// records keeps *share at the part of the files that has been read.
+func (x Import) records(share *float64) record.Source {
+	return func(visit func(record.Record) error) error {
+		return x.Data.Records(func(r record.Record, read float64) error {
+			*share = read
+			return visit(r)
+		})
+	}
+}
+
+func (x Import) write(ctx context.Context, def *catalog.Collection, options record.Options) (ResumePoint, error) {
+	send := x.Gateway.Write
+	if x.DryRun {
+		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
+	} else if options.WithoutKeys {
+		send = x.Gateway.Insert
+	}
+	progress := newImportProgress(def.ID, x.Skip)
+	source := func(write func(*schema.Rows) error) error {
+		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, write) })
+		return cmp.Or(err, progress.end())
+	}
+	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
+		for _, key := range banned {
+			x.Banned(key)
+		}
+		share := progress.wrote()
+		x.Progress(progress.done.Rows, share)
+	})
+	return progress.done, err
+}

@@ -1,0 +1,64 @@
+package record
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// appendVector appends the elements of a list of numbers, or of the text of one.
+func appendVector(vector []float32, value any) ([]float32, error) {
+	switch x := value.(type) {
+	case []float32:
+		return append(vector, x...), nil
+	case []float64:
+		for _, element := range x {
+			vector = append(vector, float32(element))
+		}
+		return vector, nil
+	case []any:
+		for i, element := range x {
+			parsed, err := toFloat(element)
+			if err != nil {
+				return nil, fmt.Errorf("a vector must be one list of numbers, but element %d is %s", i, describe(element))
+			}
+			vector = append(vector, float32(parsed))
+		}
+		return vector, nil
+	case JSON:
+		if x[0] != '[' && x[0] != '{' {
+			return appendVector(vector, parseJSON(x))
+		}
+		return appendVectorText(vector, string(x))
+	case Text:
+		return appendVectorText(vector, string(x))
+	case string:
+		return appendVectorText(vector, x)
+	}
+	return nil, fmt.Errorf("a vector must be a list of numbers, and this is %s", describe(value))
+}
+
+// appendVectorText reads numbers in brackets, with commas between them as in JSON, or only spaces as NumPy prints them.
+func appendVectorText(vector []float32, text string) ([]float32, error) {
+	inner, opened := strings.CutPrefix(strings.TrimSpace(text), "[")
+	inner, closed := strings.CutSuffix(inner, "]")
+	if !opened || !closed {
+		return nil, fmt.Errorf("a vector must be a list of numbers, such as [0.5, -1], and this is the text %.60q", text)
+	}
+	elements := strings.FieldsSeq(inner)
+	if strings.Contains(inner, ",") {
+		elements = strings.SplitSeq(inner, ",")
+	}
+	for element := range elements {
+		element = strings.TrimSpace(element)
+		if element == "..." {
+			return nil, fmt.Errorf("the vector was shortened with %q when it was printed; save it as a list", element)
+		}
+		parsed, err := strconv.ParseFloat(element, 32)
+		if err != nil {
+			return nil, fmt.Errorf("element %d of the vector is %.60q, which is not a 32-bit float", len(vector), element)
+		}
+		vector = append(vector, float32(parsed))
+	}
+	return vector, nil
+}

@@ -1,0 +1,156 @@
+package dataset
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
+
+	"github.com/parcelbright/tidewater/internal/data/record"
+)
+
+type format string
+
+const (
+	formatParquet format = "parquet"
+	formatJSON    format = "json"
+	formatCSV     format = "csv"
+	formatTSV     format = "tsv"
+	formatNPY     format = "npy"
+	formatNPZ     format = "npz"
+)
+
+var formats = map[string]format{
+	"parquet": formatParquet, "pq": formatParquet, "json": formatJSON, "jsonl": formatJSON, "ndjson": formatJSON,
+	"csv": formatCSV, "tsv": formatTSV, "npy": formatNPY, "npz": formatNPZ,
+}
+
+const formatNames = "parquet, json, jsonl, csv, tsv, npy or npz"
+
+type file struct {
+	path   string
+	size   int64
+	format format
+	// partition has a column for each folder named COLUMN=VALUE, between the file and the folder that was given.
+	partition record.Record
+}
+
+func (f file) gzipped() bool { return strings.EqualFold(filepath.Ext(f.path), ".gz") }
+
+func formatOf(path string) format {
+	extension := filepath.Ext(strings.TrimSuffix(strings.ToLower(path), ".gz"))
+	return formats[strings.TrimPrefix(extension, ".")]
+}
+
+func findFiles(paths []string, formatName string) (files []file, err error) {
+	chosen := formats[strings.ToLower(formatName)]
+	if formatName != "" && chosen == "" {
+		return nil, fmt.Errorf("the format %q is not %s", formatName, formatNames)
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return nil, err
+		case info.Mode().IsRegular():
+			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet)})
+			continue
+		case !info.IsDir():
+			return nil, fmt.Errorf("%s is a pipe or a device, and an import must read its input more than once; save it to a file", path)
+		}
+		parts, err := findParts(path, chosen, record.Record{})
+		if err != nil {
+			return nil, err
+		}
+		if len(parts) == 0 {
+			return nil, fmt.Errorf("the folder %s has no data files", path)
+		}
+		files = append(files, parts...)
+	}
+	return files, nil
+}
+
+// tableLogs are folders that say which of a table's files are current. The others hold rows that have been deleted.
+var tableLogs = map[string]string{"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+
+// findParts lists the files in and below a folder, with part-2 before part-10. As Spark and Arrow
+// do, it passes over names that begin with a point or an underscore, such as _SUCCESS.
+func findParts(folder string, chosen format, partition record.Record) (parts []file, err error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil {
+		return nil, err
+	}
+	order := collate.New(language.Und, collate.Numeric)
+	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return order.CompareString(a.Name(), b.Name()) })
+	for _, entry := range entries {
+		name, path := entry.Name(), filepath.Join(folder, entry.Name())
+		if kind := tableLogs[name]; kind != "" {
+			return nil, fmt.Errorf("%s is a %s table, whose files include deleted rows; write its current rows as plain Parquet", folder, kind)
+		}
+		if name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") && formatOf(name) != formatNPY {
+			continue
+		}
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		found := []file{{path, info.Size(), cmp.Or(chosen, formatOf(name)), partition}}
+		if info.IsDir() {
+			found, err = findParts(path, chosen, withPartition(partition, name))
+		} else if found[0].format == "" || !info.Mode().IsRegular() {
+			err = fmt.Errorf("%s is not named as %s; move it out of the folder, name the files to import, or give --format", path, formatNames)
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, found...)
+	}
+	return parts, nil
+}
+
+// nullPartition is how Hive, Spark and Arrow spell null in a folder's name.
+const nullPartition = "__HIVE_DEFAULT_PARTITION__"
+
+func withPartition(outer record.Record, folder string) record.Record {
+	column, value, isPartition := strings.Cut(folder, "=")
+	if !isPartition {
+		return outer
+	}
+	var cell any
+	if value != nullPartition {
+		cell = record.Text(unescape(value))
+	}
+	return record.Record{Names: append(slices.Clone(outer.Names), unescape(column)), Values: append(slices.Clone(outer.Values), cell)}
+}
+
+// unescape leaves a name as it is if it has a % that escapes nothing.
+func unescape(name string) string {
+	if plain, err := url.PathUnescape(name); err == nil {
+		return plain
+	}
+	return name
+}
+
+// addingPartition adds the folders' columns to each record that lacks them. Some writers repeat them in the file.
+func (f file) addingPartition(visit visitor) visitor {
+	if len(f.partition.Names) == 0 {
+		return visit
+	}
+	var whole record.Record
+	return func(r record.Record, share float64) error {
+		whole = record.Record{Names: append(whole.Names[:0], r.Names...), Values: append(whole.Values[:0], r.Values...)}
+		for i, name := range f.partition.Names {
+			if !slices.Contains(r.Names, name) {
+				whole.Names, whole.Values = append(whole.Names, name), append(whole.Values, f.partition.Values[i])
+			}
+		}
+		return visit(whole, share)
+	}
+}
