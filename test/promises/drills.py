@@ -541,7 +541,7 @@ class Drills:
                 ("a misspelt option", "entities/search", {"data": vectors, "fliter": "id > 5"}),
                 ("a misspelt parameter", "entities/search", {"data": vectors, "searchParams": {"params": {"exakt": True}}}),
                 ("grouping by two fields", "entities/search", {"data": vectors, "groupByFields": ["id", "id"]}), ("another partition", "entities/delete", {"filter": "id > 5", "partitionName": "p"}),
-                ("another database", "entities/delete", {"filter": "id > 5", "dbName": "other"}), ("a partial update", "entities/upsert", {"data": rows([11]), "partialUpdate": True})]:
+                ("another database", "entities/delete", {"filter": "id > 5", "dbName": "other"}), ("an edit by path", "entities/upsert", {"data": rows([11]), "fieldOps": [{"fieldName": "vector", "op": "PATH_REPLACE"}]})]:
             reply = self.rest(route, name, **body)
             self.saw("unsupported", call=call, refused=bool(reply["code"] and reply["message"]) and self.keys(name) == list(range(10)))
         for method in "CreateResourceGroup", "CreateAlias", "RenameCollection", "AlterCollection", "CreateDatabase", "CreateCredential", "HybridSearch", "Import", "AddCollectionFunction":

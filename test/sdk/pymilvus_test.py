@@ -227,7 +227,6 @@ class Pymilvus(unittest.TestCase):
         self.refused("radius", client.search, self.name, [vector], search_params={"params": {"radius": 0.5, "range_filter": 0.2}})
         self.refused("several fields", client.search, self.name, [vector], search_params={"params": {"group_by_fields": "id,n"}})
         self.refused("partition", client.search, self.name, [vector], partition_names=["p"])
-        self.refused("partial", client.upsert, self.name, {"id": 0, "n": 1}, partial_update=True)
         self.refused("CreateResourceGroup", client.create_resource_group, "group")
         self.refused("CreateAlias", client.create_alias, self.name, "alias")
         self.refused("HybridSearch", client.hybrid_search, self.name, [AnnSearchRequest([vector], "vector", {}, 1)], RRFRanker())

@@ -147,7 +147,7 @@ func checkKnown(m proto.Message) error {
 	for rest := []byte(m.ProtoReflect().GetUnknown()); len(rest) > 0; {
 		number, kind, tagSize := protowire.ConsumeTag(rest)
 		size := tagSize + protowire.ConsumeFieldValue(number, kind, rest[tagSize:])
-		if slices.ContainsFunc(rest[tagSize:size], func(b byte) bool { return b != 0 }) {
+		if !isWriteCondition(m, number, kind) && slices.ContainsFunc(rest[tagSize:size], func(b byte) bool { return b != 0 }) {
 			return unsupported("field number %d of %s", number, m.ProtoReflect().Descriptor().Name())
 		}
 		rest = rest[size:]

@@ -126,6 +126,10 @@ func (g *stub) Write(_ context.Context, _ catalog.ID, m gateway.Mutation) (hlc.T
 	return snapshotTime, nil
 }
 
+func (g *stub) Edit(context.Context, catalog.ID, gateway.Edit) (hlc.Timestamp, []schema.Key, error) {
+	return snapshotTime, nil, nil
+}
+
 func (g *stub) CheckInsert(context.Context, catalog.ID, []schema.Key, shardclient.Retry) error {
 	return nil
 }

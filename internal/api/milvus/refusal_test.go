@@ -70,7 +70,7 @@ func badRequests() []badRequest {
 		column("has type VarChar", 2, scalars("title", schemapb.DataType_Bool)),
 		column("max_length", 2, scalars("title", schemapb.DataType_VarChar, stringValue(""), stringValue("abcde"))),
 		meta("valid JSON", `{"a":`), meta("JSON object", `[1]`), meta(`name of field "id"`, `{"id":1}`),
-		{"Upsert", &milvuspb.UpsertRequest{CollectionName: "items", PartialUpdate: true}, "partial"},
+		{"Upsert", &milvuspb.UpsertRequest{CollectionName: "items", FieldOps: []*schemapb.FieldPartialUpdateOp{{FieldName: "vector", Op: 3}}}, "field op"},
 		{"Delete", &milvuspb.DeleteRequest{CollectionName: "items"}, "empty"},
 		{"Delete", &milvuspb.DeleteRequest{CollectionName: "items", Expr: "id in [1,"}, "filter"},
 		{"Delete", &milvuspb.DeleteRequest{CollectionName: "items", Expr: "id == {x}", ExprTemplateValues: map[string]*schemapb.TemplateValue{"x": {}}}, "{x}"},

@@ -29,10 +29,6 @@ func (s *server) restInsert(ctx context.Context, r restPut) (restReply, error) {
 	return s.restWrite(ctx, r, "insert")
 }
 
-func (s *server) restUpsert(ctx context.Context, r restPut) (restReply, error) {
-	return s.restWrite(ctx, r, "upsert")
-}
-
 func (s *server) restWrite(ctx context.Context, r restPut, verb string) (restReply, error) {
 	c, _, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
 	if err != nil {

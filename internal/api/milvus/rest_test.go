@@ -54,7 +54,7 @@ var restRefusals = []struct{ route, body, words string }{
 	{"entities/delete", `{@"filter":""}`, "needs a filter"},
 	{"entities/delete", `{@"filter":"id > 0","limit":1}`, `"limit" is not supported`},
 	{"entities/delete", "{@\"filter\":\"title == '\xff'\"}", "UTF-8"},
-	{"entities/upsert", `{@"data":[{"id":1,"vector":[1,2]}],"partialUpdate":true}`, "partialUpdate"},
+	{"entities/upsert", `{@"data":[{"id":1,"vector":[1,2]}],"fieldOps":[{"fieldName":"vector","op":"PATH_REPLACE"}]}`, "PATH_REPLACE"},
 	{"entities/insert", `{@"data":[]}`, "0 rows"},
 	{"entities/insert", `{@"data":[7]}`, "not a JSON object"},
 	{"entities/insert", `{@"data":[{"id":9223372036854775808,"vector":[1,2]}]}`, "Int64"},

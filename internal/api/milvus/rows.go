@@ -36,7 +36,12 @@ func (c *collection) reserveRows(ctx context.Context, n int) error {
 
 // rows checks a client's columns and turns them into n rows. Without keyed, the
 // keys must be absent and are left zero.
-func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (rows schema.Rows, err error) {
+func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (schema.Rows, error) {
+	return c.decodeRows(data, n, keyed, false)
+}
+
+// decodeRows can also decode partial rows. Any field but the key may then be left out, and gets no default.
+func (c *collection) decodeRows(data []*schemapb.FieldData, n int, keyed, partial bool) (rows schema.Rows, err error) {
 	if n < 1 || n > maxBatch {
 		return rows, invalid("the batch has %d rows (num_rows); it must have 1 to %d", n, maxBatch)
 	}
@@ -48,6 +53,7 @@ func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (rows s
 	var attrs []column
 	for i := range c.fields {
 		switch f := &c.fields[i]; {
+		case partial && given[i] == nil && f != c.key:
 		case f == c.vector:
 			rows.Vectors, err = c.vectors(given[i], n)
 		case f == c.key:

@@ -48,6 +48,7 @@ type Gateway interface {
 	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+	Edit(ctx context.Context, id catalog.ID, e gateway.Edit) (hlc.Timestamp, []schema.Key, error)
 	CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error
 	Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error)
 	Lift(ctx context.Context, def *catalog.Collection, keys []schema.Key, ids []ban.ID, note ban.Note) ([][]ban.Ban, error)

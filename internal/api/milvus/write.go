@@ -38,17 +38,6 @@ func (s *server) insert(ctx context.Context, r *milvuspb.InsertRequest) (*milvus
 	return s.put(ctx, r, false)
 }
 
-func (s *server) upsert(ctx context.Context, r *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
-	if r.PartialUpdate || len(r.FieldOps) > 0 {
-		return nil, unsupported("a partial update")
-	}
-	result, err := s.put(ctx, r, true)
-	if err == nil {
-		result.UpsertCnt = result.InsertCnt
-	}
-	return result, err
-}
-
 // put writes rows, each replacing any with its key. An upsert differs only in
 // bringing its own keys to a collection with auto IDs.
 func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
@@ -56,11 +45,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	if err != nil {
 		return nil, err
 	}
-	var mismatch error
-	if t := r.GetSchemaTimestamp(); t != 0 && hlc.Timestamp(t) != c.schemaTime() {
-		mismatch = coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}
-		call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
-	}
+	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
@@ -155,6 +140,15 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, rows.Len(), retry, err))
 	})
 	return result, err
+}
+
+// checkSchemaTime returns a schema mismatch if a call's rows were made for another schema, and guards the call accordingly.
+func (s *server) checkSchemaTime(c *collection, call *writeCall, schemaTime uint64) error {
+	if schemaTime == 0 || hlc.Timestamp(schemaTime) == c.schemaTime() {
+		return nil
+	}
+	call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
+	return coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}
 }
 
 // pace waits until the limiter lets some rows in.

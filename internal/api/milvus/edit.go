@@ -1,0 +1,167 @@
+package milvus
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// upsert replaces whole rows, or edits them.
+func (s *server) upsert(ctx context.Context, r *milvuspb.UpsertRequest) (*milvuspb.MutationResult, error) {
+	condition, err := writeConditionOf(r)
+	if err != nil {
+		return nil, err
+	}
+	if isEdit(r, condition) {
+		return s.edit(ctx, r, condition)
+	}
+	result, err := s.put(ctx, r, true)
+	if err == nil {
+		result.UpsertCnt = result.InsertCnt
+	}
+	return result, err
+}
+
+func isEdit(r *milvuspb.UpsertRequest, condition *writeCondition) bool {
+	return r.PartialUpdate || condition != nil || slices.ContainsFunc(r.FieldOps, func(op *schemapb.FieldPartialUpdateOp) bool {
+		return op.Op != schemapb.FieldPartialUpdateOp_REPLACE
+	})
+}
+
+// edit serves a partial update. Its reply lists only the rows that were written.
+func (s *server) edit(ctx context.Context, r *milvuspb.UpsertRequest, condition *writeCondition) (*milvuspb.MutationResult, error) {
+	c, call, err := s.writable(ctx, r.CollectionName, r.GetNamespace(), r.PartitionName)
+	if err != nil {
+		return nil, err
+	}
+	if since, err := conditionOf(ctx); since != 0 || err != nil {
+		return nil, unsupported("%s with a partial update, which can use write_condition instead,", conditionKey)
+	}
+	if r.NumRows > gateway.MaxEditRows {
+		return nil, invalid("a partial update may have up to %d rows, and this one has %d", gateway.MaxEditRows, r.NumRows)
+	}
+	if err := c.reserveRows(ctx, int(r.NumRows)); err != nil {
+		return nil, err
+	}
+	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
+	edit, err := c.editOf(r, condition)
+	if err != nil && mismatch != nil && !call.MayRestart() && call.SDK != sdkretry.Node {
+		err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
+	}
+	if err != nil {
+		return nil, err
+	}
+	var rules codec.Writer
+	edit.EncodeRules(&rules)
+	call.Identify(sdkretry.Keyed, codec.Mix(hashRows(c, &edit.Patches)+xxhash.Sum64(rules.Buf)))
+
+	// The gateway holds each row as it was read and as it is to be written.
+	reserve := func(read int64) error { return callOf(ctx).reserveScratch(2 * read) }
+	var result *milvuspb.MutationResult
+	paced := false
+	err = call.submit(ctx, func(retry shardclient.Retry) error {
+		if !paced {
+			if err := s.pace(ctx, &edit.Patches); err != nil {
+				return err
+			}
+			paced = true
+		}
+		at, skipped, err := s.gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Retry: retry, Reserve: reserve})
+		if err == nil {
+			result = c.editResult(&edit, skipped)
+			result.Timestamp = uint64(at)
+		}
+		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, edit.Patches.Len(), retry, err))
+	})
+	return result, err
+}
+
+func (c *collection) editResult(edit *schema.Edit, skipped []schema.Key) *milvuspb.MutationResult {
+	applied := edit.Applied(skipped)
+	return &milvuspb.MutationResult{
+		Status: success, Acknowledged: true, InsertCnt: int64(len(applied)), UpsertCnt: int64(len(applied)),
+		IDs:       idsOf(c.key.Type, applied, func(i int) schema.Key { return edit.Patches.Keys[i] }),
+		SuccIndex: convert(applied, func(i int) uint32 { return uint32(i) }),
+	}
+}
+
+// editOf checks a partial update, and decodes it.
+func (c *collection) editOf(r *milvuspb.UpsertRequest, condition *writeCondition) (edit schema.Edit, err error) {
+	given := make([]*schemapb.FieldData, len(c.fields))
+	if err := c.sortColumns(given, r.FieldsData); err != nil {
+		return edit, err
+	}
+	edit.Ops, err = c.fieldOps(given, r.FieldOps)
+	if err != nil {
+		return edit, err
+	}
+	if condition != nil {
+		edit.OnMissing = condition.onMissing
+	}
+	// With auto IDs, no row may be created under a key that a client chose.
+	if edit.OnMissing == schema.InsertMissing && (c.Schema.AutoID || !c.makeWholeRows(given)) {
+		edit.OnMissing = schema.FailMissing
+	}
+	edit.Patches, err = c.decodeRows(r.FieldsData, int(r.NumRows), true, edit.OnMissing != schema.InsertMissing)
+	if err == nil && condition != nil {
+		edit.Version, err = condition.versionTest(c, &edit)
+	}
+	return edit, err
+}
+
+// makeWholeRows reports whether some sorted columns have every field that an insert needs.
+func (c *collection) makeWholeRows(given []*schemapb.FieldData) bool {
+	for i, f := range c.fields {
+		if given[i] == nil && !f.Nullable && f.fallback.Null() {
+			return false
+		}
+	}
+	return true
+}
+
+var opKinds = map[schemapb.FieldPartialUpdateOp_OpType]schema.OpKind{
+	schemapb.FieldPartialUpdateOp_REPLACE:      schema.Set,
+	schemapb.FieldPartialUpdateOp_ARRAY_APPEND: schema.AppendElements,
+	schemapb.FieldPartialUpdateOp_ARRAY_REMOVE: schema.RemoveElements,
+}
+
+// fieldOps returns an op for each attribute among some sorted columns.
+func (c *collection) fieldOps(given []*schemapb.FieldData, requested []*schemapb.FieldPartialUpdateOp) (ops []schema.FieldOp, _ error) {
+	kinds := make(map[string]schema.OpKind, len(requested))
+	for _, op := range requested {
+		i := slices.IndexFunc(c.fields, func(f field) bool { return f.Name == op.FieldName })
+		kind, known := opKinds[op.Op]
+		_, repeated := kinds[op.FieldName]
+		switch {
+		case !known || checkKnown(op) != nil:
+			return nil, unsupported("a field op with a path, or any but REPLACE, ARRAY_APPEND and ARRAY_REMOVE,")
+		case i < 0:
+			return nil, invalid("field_ops names field %.80q, which does not exist in collection %q", op.FieldName, c.Name)
+		case &c.fields[i] == c.key:
+			return nil, invalid("field_ops names the primary key %q, which cannot change", op.FieldName)
+		case given[i] == nil:
+			return nil, invalid("field_ops names field %q, which the rows do not have", op.FieldName)
+		case repeated:
+			return nil, invalid("field_ops names field %q twice", op.FieldName)
+		case kind != schema.Set && c.fields[i].Type != schema.Array:
+			return nil, invalid("%v needs an Array field, and %q has type %v", op.Op, op.FieldName, c.fields[i].dataType)
+		}
+		kinds[op.FieldName] = kind
+	}
+	kinds[schema.DynamicField] = schema.MergeJSON
+	for i, f := range c.fields {
+		if given[i] != nil && f.attr >= 0 {
+			ops = append(ops, c.Schema.Op(f.attr, kinds[f.Name]))
+		}
+	}
+	return ops, nil
+}
