@@ -32,6 +32,7 @@ var allActions = []action{
 	{"repeat writes", 4, 0, (*caller).repeatWrites},
 	{"ban", 6, 0, (*caller).banAndLift},
 	{"compare and set", 4, 0, (*caller).compareAndSet},
+	{"edit", 12, 0, (*caller).edit},
 	{"empty", 2, 0, (*caller).empty},
 	{"grow and shrink", 3, 0, (*caller).growAndShrink},
 

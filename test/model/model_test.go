@@ -82,7 +82,7 @@ func newDriver[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spe
 func run[K client.Key](t *testing.T, nodes *local.Cluster, spec client.Spec) {
 	d := newDriver[K](t, nodes, spec)
 	d.play(*steps, []operation{
-		{"insert", 60, d.insert}, {"delete", 25, d.delete}, {"delete by filter", 4, d.deleteGroup},
+		{"insert", 60, d.insert}, {"delete", 25, d.delete}, {"delete by filter", 4, d.deleteGroup}, {"edit", 20, d.edit},
 		{"search", 50, d.search}, {"count", 25, d.count}, {"scan", 20, d.scan}, {"get", 10, d.get},
 		{"ordinary search", 50, d.searchRoughly}, {"range search", 20, d.searchRange},
 		{"grouped search", 12, d.searchGrouped}, {"search by ID", 6, d.searchByID}, {"search iterator", 4, d.iterateSearch},

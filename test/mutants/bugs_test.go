@@ -15,6 +15,7 @@ const (
 	simulator = "simulator"
 	drops     = "simulated drops"
 	bans      = "simulated bans"
+	edits     = "simulated edits"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
@@ -34,6 +35,8 @@ var (
 	oneVoucher   = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
 	trustDisk    = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
 	showReplaced = in("cluster/readreplica/finish.go", "sealed && fate.Changed", "sealed && false")
+	reviveByEdit = in("role/stream/shard/edit.go", "range change.Deletes {", "range change.Deletes[:0] {")
+	loseEdit     = in("role/stream/shard/edit.go", "range change.Rows.Keys {", "range change.Rows.Keys[:0] {")
 	overlap      = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
 )
 
@@ -145,6 +148,14 @@ var bugs = []bug{
 	{15, "store no bans at a seal", "bans", in("role/stream/calls.go", "r.recordBans(ctx, changes)", "r.recordBans(ctx, nil)")},
 	{15, "store no bans at a drop", "bans", in("role/stream/fence.go", "r.recordBans(ctx, changes)", "r.recordBans(ctx, nil)")},
 	{15, "inherit no bans from a namesake", "bans", in("role/stream/bans.go", "r.bans.inherited = !empty", "_ = empty")},
+
+	{16, "an edit ignores a later delete", edits, reviveByEdit},
+	{16, "an edit ignores a later delete", "edits", reviveByEdit},
+	{16, "an edit patches the row that was read, not the newest", edits, loseEdit},
+	{16, "an edit patches the row that was read, not the newest", "edits", loseEdit},
+	{16, "an edit trusts a snapshot that is trimmed", edits, in("role/stream/shard/edit.go", "if !ok {", "if !ok && false {")},
+	{16, "replicas apply a staged edit as it was sent", edits, in("role/stream/shard/staging.go", "amendment.applyTo(w)", "w")},
+	{16, "a conditional insert ignores old deletes", edits, in("role/stream/shard/edit.go", "remembered || recorded", "remembered && recorded")},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},

@@ -36,6 +36,8 @@ var coverageGoals = [...]coverageGoal{
 	{Bans, "rows listed again after a lift", succeeded(func(c *Call) bool { return c.Relisting })},
 	{InheritedBans, "namesakes with bans", succeeded(func(c *Call) bool { return c.Kind == Define })},
 	{InheritedBans, "copies with bans", succeeded(func(c *Call) bool { return c.Kind == Restore })},
+	{Edits, "edits of some rows but not all", succeeded(func(c *Call) bool { return len(c.Written) > 0 && len(c.Written) < len(c.Keys) })},
+	{Edits, "reads of edited rows", succeeded(func(c *Call) bool { return len(c.Rows) > 0 && c.Rows[0].Edited[0] != 0 })},
 	{Backups, "restores", succeeded(func(c *Call) bool { return c.Kind == Restore })},
 	{SDKRetries, "writes resent by pymilvus", func(c *Call) bool { return c.Resent && (c.SDK == PythonClient || c.SDK == PythonORM) }},
 	{SDKRetries, "writes resent by Node", func(c *Call) bool { return c.Resent && c.SDK == NodeSDK }},

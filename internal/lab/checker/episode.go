@@ -34,6 +34,8 @@ const (
 	Bans Workload = "bans"
 	// InheritedBans does so while the collection is dropped and created again, or replaced by a restored copy.
 	InheritedBans Workload = "inherited bans"
+	// Edits changes different fields of the same rows at once, while some of them are taken down.
+	Edits Workload = "edits"
 )
 
 // workloads holds each workload's loop, which runs until its context ends.
@@ -46,6 +48,7 @@ var workloads = map[Workload]func(*Recorder, context.Context){
 	ProxiedRetries: (*Recorder).retryBehindProxies,
 	Bans:           (*Recorder).banKeys,
 	InheritedBans:  (*Recorder).banAcrossCollections,
+	Edits:          (*Recorder).editRows,
 }
 
 // Episode is the record of all the calls to one collection other than the main one, and to

@@ -47,6 +47,7 @@ const (
 	Restore Kind = "restore"
 	Ban     Kind = "ban"
 	Lift    Kind = "lift"
+	Edit    Kind = "edit"
 )
 
 // Level is a read's consistency level.
@@ -110,6 +111,8 @@ type Call struct {
 	SDK        SDK        `json:",omitempty"` // the stock client that made the call, with its retries
 	Resent     bool       `json:",omitempty"` // it repeats a call that succeeded, but whose reply was lost
 	Relisting  bool       `json:",omitempty"` // a new insert of the very rows that were just taken down
+	Field      string     `json:",omitempty"` // that an edit sets to its Version, or that a read also asks for
+	Written    []int64    `json:",omitempty"` // the keys that an edit's reply lists
 
 	Sent, Returned time.Duration
 	Outcome        Outcome
@@ -140,6 +143,8 @@ type Row struct {
 	Version int64   `json:",omitempty"` // 0 if the read did not ask for it
 	Score   float32 `json:",omitempty"`
 	Garbled bool    `json:",omitempty"` // it came with a vector other than its version's
+	// Edited has its value in each of editedFields, or zero.
+	Edited [len(editedFields)]int64 `json:",omitzero"`
 }
 
 // Fault is something done to the cluster, with what it entitles us to expect.

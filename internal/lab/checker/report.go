@@ -29,6 +29,7 @@ const (
 	StaysDown
 	Definitions
 	FinalBans
+	SafeEdits
 )
 
 var promiseNames = [...]string{
@@ -37,6 +38,7 @@ var promiseNames = [...]string{
 	"promise 9 (recovery)", "promise 10 (old disks)",
 	"right rows and scores", "k rows", "a refused write never applies", "a retry applies once at most",
 	"promise 11 (a takedown stays down)", "the current definition", "promise 15 (a ban is final)",
+	"promise 16 (an edit never revives)",
 }
 
 func (p Promises) String() string {

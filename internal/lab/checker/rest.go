@@ -40,6 +40,12 @@ func (c *Call) request() (route string, body object) {
 			rows = append(rows, object{"id": key, "version": c.Version, "vector": vectorOf(key, c.Version)})
 		}
 		return []string{"entities/upsert", "entities/insert"}[c.Version%2], object{"data": rows}
+	case Edit:
+		var rows []object
+		for _, key := range c.Keys {
+			rows = append(rows, object{"id": key, c.Field: c.Version})
+		}
+		return "entities/upsert", object{"data": rows, "partialUpdate": true}
 	case Delete:
 		return "entities/delete", object{"filter": c.filter()}
 	case Ban:
@@ -48,6 +54,9 @@ func (c *Call) request() (route string, body object) {
 		return "bans/lift", object{"id": c.Keys, "banIds": []string{fmt.Sprintf("%016x", c.Keys[0])}, "reason": "a check"}
 	}
 	body = object{"filter": c.filter(), "consistencyLevel": levels[c.Level].String(), "outputFields": []string{"id", "version"}}
+	if c.Field == allFields {
+		body["outputFields"] = append([]string{"id", "version"}, editedFields[:]...)
+	}
 	switch c.Kind {
 	case Count:
 		body["outputFields"] = []string{"count(*)"}
@@ -81,6 +90,9 @@ func (r rest) call(ctx context.Context, c *Call) {
 	}
 	if err == nil && c.isRead() {
 		err = c.takeRows(reply.Data)
+	}
+	if err == nil && c.Kind == Edit {
+		err = json.Unmarshal(reply.Data, &struct{ UpsertIDs *[]int64 }{&c.Written})
 	}
 	switch {
 	case err == nil:
@@ -117,16 +129,17 @@ func (r rest) post(ctx context.Context, c *Call) (reply restReply, err error) {
 
 func (c *Call) takeRows(data json.RawMessage) error {
 	var rows []struct {
-		ID, Version int64
-		Distance    float32
-		Count       int64 `json:"count(*)"`
+		ID, Version        int64
+		Price, Stock, Rank int64
+		Distance           float32
+		Count              int64 `json:"count(*)"`
 	}
 	if err := json.Unmarshal(data, &rows); err != nil {
 		return err
 	}
 	for _, row := range rows {
 		if c.Count += row.Count; c.Kind != Count {
-			c.Rows = append(c.Rows, Row{Key: row.ID, Version: row.Version, Score: row.Distance})
+			c.Rows = append(c.Rows, Row{Key: row.ID, Version: row.Version, Score: row.Distance, Edited: [...]int64{row.Price, row.Stock, row.Rank}})
 		}
 	}
 	return nil

@@ -31,6 +31,7 @@ type gateway struct {
 	collection string
 	rest       rest
 	hasText    bool // the collection has textField
+	dynamic    bool // the collection has dynamic fields
 }
 
 func dial(address, collection string, caller auth.Caller) (*gateway, error) {
@@ -66,7 +67,7 @@ func (g *gateway) createEmpty(ctx context.Context, shards int) (*commonpb.Status
 	if g.hasText {
 		fields = append(fields, textField)
 	}
-	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: g.collection, Fields: fields})
+	schema, err := proto.Marshal(&schemapb.CollectionSchema{Name: g.collection, Fields: fields, EnableDynamicField: g.dynamic})
 	if err != nil {
 		return nil, err
 	}

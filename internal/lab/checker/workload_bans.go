@@ -64,12 +64,7 @@ func (m *moderator) once(ctx context.Context, c Call) *Call {
 // order repeats a ban or a lift until it is acknowledged. A ban's ID is its first key.
 func (m *moderator) order(ctx context.Context, kind Kind, keys []int64) {
 	for {
-		c := &Call{Kind: kind, Collection: m.collection, Gateway: m.anyGateway(), Keys: keys, REST: true}
-		api := m.gateways[c.Gateway].rest
-		api.collection = m.collection
-		bounded, cancel := context.WithTimeout(ctx, callTimeout)
-		m.episode.timed(c, func() { api.call(bounded, c) })
-		cancel()
+		c := m.episode.overREST(ctx, Call{Kind: kind, Collection: m.collection, Gateway: m.anyGateway(), Keys: keys})
 		if c.Outcome == OK || !sleep(ctx, pace) {
 			return
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -57,6 +58,7 @@ type version struct {
 	time    hlc.Timestamp
 	deleted bool
 	write   *write
+	row     schema.Row // unless it is deleted
 }
 
 // acknowledgement says that the writes acknowledged by some moment reach newest.
@@ -104,7 +106,7 @@ func (m *model) source(c *schema.Write) *write {
 	case len(c.Deletes) > 0:
 		return m.writes[(-1-c.Deletes[0].Int)/markers]
 	case c.Rows.Len() > 0:
-		return m.writes[int(c.Rows.Vectors[0])]
+		return m.writes[writerOf(c.Rows.Row(0))]
 	}
 	return nil
 }
@@ -166,6 +168,9 @@ func (m *model) extend(shard int, c *growing.Change) {
 	if x.Condition.Set() {
 		m.checkCondition(x, shard, c)
 	}
+	if x.Edits != nil {
+		m.checkEdit(x, shard, c)
+	}
 	for i, key := range slices.Concat(c.Deletes, c.Rows.Keys) {
 		if key.Int < 0 {
 			continue
@@ -173,7 +178,11 @@ func (m *model) extend(shard int, c *growing.Change) {
 		if m.versions[key] == nil {
 			m.keys = append(m.keys, key)
 		}
-		m.versions[key] = append(m.versions[key], version{c.Time, i < len(c.Deletes), x})
+		v := version{time: c.Time, deleted: i < len(c.Deletes), write: x}
+		if !v.deleted {
+			v.row = c.Rows.Row(i - len(c.Deletes))
+		}
+		m.versions[key] = append(m.versions[key], v)
 	}
 }
 
@@ -187,6 +196,10 @@ func (m *model) lastWrite() (t hlc.Timestamp) {
 
 // checkWrite checks what a client is told of one attempt at x.
 func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
+	if _, stale := errors.AsType[*shardclient.StaleError](err); stale {
+		m.w.counts[editsStale]++
+		return
+	}
 	if err != nil {
 		m.checkBanned(x, err)
 		code := failure.CodeOf(err)
@@ -202,6 +215,7 @@ func (m *model) checkWrite(x *write, t hlc.Timestamp, err error) {
 	if x.Condition.Set() {
 		m.checkSkipped(x)
 	}
+	m.checkEditReply(x)
 	for shard := range x.Parts {
 		if m.source(&x.Parts[shard]) != nil && !x.skippedWhole(shard) && (x.applied[shard] == 0 || x.applied[shard] > t) {
 			m.w.fail("promise 1: write %d was acknowledged at %v, but its shards applied it at %v", x.number, t, x.applied)
@@ -300,8 +314,8 @@ func (m *model) checkView(v *view.View, held []schema.Row) {
 		if sealed[row.Key] != 0 {
 			m.w.fail("promise 4: view %d holds key %v twice", v.Number, row.Key)
 		}
-		if live == nil || live.write.number != int(row.Vector[0]) {
-			m.w.fail("promise 7: view %d holds key %v as write %v left it, which is dead or stale", v.Number, row.Key, row.Vector[0])
+		if live == nil || live.write.number != writerOf(row) {
+			m.w.fail("promise 7: view %d holds key %v as write %v left it, which is dead or stale", v.Number, row.Key, writerOf(row))
 		}
 		sealed[row.Key] = live.time
 	}

@@ -63,8 +63,8 @@ func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error
 	a := answer{make(rows, len(listed.Hits)), reply.Time, listed.Token}
 	for _, hit := range listed.Hits {
 		a.rows[hit.Key] = sealed[hit.Key]
-		if hit.Vector != nil { // It is a growing row, whose vector begins with the number of its write.
-			a.rows[hit.Key] = g.model.writes[int(hit.Vector[0])].applied[hit.Key.Shard(len(at.Shards))]
+		if hit.Vector != nil { // It is a growing row.
+			a.rows[hit.Key] = g.model.writes[writerOf(hit.Row)].applied[hit.Key.Shard(len(at.Shards))]
 		}
 	}
 	return a, g.machine.Check(g.elapsed(), at)
@@ -73,7 +73,7 @@ func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error
 // list returns a query for every row, with what the query nodes would say to it. Their hits have no vectors.
 func (g *gatewayNode) list(v *view.View) readreplica.Read {
 	request := read.Scan(nil, len(g.model.keys)+1)
-	request.WantVector = true
+	request.WantVector, request.WantAttrs = true, true
 	if g.listedView != v {
 		g.listedView, g.listed = v, g.listed[:0]
 		for _, key := range slices.SortedFunc(maps.Keys(g.model.sealed[v.Number]), schema.Key.Compare) {

@@ -51,6 +51,7 @@ func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace,
 // variant is what a run adds to the usual one.
 type variant struct {
 	conditional bool // a client makes conditional writes
+	edits       bool // a client makes partial updates
 	bans        bool // a client bans keys, and lifts the bans
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
@@ -70,6 +71,9 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	load := w.startLoad()
 	if v.conditional {
 		load.callConditionally()
+	}
+	if v.edits {
+		load.callEdits()
 	}
 	if v.bans {
 		load.callBans()

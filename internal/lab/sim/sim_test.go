@@ -77,6 +77,11 @@ func TestBans(t *testing.T) {
 	testVariant(t, variant{bans: true, chunkBytes: 18}, bannedWritesRefused, writesAfterALift, bansLoaded, ledWhileLoading)
 }
 
+// TestEdits has a client edit rows while the others write, delete and ban them. The larger edits are staged.
+func TestEdits(t *testing.T) {
+	testVariant(t, variant{edits: true, bans: true, chunkBytes: 18}, editsMerged, editsAfterDelete, editsOutdated, editsInserted, editsStale)
+}
+
 // TestZones loses whole zones in half of its runs, within promise 9's limits. The rest have the
 // usual storms, after which the replicas and regions must spread over the zones again.
 func TestZones(t *testing.T) {
@@ -91,6 +96,9 @@ func TestSuspendedMachines(t *testing.T) {
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4
+	if v.edits { // Each of these runs has dozens of the races that matter.
+		seeds = (seeds + 3) / 4
+	}
 	if testing.Short() {
 		seeds = 4
 	}

@@ -20,9 +20,9 @@ import (
 const (
 	// MaxEditRows is the most patches that one edit may have.
 	MaxEditRows = read.MaxLimit
-	// maxBoundedEdit is the largest edit that begins from a Bounded read. The
+	// These bound the edits that begin from a Bounded read. The
 	// rows of a larger one may have just been loaded, and a leader patches only so many again.
-	maxBoundedEdit = 128
+	maxBoundedRows, maxBoundedBytes = 128, 16 << 10
 	// maxEditReads is how often an edit reads its rows before it gives up on shards that call them stale.
 	maxEditReads = 16
 )
@@ -52,7 +52,7 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 	g.stamp(c.Def(), &e.Patches) // for those that become new rows
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
-	strong := e.Patches.Len() > maxBoundedEdit || e.OnMissing == schema.FailMissing || !e.Idempotent()
+	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
 	for reads := 1; ; reads++ {
 		t, left, err := g.tryEdit(ctx, c, &e, strong)
 		at, skipped = max(at, t), append(skipped, left...)
