@@ -100,7 +100,8 @@ func boxed[T any](v T) any { return v }
 func (s *spec) toColumns(rows []object) []*schemapb.FieldData {
 	var floats []float32
 	for _, row := range rows {
-		floats = append(floats, row[vectorField].([]float32)...)
+		vector, _ := row[vectorField].([]float32) // A patch may have none.
+		floats = append(floats, vector...)
 	}
 	columns := []*schemapb.FieldData{{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
 		Vectors: &schemapb.VectorField{Dim: int64(s.dim), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}},

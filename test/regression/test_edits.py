@@ -16,8 +16,9 @@ def test_edits_and_their_retries(up):
     schema.enable_dynamic_field = True
     schema.add_field("price", DataType.INT64).add_field("version", DataType.INT64, nullable=True)
     schema.add_field("note", DataType.VARCHAR, max_length=8, nullable=True)
+    schema.add_field("tags", DataType.ARRAY, element_type=DataType.INT64, max_capacity=4, nullable=True)
     client.create_collection("c", schema=schema, num_shards=2, consistency_level="Strong")
-    listing = lambda key, **fields: {"id": key, "vector": [key, 1], "price": 10, "version": None, "note": "new", **fields}
+    listing = lambda key, **fields: {"id": key, "vector": [key, 1], "price": 10, "version": None, "note": "new", "tags": None, **fields}
     stored = lambda key: next((dict(r, vector=list(r["vector"])) for r in client.get("c", [key])), None)
     edit = lambda *rows, **options: list(client.upsert("c", list(rows), partial_update=True, **options)["ids"])
     client.insert("c", [listing(key, colour="red") for key in range(1, 7)])
@@ -48,6 +49,18 @@ def test_edits_and_their_retries(up):
             edit(*rows, **options)
     assert stored(1) == listing(1, price=20, note=None, colour="red", size=9)
 
+    append, remove = {"field_ops": {"tags": "array_append"}}, {"field_ops": {"tags": "array_remove"}}
+    edit({"id": 2, "tags": [1, 2]}, **append), edit({"id": 2, "tags": [1, 2]}, **append)
+    with pytest.raises(MilvusException, match="refused: .*max_capacity"):
+        edit(*({"id": key, "tags": [3]} for key in (1, 2, 3, 4)), **append)
+    edit({"id": 2, "tags": [1]}, **remove)
+    assert [stored(key)["tags"] for key in (1, 2, 3, 4)] == [None, [2, 2], None, None]
+
+    client.create_partition("c", "p")
+    client.insert("c", listing(8), partition_name="p")
+    assert edit({"id": 8, "size": 1}, {"id": 3, "size": 1}, partition_name="p") == [8]
+    assert edit({"id": 8, "size": 2}, {"id": 3, "size": 2}, partition_name="_default") == [3]
+
     over_rest = lambda *rows: k.rest("entities/upsert", {"collectionName": "c", "data": rows, "writeCondition": {"field": "version", "op": "gt", "onMissing": "skip"}})
     assert over_rest(*({"id": key, "version": 1} for key in (3, 1, 5)))["data"] == {"upsertCount": 1, "upsertIds": [1], "succIndex": [1]}
     with pytest.raises(AssertionError, match="same fields"):
@@ -65,3 +78,5 @@ def test_edits_and_their_retries(up):
     relay.lose_reply(lambda: reprice(30), edit_again)
     assert stored(4)["price"] == 31, "a resent edit undid a later one"
     assert eventually(lambda: reprice(30) and stored(4)["price"] == 30)
+    relay.lose_reply(lambda: seller.upsert("c", {"id": 4, "tags": [7]}, timeout=30, **append), lambda: (eventually(lambda: stored(4)["tags"]), time.sleep(0.5)))
+    assert stored(4)["tags"] == [7], "a resent append was applied twice"

@@ -104,6 +104,9 @@ func (c *collection) editOf(r *milvuspb.UpsertRequest, condition *writeCondition
 	if err != nil {
 		return edit, err
 	}
+	if partition := c.Schema.Attr(schema.PartitionField); partition >= 0 && c.target != nil {
+		edit.Ops = append(edit.Ops, c.Schema.Op(partition, schema.Require))
+	}
 	if condition != nil {
 		edit.OnMissing = condition.onMissing
 	}

@@ -91,6 +91,9 @@ func (e *Edit) Apply(current func(Key) (Row, Presence), maxBytes int) (result Ed
 		position, seen := positions[key]
 		if !seen {
 			row, presence := current(key)
+			if presence == Present && !e.inScope(row, e.Patches.Row(i)) {
+				presence = TakenDown
+			}
 			position = len(states)
 			positions[key] = position
 			states = append(states, keyState{row: row, presence: presence})

@@ -16,12 +16,13 @@ type FieldOp struct {
 	Backfill []byte // the field's Backfill
 }
 
-// OpKind is a way to combine a stored value with a patch's operand. All but Set do nothing if the operand is null.
+// OpKind is a way to combine a stored value with a patch's operand. The last three do nothing if the operand is null.
 type OpKind uint8
 
 // The kinds of op.
 const (
 	Set            OpKind = iota
+	Require               // changes nothing, but a row with another integer than the operand counts as taken down
 	MergeJSON             // the operand's members replace those of the same name in a JSON object
 	AppendElements        // to an array
 	RemoveElements        // from an array, wherever they occur
@@ -29,12 +30,24 @@ const (
 
 // Op returns an op on attribute i.
 func (s *Schema) Op(i int, kind OpKind) FieldOp {
-	return FieldOp{Attr: i, Kind: kind, Capacity: s.Attrs[i].MaxCapacity, Backfill: s.Attrs[i].Backfill}
+	f := &s.Attrs[i]
+	op := FieldOp{Attr: i, Kind: kind, Capacity: f.MaxCapacity, Backfill: f.Backfill}
+	if f.Lowered != nil {
+		op.Capacity = f.Lowered.MaxCapacity
+	}
+	return op
 }
 
 func (op *FieldOp) filled(stored Value) Value {
 	field := Field{Backfill: op.Backfill}
 	return field.Filled(stored)
+}
+
+// inScope reports whether a row meets every Require op.
+func (e *Edit) inScope(row, patch Row) bool {
+	return !slices.ContainsFunc(e.Ops, func(op FieldOp) bool {
+		return op.Kind == Require && Attr(row.Attrs, op.Attr).Int != Attr(patch.Attrs, op.Attr).Int
+	})
 }
 
 // patch returns what a patch makes of a row. Fields that the edit does not know of are kept.
@@ -83,7 +96,7 @@ func (e *Edit) appendValues(values []Value, attrs []byte) []Value {
 // combine returns a field's new value, and whether that is within the field's limits.
 func (op *FieldOp) combine(stored, operand Value) (_ Value, fits bool) {
 	switch {
-	case op.Kind == Set:
+	case op.Kind == Set || op.Kind == Require:
 		return operand, true
 	case operand.Null():
 		return stored, true
