@@ -1,6 +1,6 @@
 # The edit record
 
-This is the agreed design for partial updates. None of it is built.
+This is the design for partial updates. Steps 1 to 3 are built, with the [changes](#what-changed-in-building-it) at the end. Steps 4 to 6 are not.
 
 ## The problem
 
@@ -109,3 +109,18 @@ Steps 1 to 3 are a complete feature at the cost of an upsert. Land and measure t
 | 6. `Patchable`, `Patched` and the rule for starting a compaction | `coordinator/planner`, `storage/view` |
 
 Steps 4 and 5 touch the files that checkpoints rewrite, so they come after those. Plant three bugs: the leader ignores a later delete, it patches the row that was sent when it has a newer one, and a seal patches a region that is being compacted.
+
+## What changed in building it
+
+| The design | What was built | Why |
+|---|---|---|
+| The gateway sends unedited rows, and the leader patches them all. Large edits take a second path | The gateway always patches, and sends the patches along. The leader patches again only the keys that changed after T₀ | Merging JSON is the costly part, and it would have run on the Raft goroutine for every row. It is also one path for every size: a staged edit's last entry just carries the amendment |
+| A patch is a list of ops for each row | One list of ops for the call, and patches encoded as rows | Every client sends columns, so the rows of a call have the same fields. Decoding, validation and fingerprints are then those of an insert |
+| The outcome has two lists of keys | It has one, with a key for each patch that did not apply | That list is already kept with retry IDs, in entries and snapshots. If a call names a key several times, the count determines which patches applied (`Edit.Applied`) |
+| A Bounded read always does | Edits that are large, append, or need every row read at Strong | A refusal that only one leader discovers leaves the other shards applied. Reading the newest rows lets the gateway refuse the whole call first |
+| The guard treats an edit as an upsert | An append also counts as harmful to repeat when its keys are unchanged | The guard lets a repeat through if nothing has touched its keys, since that is harmless for an upsert. It would have appended twice |
+
+- A leader patches at most 1 MiB of rows again for one edit, and otherwise answers `Stale`. Two large edits of the same rows therefore take turns, and small ones never wait.
+- After `Stale` the gateway resends only the stale shards' parts. Resending the whole call under its ID was simpler, but a gateway's IDs are remembered for 7 s, so a pause could apply an append twice.
+  A part that has an attempt in doubt is never resent under a new ID, and ends as unknown.
+- `on_missing = insert` without every required field acts as `error`. Refusing it outright would have refused pymilvus's default form of a price feed.
