@@ -161,6 +161,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	// because they are not in the standard workload, and in one build raised the bounded p99 from 8.8 to 18.8 ms. Give
 	// it after a change to either kind of read. See journal/search/exact-search.md.
 	flags.DurationVar(&o.load.FullReads, "full-reads", 0, "also send an exact search and a query(limit=10) once in every such `period`, and check and time them")
+	// --as-pymilvus shows what the retry guard costs a program that sends no retry IDs. It is off because the Go client and the
+	// guide's examples send them. Turn it on to size a cluster for stock pymilvus. journal/performance/cheaper-writes.md has the cost.
+	flags.BoolVar(&o.config.Target.AsPymilvus, "as-pymilvus", false, "send calls as stock pymilvus does, so that the server must check whether each write is a retry")
 	// --failover keeps calls from failing with their gateway: on one machine a killed gateway moved 12 calls and a
 	// paused one 113, and none failed. It is off because Milvus would apply a repeated write twice. Turn it on when
 	// gateways of Tidewater will fail during the run. See journal/performance/benchmark.md.
@@ -309,7 +312,7 @@ func appendJSON(path string, value any) error {
 func (o *benchOptions) resolveTarget(ctx context.Context) error {
 	target := &o.config.Target
 	target.Addresses = o.addresses
-	cores := target.Cores
+	cores, asPymilvus := target.Cores, target.AsPymilvus
 	caller, err := auth.CallerFromEnv()
 	if err != nil {
 		return err
@@ -322,7 +325,7 @@ func (o *benchOptions) resolveTarget(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	target.Caller, target.Cores = caller, cmp.Or(cores, target.Cores)
+	target.Caller, target.Cores, target.AsPymilvus = caller, cmp.Or(cores, target.Cores), asPymilvus
 	for _, pid := range o.pids {
 		target.Processes = append(target.Processes, bench.Process{Role: "server", PID: pid})
 	}

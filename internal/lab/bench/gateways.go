@@ -21,7 +21,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
-	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 const (
@@ -59,11 +58,11 @@ func dialGateways(target Target, failover bool) (*gateways, error) {
 		return nil, errors.New("no server address was given")
 	}
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
-	options := append(target.Caller.DialOptions(), grpc.WithDisableRetry(), firstattempt.DialOption(),
+	options := append(target.Caller.DialOptions(), grpc.WithDisableRetry(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: callTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))
-	options = append(options, target.dialOptions...)
+	options = slices.Concat(options, target.clientOptions(), target.dialOptions)
 	ctx, stop := context.WithCancel(context.Background())
 	g := &gateways{failover: failover, stop: stop}
 	flying := make([]atomic.Int32, len(target.Addresses))

@@ -19,6 +19,8 @@ type Target struct {
 	Addresses []string
 	// Caller is what its API and metrics need, if it is secured.
 	Caller auth.Caller
+	// AsPymilvus sends calls as stock pymilvus does. The server must then check whether each write is a retry.
+	AsPymilvus bool
 	// Processes are all that count towards its cost. Without them a run reports
 	// only latency and recall.
 	Processes []Process
