@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// A replica keeps at most maxGenerations maps of generationSize tombstones, about 25 MB.
-	// At 15,000 deletes a second over 8 shards, that is over five minutes of them. The
-	// size is just under what a Go map of 65,536 slots holds.
+	// A replica keeps at most maxGenerations tables of generationSize tombstones, about 25 MB.
+	// At 15,000 deletes a second over 8 shards, that is over five minutes of them.
 	generationSize, maxGenerations = 56_000, 12
 	// tombstoneLife is how long a tombstone is kept if there is room. It only frees the memory of idle shards.
 	tombstoneLife = 24 * time.Hour
@@ -40,10 +39,9 @@ type tombstones struct {
 	tailFloor hlc.Timestamp
 }
 
-// generation holds the tombstones of one stretch of the log. Its map has no pointers,
-// so the garbage collector does not scan it.
+// generation holds the tombstones of one stretch of the log.
 type generation struct {
-	byHash         map[uint64]deleteTimes
+	byHash         *timesByHash
 	oldest, newest hlc.Timestamp
 }
 
@@ -81,10 +79,15 @@ func (t *tombstones) add(x tombstone) {
 		if len(t.generations) == maxGenerations {
 			t.dropOldest()
 		}
-		t.generations = append(t.generations, generation{byHash: map[uint64]deleteTimes{}, oldest: x.time})
+		room := 0
+		if n := len(t.generations); n > 0 {
+			room = len(t.generations[n-1].byHash.entries)
+		}
+		t.generations = append(t.generations, generation{byHash: newTimesByHash(room), oldest: x.time})
 	}
 	g := &t.generations[len(t.generations)-1]
-	g.byHash[x.hash], g.newest = x.deleteTimes, x.time
+	g.byHash.put(x)
+	g.newest = x.time
 
 	if len(t.tail) == 2*snapshotTombstones {
 		t.tailFloor = t.tail[snapshotTombstones-1].time
@@ -100,7 +103,7 @@ func (t *tombstones) needsGeneration(now hlc.Timestamp) bool {
 		return true
 	}
 	g := &t.generations[len(t.generations)-1]
-	return len(g.byHash) >= generationSize || now > g.oldest.Add(tombstoneLife)
+	return g.byHash.holds(generationSize) || now > g.oldest.Add(tombstoneLife)
 }
 
 func (t *tombstones) forgetAll(now hlc.Timestamp) { *t = tombstones{forgotten: now, tailFloor: now} }
@@ -123,7 +126,7 @@ func (t *tombstones) expire(now hlc.Timestamp) {
 // find returns the newest tombstone with a hash, if it is after since.
 func (t *tombstones) find(hash uint64, since hlc.Timestamp) (deleteTimes, bool) {
 	for i := len(t.generations) - 1; i >= 0 && t.generations[i].newest > since; i-- {
-		if times, ok := t.generations[i].byHash[hash]; ok {
+		if times, ok := t.generations[i].byHash.get(hash); ok {
 			return times, times.time > since
 		}
 	}
