@@ -100,6 +100,7 @@ type run struct {
 	data   io.ReaderAt
 	file   *os.File // nil if the data is in memory
 	blocks []block
+	filter filter
 	// spoiled says that this copy could not be read back as it was written.
 	spoiled atomic.Bool
 }
@@ -119,13 +120,18 @@ func (r *run) close() {
 
 // newRun makes a run in memory of entries in any order.
 func newRun(after, through hlc.Timestamp, entries []entry) *run {
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.digest, b.digest), cmp.Compare(b.time, a.time)) })
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.digest != b.digest {
+			return cmp.Compare(a.digest, b.digest)
+		}
+		return cmp.Compare(b.time, a.time)
+	})
 	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.digest == b.digest })
 	data := make([]byte, 0, len(entries)*entryBytes)
 	for _, e := range entries {
 		data = e.appendTo(data)
 	}
-	b := builder{hash: xxhash.New(), memory: data}
+	b := builder{hash: xxhash.New(), memory: data, filter: newFilter(int64(len(entries)))}
 	b.index(data)
 	return b.finish(header{after: after, through: through})
 }
@@ -137,13 +143,15 @@ type builder struct {
 	memory []byte
 	count  int64
 	blocks []block
+	filter filter
 }
 
 // newBuilder returns a builder for up to size bytes. A large run goes to a file in dir. The file
 // has no name, so nothing is left behind by a crash.
 func newBuilder(dir string, size int64) (*builder, error) {
-	b := &builder{hash: xxhash.New()}
+	b := &builder{hash: xxhash.New(), filter: newFilter(size / entryBytes)}
 	if size <= maxInMemory {
+		b.memory = make([]byte, 0, size)
 		return b, nil
 	}
 	if disk.Measure(dir).ForInserts() < 2*size { // The logs matter more.
@@ -173,6 +181,9 @@ func (b *builder) write(data []byte) error {
 
 func (b *builder) index(data []byte) {
 	_, _ = b.hash.Write(data) // It cannot fail.
+	for i := 0; b.filter != nil && i < len(data)/entryBytes; i++ {
+		b.filter.add(entryAt(data, i).digest)
+	}
 	for len(data) >= entryBytes {
 		if b.count%blockEntries == 0 {
 			b.blocks = append(b.blocks, block{first: entryAt(data, 0).digest})
@@ -188,9 +199,9 @@ func (b *builder) index(data []byte) {
 func (b *builder) finish(h header) *run {
 	h.count, h.checksum = b.count, b.hash.Sum64()
 	if b.file == nil {
-		return &run{header: h, data: bytes.NewReader(b.memory), blocks: b.blocks}
+		return &run{header: h, data: bytes.NewReader(b.memory), blocks: b.blocks, filter: b.filter}
 	}
-	return &run{header: h, data: b.file, file: b.file, blocks: b.blocks}
+	return &run{header: h, data: b.file, file: b.file, blocks: b.blocks, filter: b.filter}
 }
 
 // readBlocks fills data with the whole blocks from offset on, and checks them if they come from the disk.
@@ -217,10 +228,13 @@ type probe struct {
 // find raises the times of probes, which are sorted by digest, to those in the run, but not beyond limit.
 // It reads each block once at most.
 func (r *run) find(probes []probe, limit hlc.Timestamp) error {
-	var buffer [blockEntries * entryBytes]byte
+	var buffer []byte
 	loaded, n := -1, 0
 	for i := range probes {
 		p := &probes[i]
+		if !r.filter.admits(p.digest) {
+			continue
+		}
 		block := sort.Search(len(r.blocks), func(i int) bool { return r.blocks[i].first > p.digest }) - 1
 		if block < 0 {
 			continue
@@ -228,13 +242,14 @@ func (r *run) find(probes []probe, limit hlc.Timestamp) error {
 		if block != loaded {
 			first := int64(block) * blockEntries
 			loaded, n = block, int(min(blockEntries, r.count-first))
-			if err := r.readBlocks(buffer[:n*entryBytes], first*entryBytes); err != nil {
+			buffer = slices.Grow(buffer[:0], n*entryBytes)[:n*entryBytes]
+			if err := r.readBlocks(buffer, first*entryBytes); err != nil {
 				return err
 			}
 		}
-		at := sort.Search(n, func(i int) bool { return entryAt(buffer[:], i).digest >= p.digest })
-		if at < n && entryAt(buffer[:], at).digest == p.digest {
-			p.time = max(p.time, min(entryAt(buffer[:], at).time, limit))
+		at := sort.Search(n, func(i int) bool { return entryAt(buffer, i).digest >= p.digest })
+		if at < n && entryAt(buffer, at).digest == p.digest {
+			p.time = max(p.time, min(entryAt(buffer, at).time, limit))
 		}
 	}
 	return nil
