@@ -39,6 +39,42 @@ func (x *Write) DeleteMemory() int {
 	return size
 }
 
+// Split returns each shard's part of a write that has no tags. The parts share four allocations.
+func (x *Write) Split(shards int) []Write {
+	if shards == 1 {
+		return []Write{*x}
+	}
+	counts := make([]struct{ deletes, rows int }, shards)
+	for _, key := range x.Deletes {
+		counts[key.Shard(shards)].deletes++
+	}
+	for _, key := range x.Rows.Keys {
+		counts[key.Shard(shards)].rows++
+	}
+	parts := make([]Write, shards)
+	keys, vectors, attrs := make([]Key, len(x.Deletes)+x.Rows.Len()), make([]float32, len(x.Rows.Vectors)), make([][]byte, x.Rows.Len())
+	for i, n := range counts {
+		parts[i].Deletes = takeRoom(&keys, n.deletes)
+		parts[i].Rows = Rows{Keys: takeRoom(&keys, n.rows), Vectors: takeRoom(&vectors, n.rows*x.Rows.Dim()), Attrs: takeRoom(&attrs, n.rows)}
+	}
+	for _, key := range x.Deletes {
+		part := &parts[key.Shard(shards)]
+		part.Deletes = append(part.Deletes, key)
+	}
+	for i, key := range x.Rows.Keys {
+		parts[key.Shard(shards)].Rows.Append(x.Rows.Row(i))
+	}
+	return parts
+}
+
+// takeRoom cuts an empty slice with a capacity of n from the front of free. It is nil if n is 0.
+func takeRoom[T any](free *[]T, n int) (room []T) {
+	if n > 0 {
+		room, *free = (*free)[:0:n], (*free)[n:]
+	}
+	return room
+}
+
 // Encode implements codec.Encoder.
 func (x *Write) Encode(w *codec.Writer) {
 	EncodeKeys(w, x.Deletes)

@@ -144,18 +144,7 @@ func dryRun(ctx context.Context, c *serving.Collection, parts []schema.Write, re
 
 // split returns each shard's part of m.
 func split(m Mutation, shards int) []schema.Write {
-	if shards == 1 {
-		return []schema.Write{{Deletes: m.Deletes, Rows: m.Rows}}
-	}
-	writes := make([]schema.Write, shards)
-	for _, key := range m.Deletes {
-		w := &writes[key.Shard(shards)]
-		w.Deletes = append(w.Deletes, key)
-	}
-	for i, key := range m.Rows.Keys {
-		writes[key.Shard(shards)].Rows.Append(m.Rows.Row(i))
-	}
-	return writes
+	return (&schema.Write{Deletes: m.Deletes, Rows: m.Rows}).Split(shards)
 }
 
 // Now returns a timestamp at or after every write acknowledged so far.
