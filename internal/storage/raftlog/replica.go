@@ -179,9 +179,10 @@ func (r *Replica) send(to transport.Addr, e envelope) {
 	for _, entry := range e.raft.GetEntries() {
 		size += len(entry.Data) + 16
 	}
-	w := codec.Writer{Buf: make([]byte, 0, size)}
-	e.Encode(&w)
-	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf, Late: r.late(to, e.raft)})
+	w := messageBuffers.Get().(*codec.Writer)
+	w.Buf = codec.Grow(w.Buf[:0], size)
+	e.Encode(w)
+	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf, Late: r.late(to, e.raft), buffer: w})
 }
 
 func (r *Replica) late(to transport.Addr, m *pb.Message) bool {

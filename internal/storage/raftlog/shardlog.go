@@ -23,8 +23,10 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
@@ -93,7 +95,14 @@ type Message struct {
 	// Late marks entries or a snapshot for a replica that is behind. They may be
 	// megabytes, and no other message should wait for them.
 	Late bool
+
+	buffer *codec.Writer // that holds Data
 }
+
+var messageBuffers = sync.Pool{New: func() any { return new(codec.Writer) }}
+
+// Release lets the memory of Data be used again. It is optional.
+func (m Message) Release() { messageBuffers.Put(m.buffer) }
 
 // Ready is the work that a Replica has for its owner, in the order of the
 // fields. Its slices are valid until the next Ready; the bytes in them, for ever.

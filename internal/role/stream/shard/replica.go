@@ -260,6 +260,7 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
 			Reach: r.slowness.reachFor(m.To), Floor: r.floor,
 		}))
+		m.Release()
 	}
 	status := r.Log.Status()
 	leading := status.Leading && status.Phase == raftlog.Serving
