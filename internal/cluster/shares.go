@@ -105,7 +105,7 @@ func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protoc
 		d.patches[old.Number] = view.NewPatch(old, v)
 	}
 	share := protocol.Share{View: *v, Since: old.Number, Patch: d.patches[old.Number]}
-	share.View.Regions, share.View.Deltas = d.shares[owner], nil
+	share.View.Regions, share.View.Deltas, share.View.Checkpoints = d.shares[owner], nil, nil
 	share.Lone = anyBut(d.lone, owner)
 	return share
 }

@@ -81,6 +81,10 @@ var bugs = []bug{
 	{6, "show rows deleted after the snapshot", "delete-lag", in("cluster/readreplica/finish.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
+	{6, "a deletion vector forgets the one before, and is not compared with the owners", simulator, []edit{
+		{"storage/segment/checkpoint.go", "copy(p.tracks[i].dead, stored[i].Dead())", ""},
+		{"role/coordinator/planner/checkpoint.go", "got == want", "got.ID == want.ID"},
+	}},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
 		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},

@@ -274,5 +274,10 @@ func (s *Server) findKeys(ctx context.Context, id catalog.ID, after hlc.Timestam
 			return nil, err
 		}
 	}
+	for _, checkpoint := range v.Checkpoints {
+		if err := segment.DeltaKeys(ctx, s.Store, checkpoint.File, visit); err != nil {
+			return nil, err
+		}
+	}
 	return slices.Collect(maps.Keys(found)), nil
 }

@@ -97,7 +97,7 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 		return h.renew(ctx)
 	}
 	for regions := range slices.Chunk(v.Regions, regionsAtOnce) {
-		holdings, err := segment.Replay(ctx, s.Store, regions, v.Deltas)
+		holdings, err := segment.Replay(ctx, s.Store, regions, v)
 		for _, holding := range holdings {
 			for i := 0; i < holding.Len() && err == nil; i++ {
 				row := holding.Row(i)

@@ -33,6 +33,8 @@ func Abridge(request any, published *view.View) any {
 		return abridge(job, published)
 	case MergeJob:
 		return abridge(job, published)
+	case CheckpointJob:
+		return abridge(job, published)
 	}
 	return request
 }

@@ -225,6 +225,11 @@ func (c *Collection) checkBlockInStore(ctx context.Context, b *idBlock) error {
 			return err
 		}
 	}
+	for _, checkpoint := range v.Checkpoints {
+		if err := scan(checkpoint.File, segment.DeltaKeys); err != nil {
+			return err
+		}
+	}
 	b.checked, b.scanned = slices.Repeat([]hlc.Timestamp{v.Frontier}, len(c.def.Load().Shards)), nil
 	return nil
 }

@@ -40,6 +40,9 @@ func (p *process) serve(call planner.Call) (any, error) {
 	case protocol.MergeJob:
 		p.counts["merges of deltas"]++
 		return p.program.(*indexNode).Merge(ctx, request)
+	case protocol.CheckpointJob:
+		p.counts["checkpoints"]++
+		return p.program.(*indexNode).Checkpoint(ctx, request)
 	case *view.View:
 		if call.Kind == protocol.KindPreload {
 			return struct{}{}, nil
@@ -94,16 +97,16 @@ func (p *process) prepare(v *view.View) (prepared protocol.Prepared, err error) 
 		return prepared, failure.NotServed
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, p.addr) })
-	holdings, err := segment.Replay(context.Background(), p.store, mine, v.Deltas)
+	holdings, err := segment.Replay(context.Background(), p.store, mine, v)
 	for i, h := range holdings {
-		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped})
+		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: h.Digest()})
 	}
 	return prepared, err
 }
 
 // load reads every row of a view from its files.
 func (w *world) load(v *view.View) (held []schema.Row) {
-	holdings, err := segment.Replay(context.Background(), w.store.Memory, v.Regions, v.Deltas)
+	holdings, err := segment.Replay(context.Background(), w.store.Memory, v.Regions, v)
 	if err != nil {
 		w.fail("view %d is in service, but cannot be loaded: %v", v.Number, err)
 	}

@@ -202,6 +202,8 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 		return invoke(ctx, net, protocol.CompactJobMethod, call)
 	case protocol.KindMergeJob:
 		return invoke(ctx, net, protocol.MergeJobMethod, call)
+	case protocol.KindCheckpointJob:
+		return invoke(ctx, net, protocol.CheckpointJobMethod, call)
 	case protocol.KindSeal:
 		return invoke(ctx, net, protocol.SealMethod, call)
 	case protocol.KindPreload:

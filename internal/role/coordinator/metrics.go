@@ -73,7 +73,7 @@ func newMetrics(registry prometheus.Registerer, published func() map[string]*vie
 
 var stepNames = map[transport.Kind]string{
 	protocol.KindBacklog: "backlog", protocol.KindSeal: "seal", protocol.KindSealJob: "index",
-	protocol.KindCompactJob: "compact", protocol.KindMergeJob: "merge",
+	protocol.KindCompactJob: "compact", protocol.KindMergeJob: "merge", protocol.KindCheckpointJob: "checkpoint",
 	protocol.KindPrepare: "prepare", protocol.KindPreload: "preload",
 }
 
@@ -123,13 +123,12 @@ var viewGauges = []viewGauge{
 	gauge("lag", "Older views kept servable for a slow copy.", func(v *view.View) view.Number { return v.Number - v.Oldest }),
 	gauge("regions", "Regions in the newest view.", func(v *view.View) int { return len(v.Regions) }),
 	gauge("deltas", "Delta files in the newest view.", func(v *view.View) int { return len(v.Deltas) }),
+	gauge("checkpoints", "Checkpoint files in the newest view.", func(v *view.View) int { return len(v.Checkpoints) }),
 	gauge("frontier_age_seconds", "How far the sealed side is behind the clock. It grows while nothing is written.",
 		func(v *view.View) float64 { return failpoint.Wall().Sub(v.Frontier.Time()).Seconds() }),
 	gauge("unerased_age_seconds", "Age of the oldest change that compaction has yet to fold into every region.", func(v *view.View) float64 {
-		for _, d := range v.Deltas {
-			if d.Earliest != 0 {
-				return failpoint.Wall().Sub(d.Earliest.Time()).Seconds()
-			}
+		if earliest := v.EarliestChange(); earliest != 0 {
+			return failpoint.Wall().Sub(earliest.Time()).Seconds()
 		}
 		return 0
 	}),

@@ -64,7 +64,7 @@ func BenchmarkInput(b *testing.B) {
 
 	b.Run("replay", func(b *testing.B) {
 		for b.Loop() {
-			_, err := segment.Replay(ctx, store, []view.Region{region}, v.Deltas)
+			_, err := segment.Replay(ctx, store, []view.Region{region}, v)
 			check(err)
 		}
 	})

@@ -34,7 +34,7 @@ func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Re
 			return h, nil, nil
 		}
 	}
-	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v.Deltas)
+	holdings, err := segment.Replay(ctx, w.store, []view.Region{r}, v)
 	if err == nil {
 		return holdings[0], nil, nil
 	}
@@ -60,7 +60,7 @@ func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int
 	var rows segment.Block
 	var wants []segment.Want
 	var wanted []int // the position in rows of each of wants
-	files, blank := &segment.Files{Region: r.ID, Base: r.File, Deltas: [][]view.Delta{v.Deltas}}, make([]float32, dim)
+	files, blank := &segment.Files{Region: r.ID, Base: r.File, Deltas: [][]view.Delta{v.Deltas, view.Runs(v.Checkpoints, r.ID)}}, make([]float32, dim)
 	var agreed []uint64
 	var failures error
 	// Only the first owner's rows are kept. If it fails, the next one takes its place.

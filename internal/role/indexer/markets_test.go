@@ -132,7 +132,7 @@ func (m *marketplace) compact(fullest bool) {
 // cells returns the cell of each key, sealed or growing.
 func (m *marketplace) cells(a *cellmap.Atlas) []schema.Tag {
 	cells := make([]schema.Tag, len(m.vectors))
-	holdings, err := segment.Replay(m.Context(), m.store, m.view.Regions, m.view.Deltas)
+	holdings, err := segment.Replay(m.Context(), m.store, m.view.Regions, &m.view)
 	m.check(err)
 	for r, h := range holdings {
 		for i, key := range h.Keys {

@@ -38,7 +38,7 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 		return err
 	})
 	reads.Go(func() (err error) {
-		remnants, err = segment.Replay(ctx, w.store, job.Remnants, job.Deltas)
+		remnants, err = segment.Replay(ctx, w.store, job.Remnants, &view.View{Deltas: job.Deltas})
 		return err
 	})
 	reads.Go(func() (err error) {

@@ -1,5 +1,5 @@
 // Package indexer is the index role. It routes the shards' sealed rows to their
-// regions, compacts regions, merges deltas, and hands new ones to a large cluster's query nodes.
+// regions, compacts regions, merges deltas, writes checkpoints, and hands new ones to a large cluster's query nodes.
 //
 // Invariant: the rows in a job's files depend on nothing but the job and the files
 // that it names. An index node keeps only caches, so any node may run any job, twice too.
@@ -74,6 +74,7 @@ func New(node cluster.Node) *Server {
 	protocol.SealJobMethod.Serve(node.Net, maxSealJobs, handler(s, "seal", atPriority(cpu.Handoff, w.Seal)))
 	protocol.CompactJobMethod.Serve(node.Net, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
 	protocol.MergeJobMethod.Serve(node.Net, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
+	protocol.CheckpointJobMethod.Serve(node.Net, 1, handler(s, "checkpoint", atPriority(cpu.Compaction, w.Checkpoint)))
 	protocol.ParcelMethod.Serve(node.Net, maxParcelCalls, s.courier.parcel)
 	return s
 }

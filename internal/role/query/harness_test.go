@@ -186,7 +186,7 @@ func (h *harness) seal(w *world) *world {
 func (h *harness) compact(w *world) *world {
 	i := h.rand.IntN(len(w.Regions))
 	j := min(i+1+h.rand.IntN(2), len(w.Regions))
-	held, err := segment.Replay(h.Context(), h.node.Store, w.Regions[i:j], w.Deltas)
+	held, err := segment.Replay(h.Context(), h.node.Store, w.Regions[i:j], w.View)
 	h.must(err)
 	var rows segment.Block
 	for _, holding := range held {
@@ -235,6 +235,9 @@ func (h *harness) askPrepare(w *world) (protocol.Prepared, error) {
 }
 
 func (h *harness) prepare(w *world) {
+	if len(w.Checkpoints) > 0 && h.node.State.View(h.def.ID).Frontier < w.DeltasBegin() {
+		h.node.State.Published(h.now.View) // A real node would read it from the store.
+	}
 	h.await("a view to be prepared", func() bool {
 		prepared, err := h.askPrepare(w)
 		h.must(err)

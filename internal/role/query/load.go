@@ -179,7 +179,30 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 			return r, nil
 		}
 	}
+	return f.loadFromStore(ctx, spec, metric)
+}
+
+// loadFromStore loads a region at its newest checkpoint.
+func (f *follower) loadFromStore(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	f.mu.Lock()
+	published := f.published
+	f.mu.Unlock()
+	if listed := regionOfFile(published, spec.File); listed != nil {
+		current := *spec
+		current.ID = listed.ID // A compaction's output is preloaded before it has one.
+		return f.shelf.Load(ctx, &current, metric, published.Checkpoints...)
+	}
 	return f.shelf.Load(ctx, spec, metric)
+}
+
+// regionOfFile returns the region of v that has a base file, or nil.
+func regionOfFile(v *view.View, file string) *view.Region {
+	for i := range v.Regions {
+		if v.Regions[i].File == file {
+			return &v.Regions[i]
+		}
+	}
+	return nil
 }
 
 // adopt takes in the regions that have been loaded. The caller holds f.mu.

@@ -26,34 +26,38 @@ func TestModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			h := start(t, seed, []schema.Type{schema.Int64, schema.String}[seed%2], vector.Metric(seed%3))
-			h.publish(h.seal(h.draft()))
-			var served []*world
-			for range 100 {
-				if h.rand.IntN(4) == 0 {
-					rival := h.change()
-					h.prepare(rival)
-					h.check(rival)
-				}
-				next := h.change()
-				switch h.rand.IntN(6) {
-				case 0, 1: // the node is cut off
-					h.now = next
-					continue
-				case 2: // it misses the Prepare
-					h.publish(next)
-				case 3: // it misses the notice
-					h.prepare(next)
-					h.now = next
-				default:
-					h.preload(next)
-					h.prepare(next)
-					h.publish(next)
-				}
-				served = append(served, next)
-				h.check(next)
-				h.check(served[h.rand.IntN(len(served))])
-			}
+			h.followModel(100, h.change)
 		})
+	}
+}
+
+func (h *harness) followModel(views int, change func() *world) {
+	h.publish(h.seal(h.draft()))
+	var served []*world
+	for range views {
+		if h.rand.IntN(4) == 0 {
+			rival := change()
+			h.prepare(rival)
+			h.check(rival)
+		}
+		next := change()
+		switch h.rand.IntN(6) {
+		case 0, 1: // the node is cut off
+			h.now = next
+			continue
+		case 2: // it misses the Prepare
+			h.publish(next)
+		case 3: // it misses the notice
+			h.prepare(next)
+			h.now = next
+		default:
+			h.preload(next)
+			h.prepare(next)
+			h.publish(next)
+		}
+		served = append(served, next)
+		h.check(next)
+		h.check(served[h.rand.IntN(len(served))])
 	}
 }
 
@@ -162,7 +166,7 @@ func (h *harness) checkPages(w *world, region view.RegionID) {
 		for i := range page.Rows.Len() {
 			row := page.Rows.Row(i)
 			if len(page.Hashes) > 0 {
-				files := &segment.Files{Region: region, Base: w.Region(region).File, Deltas: [][]view.Delta{w.Deltas}}
+				files := &segment.Files{Region: region, Base: w.Region(region).File, Deltas: [][]view.Delta{w.Deltas, view.Runs(w.Checkpoints, region)}}
 				row.Vector = make([]float32, dim)
 				want := segment.Want{Files: files, Key: row.Key, Origin: segment.Origin(page.Origins[i]), Hash: page.Hashes[i], Vector: row.Vector}
 				h.must(segment.NewFetcher(h.node.Store).Fetch(h.Context(), []segment.Want{want}))

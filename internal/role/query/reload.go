@@ -55,7 +55,7 @@ func (f *follower) loadAgain(ctx context.Context, spec *view.Region, metric vect
 	defer f.recoverPanic("reloading a region")
 	loading, cancel := context.WithTimeout(ctx, loadPatience)
 	defer cancel()
-	fresh, err := f.shelf.Load(loading, spec, metric)
+	fresh, err := f.loadFromStore(loading, spec, metric)
 	if err == nil {
 		f.shelf.Index(fresh)
 		f.catchUp(ctx, []*sealed.Region{fresh})

@@ -127,7 +127,7 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 	}
 	f.wantPreloads(wanted, now)
 	for file, r := range f.regions {
-		if _, ok := wanted[file]; !ok || r.Damaged() {
+		if _, ok := wanted[file]; !ok || r.Damaged() || f.stranded(r) {
 			delete(f.regions, file)
 			f.discarded = append(f.discarded, r)
 		}
@@ -141,6 +141,11 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 		}
 	}
 	return p
+}
+
+// stranded reports whether a region can reach the published view only by being loaded afresh, from a newer checkpoint.
+func (f *follower) stranded(r *sealed.Region) bool {
+	return r.Stranded(f.published) && regionOfFile(f.published, r.File()) != nil
 }
 
 // wantPreloads adds the preloads to wanted, and forgets those that are of no more use.
@@ -163,7 +168,7 @@ func (f *follower) wantPreloads(wanted map[string]view.Region, now time.Time) {
 func (f *follower) recall(wanted map[string]view.Region) {
 	f.discarded = slices.DeleteFunc(f.discarded, func(r *sealed.Region) bool {
 		_, ok := wanted[r.File()]
-		if ok = ok && !r.Damaged() && f.regions[r.File()] == nil && !f.loading[r.File()]; ok {
+		if ok = ok && !r.Damaged() && !f.stranded(r) && f.regions[r.File()] == nil && !f.loading[r.File()]; ok {
 			f.regions[r.File()] = r
 		}
 		return ok

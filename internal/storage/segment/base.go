@@ -20,16 +20,21 @@ type Region struct {
 // directory is trivial, small enough to stay in a core's cache while loaded.
 const blockBytes = 1 << 20
 
-// WriteBase stores a region's base file: its centres and their lineage, then its rows by cell.
+// entriesLabel marks the part of a base file that lists its rows' entries. Files from before cluster version 33 have none.
+const entriesLabel = 1
+
+// WriteBase stores a region's base file: its centres and their lineage, its rows' entries, and then its rows by cell.
 func WriteBase(ctx context.Context, store blob.Store, name string, region *Region) error {
 	size := region.encodedSize()
 	perBlock := max(1, blockBytes*region.Len()/max(size, 1))
-	blocks := slices.Collect(slices.Chunk(region.byCell(), perBlock))
-	b := newBuilder(baseFile, 1+len(blocks), 4*len(region.Centres)+32*len(region.Lineage.Moves)+size)
+	byCell := region.byCell()
+	blocks := slices.Collect(slices.Chunk(byCell, perBlock))
+	b := newBuilder(baseFile, 2+len(blocks), 4*len(region.Centres)+32*len(region.Lineage.Moves)+region.entriesSize()+size)
 	b.add(0, func(w *codec.Writer) {
 		w.Floats(region.Centres)
 		region.Lineage.Encode(w)
 	})
+	b.add(entriesLabel, func(w *codec.Writer) { region.encodeEntries(w, byCell) })
 	for _, order := range blocks {
 		b.add(0, func(w *codec.Writer) { region.encode(w, order) })
 	}
@@ -75,8 +80,18 @@ func (b *Base) Stream(ctx context.Context, visit func(*Block, Origin) error) err
 	return b.file.stream(ctx, b.file.parts[1:], b.decoder(visit))
 }
 
+func (b *Base) entriesPart() (p part, found bool) {
+	if parts := b.file.parts; len(parts) > 1 && parts[1].label == entriesLabel {
+		return parts[1], true
+	}
+	return part{}, false
+}
+
 func (b *Base) decoder(visit func(*Block, Origin) error) func(part, *codec.Reader) error {
 	return func(p part, r *codec.Reader) error {
+		if p.label == entriesLabel {
+			return nil // It is read only so that damage to it is found before the file is published.
+		}
 		block := decodeBlock(r)
 		if err := b.file.finish(r); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 )
 
 // Origin says where the store has a row's vector: at an offset in its region's base file, or in
-// the delta that covers a timestamp. A delta's row has no fixed offset, because deltas get merged.
+// the delta or run that covers a timestamp. A delta's row has no fixed offset, because deltas get merged.
 type Origin uint64
 
 // inBase marks an offset. No timestamp is that large.
@@ -48,7 +49,7 @@ func (o Origin) Run(b *Block) []Origin {
 type Files struct {
 	Region view.RegionID
 	Base   string
-	// Deltas has the deltas of one or more views. A row is looked for in each list in turn.
+	// Deltas has the deltas of one or more views, and then the region's view.Runs. A row is looked for in each list in turn.
 	Deltas [][]view.Delta
 }
 
@@ -357,7 +358,7 @@ var errSharedReadTimedOut = fmt.Errorf("reading the directory of a delta: %w", c
 
 // readDirectory reads a delta's directory from the store, and caches it.
 func (f *Fetcher) readDirectory(ctx context.Context, name string, files *Files) (*file, error) {
-	delta, err := open(ctx, f.store, name, deltaFile)
+	delta, err := openSections(ctx, f.store, name)
 	if err != nil {
 		return nil, err
 	}
@@ -405,7 +406,7 @@ func (f *Fetcher) evictUnlisted(folder string, files *Files) {
 		}
 	}
 	for name := range f.deltas {
-		if !listed[name] && path.Dir(name) == folder {
+		if !listed[name] && path.Dir(name) == folder && !strings.HasSuffix(name, view.CheckpointSuffix) { // which may be other regions'
 			f.evict(name)
 		}
 	}

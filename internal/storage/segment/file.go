@@ -2,7 +2,8 @@
 //
 // A seal file carries one shard's writes to an index node. A base file holds a
 // region's cells as compaction left them. A delta file says what happened to
-// every region over an interval. All hold original vectors, never codes.
+// every region over an interval. A checkpoint file replaces the older deltas for a group
+// of regions, with a run of rows and a deletion vector for each. All hold original vectors, never codes.
 //
 // Invariant: no byte reaches a caller before its checksum, or its vector's hash, has been verified.
 package segment
@@ -68,9 +69,10 @@ const (
 type kind byte
 
 const (
-	sealFile  kind = 'S'
-	baseFile  kind = 'B'
-	deltaFile kind = 'D'
+	sealFile       kind = 'S'
+	baseFile       kind = 'B'
+	deltaFile      kind = 'D'
+	checkpointFile kind = 'C'
 )
 
 // version numbers a kind's layout. A seal file's first had its keys among its rows.
@@ -293,6 +295,11 @@ func VerifyBase(ctx context.Context, store blob.Store, name string) error {
 // VerifyDelta is VerifyBase for a delta file.
 func VerifyDelta(ctx context.Context, store blob.Store, name string) error {
 	return verify(ctx, store, name, deltaFile)
+}
+
+// VerifyCheckpoint is VerifyBase for a checkpoint file.
+func VerifyCheckpoint(ctx context.Context, store blob.Store, name string) error {
+	return verify(ctx, store, name, checkpointFile)
 }
 
 // finish reports whether a part decoded cleanly. Any part may end with extensions. One that needs a

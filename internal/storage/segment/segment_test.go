@@ -148,7 +148,7 @@ func TestReplayIsTheSameHoweverDeltasAreMerged(t *testing.T) {
 			keys, sections, err := MergeDeltas(t.Context(), store, regions, deltas[from:to])
 			must(t, err)
 			must(t, WriteDelta(t.Context(), store, merged.File, keys, sections))
-			held, err := Replay(t.Context(), store, regions, slices.Replace(slices.Clone(deltas), from, to, merged))
+			held, err := Replay(t.Context(), store, regions, &view.View{Deltas: slices.Replace(slices.Clone(deltas), from, to, merged)})
 			must(t, err)
 			if got := show(&held[0].Rows) + show(&held[1].Rows); got != "[1@4 3@1][2@2 5@3]" {
 				t.Errorf("with deltas %d to %d merged: %s", from, to, got)
@@ -159,7 +159,7 @@ func TestReplayIsTheSameHoweverDeltasAreMerged(t *testing.T) {
 
 func TestNoFlippedBitOrLostTailIsServed(t *testing.T) {
 	store, regions, deltas := history(t)
-	want, err := Replay(t.Context(), store, regions, deltas)
+	want, err := Replay(t.Context(), store, regions, &view.View{Deltas: deltas})
 	must(t, err)
 	for _, name := range []string{"r1", "d2"} {
 		good, err := store.Get(t.Context(), name)
@@ -167,7 +167,7 @@ func TestNoFlippedBitOrLostTailIsServed(t *testing.T) {
 		replayWith := func(data []byte) error {
 			must(t, store.Delete(t.Context(), name))
 			must(t, store.Put(t.Context(), name, data))
-			got, err := Replay(t.Context(), store, regions, deltas)
+			got, err := Replay(t.Context(), store, regions, &view.View{Deltas: deltas})
 			if err == nil && !reflect.DeepEqual(got, want) { // harm to padding may pass
 				t.Fatalf("%s was served damaged", name)
 			}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// fetchesAtOnce files are read together. Each takes several requests in a row. A
-	// region of a large collection has hundreds of deltas, and a bulk load's seal
+	// region of a large collection has dozens of deltas, and a bulk load's seal
 	// dozens of remnants.
 	fetchesAtOnce = 16
 	// Nearly all of the changed keys are some other region's. A Bloom filter of at least this
@@ -59,6 +59,13 @@ func (p *replay) filterBits(hash uint64) (word *uint64, mask uint64) {
 	return &p.filter[hash>>12&uint64(len(p.filter)-1)], 1<<(hash&63) | 1<<(hash>>6&63)
 }
 
+// reserve makes room for all of some regions' rows, before any is added.
+func (p *replay) reserve(regions []view.Region) {
+	rows := int((&view.View{Regions: regions}).StoredRows())
+	size := 1 << bits.Len(uint(rows+1))
+	p.rows, p.chains, p.filter = slices.Grow(p.rows, rows), make([]int32, size), make([]uint64, max(1, size*filterBitsPerRow/64))
+}
+
 // add indexes the keys of the next rows of track i.
 func (p *replay) add(i int, keys []schema.Key) {
 	t, unlinked := &p.tracks[i], len(p.rows)
@@ -98,12 +105,6 @@ func (p *replay) kill(c *Changed) {
 
 // apply plays deltas in order. If note is not nil, it is shown the keys that they change.
 func (p *replay) apply(ctx context.Context, store blob.Store, deltas []view.Delta, note func(*Changed)) error {
-	fetch := func(ctx context.Context, delta view.Delta) (*rawShare, error) {
-		return readDelta(ctx, store, delta.File, func(id view.RegionID) bool {
-			i, ok := p.trackOf[id]
-			return ok && delta.Through > p.tracks[i].base
-		})
-	}
 	visit := p.kill
 	if note != nil {
 		visit = func(c *Changed) {
@@ -111,23 +112,42 @@ func (p *replay) apply(ctx context.Context, store blob.Store, deltas []view.Delt
 			p.kill(c)
 		}
 	}
+	return p.read(ctx, store, deltas, func(s *rawShare) error { return p.play(s, visit) })
+}
+
+// read passes what the regions need of each delta to use, in order.
+func (p *replay) read(ctx context.Context, store blob.Store, deltas []view.Delta, use func(*rawShare) error) error {
+	fetch := func(ctx context.Context, delta view.Delta) (*rawShare, error) {
+		return readDelta(ctx, store, delta.File, func(id view.RegionID) bool {
+			i, ok := p.trackOf[id]
+			return ok && delta.Through > p.tracks[i].base
+		})
+	}
 	return Ahead(ctx, deltas, fetchesAtOnce, fetch, func(_ view.Delta, s *rawShare, err error) error {
 		if err != nil {
 			return err
 		}
-		for _, list := range s.lists {
-			visitChanged(list, visit)
-			if err := s.file.finish(list); err != nil {
-				return err
-			}
+		return use(s)
+	})
+}
+
+// play shows one delta's changed keys to kill, and then adds the sections of its own regions. It does not use up the share.
+func (p *replay) play(s *rawShare, kill func(*Changed)) error {
+	for _, list := range s.lists {
+		unread := *list
+		visitChanged(&unread, kill)
+		if err := s.file.finish(&unread); err != nil {
+			return err
 		}
-		for i := range s.sections {
-			section, track := &s.sections[i], p.trackOf[s.sections[i].Region]
+	}
+	for i := range s.sections {
+		section := &s.sections[i]
+		if track, ok := p.trackOf[section.Region]; ok {
 			p.add(track, section.Keys)
 			p.tracks[track].blocks = append(p.tracks[track].blocks, &section.Block)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // survivors gathers the live rows, and lets go of the rest. Most of the base file's stay where they are.

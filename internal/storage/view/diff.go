@@ -20,6 +20,8 @@ import (
 // a flag. Each view is made from the last, so one with an unknown extension or flag is not read at all.
 type Diff []byte
 
+const tagCheckpoints = codec.Required | 1
+
 // Since returns the Diff from old to v. They may be any two views, or drafts.
 func (v *View) Since(old *View) Diff {
 	var w codec.Writer
@@ -32,6 +34,9 @@ func (v *View) Since(old *View) Diff {
 	writeList(&w, old.Regions, v.Regions)
 	writeList(&w, old.Deltas, v.Deltas)
 	w.Uint(uint64(v.Reverted))
+	if len(v.Checkpoints) > 0 {
+		w.Extension(tagCheckpoints, func() { writeList(&w, old.Checkpoints, v.Checkpoints) })
+	}
 	return w.Buf
 }
 
@@ -50,7 +55,13 @@ func (d Diff) Apply(old *View) (*View, error) {
 	if r.Len() > 0 { // Before version 6, zero was left out.
 		v.Reverted = Number(r.Uint())
 	}
-	if r.TrailingExtensions(nil) {
+	extension := func(tag codec.Tag) bool {
+		if tag == tagCheckpoints {
+			v.Checkpoints = readList(r, old.Checkpoints)
+		}
+		return tag == tagCheckpoints
+	}
+	if r.TrailingExtensions(extension) {
 		r.FailTooNew("the view has an unknown extension")
 	}
 	switch err := r.Finish(); {

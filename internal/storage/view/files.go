@@ -50,6 +50,9 @@ func (v *View) Files() map[string]bool {
 	for _, d := range v.Deltas {
 		files[d.File] = true
 	}
+	for _, c := range v.Checkpoints {
+		files[c.File] = true
+	}
 	return files
 }
 
@@ -62,6 +65,11 @@ func (v *View) FilesSince(prev *View) (files []string) {
 	}
 	for before, after := range pairs(prev.Deltas, v.Deltas) {
 		if after != nil && (before == nil || before.File != after.File) {
+			files = append(files, after.File)
+		}
+	}
+	for before, after := range pairs(prev.Checkpoints, v.Checkpoints) {
+		if before == nil {
 			files = append(files, after.File)
 		}
 	}

@@ -33,11 +33,12 @@ func Shares(regions []Region) map[transport.Addr][]Region {
 	return shares
 }
 
-// Recent returns v without the deltas that all its owners have applied, but for the
+// Recent returns v without its checkpoints, or the deltas that all its owners have applied, but for the
 // last of those, by which a node recognises where it stands.
 func (v *View) Recent() *View {
 	recent := *v
 	recent.Deltas = v.DeltasAfter(max(v.Floor, 1) - 1)
+	recent.Checkpoints = nil
 	return &recent
 }
 
@@ -49,15 +50,16 @@ type Name struct {
 	File string
 }
 
-// Patch is how one view's lists of regions and deltas differ from an earlier view's. It
+// Patch is how one view's lists of regions, deltas and checkpoints differ from an earlier view's. It
 // is for query nodes, which lack the details of others' regions that a Diff starts from.
 type Patch struct {
-	Names  Edit[Name]
-	Deltas Edit[Delta]
+	Names       Edit[Name]
+	Deltas      Edit[Delta]
+	Checkpoints Edit[Checkpoint] `json:",omitzero"`
 }
 
 // Edit turns one list into another, apart from their order.
-type Edit[T comparable] struct {
+type Edit[T any] struct {
 	Drop []int // positions, rising
 	Add  []T
 }
@@ -65,10 +67,15 @@ type Edit[T comparable] struct {
 // NewPatch returns the patch from old to v.
 func NewPatch(old, v *View) *Patch {
 	name, whole := func(r *Region) Name { return Name{r.ID, r.File} }, func(d *Delta) Delta { return *d }
-	return &Patch{edit(pairs(old.Regions, v.Regions), name), edit(pairs(old.Deltas, v.Deltas), whole)}
+	file, checkpoint := func(c *Checkpoint) string { return c.File }, func(c *Checkpoint) Checkpoint { return *c }
+	return &Patch{
+		Names:       edit(pairs(old.Regions, v.Regions), name, name),
+		Deltas:      edit(pairs(old.Deltas, v.Deltas), whole, whole),
+		Checkpoints: edit(pairs(old.Checkpoints, v.Checkpoints), file, checkpoint),
+	}
 }
 
-// Apply completes share, which has one node's regions and no deltas, from the view or
+// Apply completes share, which has one node's regions and no deltas or checkpoints, from the view or
 // share that the patch starts from. The other regions get only their names.
 func (p *Patch) Apply(old *View, share View) *View {
 	names, own := p.Names.apply(old.names()), share.Regions
@@ -84,6 +91,10 @@ func (p *Patch) Apply(old *View, share View) *View {
 	}
 	share.Deltas = p.Deltas.apply(old.Deltas)
 	slices.SortFunc(share.Deltas, func(a, b Delta) int { return cmp.Compare(a.Through, b.Through) })
+	if kept := p.Checkpoints.apply(old.Checkpoints); len(kept) > 0 {
+		slices.SortFunc(kept, func(a, b Checkpoint) int { return a.compare(&b) })
+		share.Checkpoints = kept
+	}
 	return &share
 }
 
@@ -95,11 +106,11 @@ func (v *View) names() []Name {
 	return names
 }
 
-// edit returns the Edit between two lists whose items have been paired, going by one part of each item.
-func edit[T any, Part comparable](paired iter.Seq2[*T, *T], part func(*T) Part) (e Edit[Part]) {
+// edit returns the Edit between two lists whose items have been paired, going by their identities. It holds one part of each new item.
+func edit[T, Part any, ID comparable](paired iter.Seq2[*T, *T], identity func(*T) ID, part func(*T) Part) (e Edit[Part]) {
 	position := 0
 	for before, after := range paired {
-		same := before != nil && after != nil && part(before) == part(after)
+		same := before != nil && after != nil && identity(before) == identity(after)
 		if before != nil && !same {
 			e.Drop = append(e.Drop, position)
 		}

@@ -18,7 +18,7 @@ func (v *View) invalid(format string, args ...any) error {
 
 // Validate checks the invariants that a view must meet by itself.
 func (v *View) Validate() error {
-	if len(v.Files()) != len(v.Regions)+len(v.Deltas) {
+	if len(v.Files()) != len(v.Regions)+len(v.Deltas)+len(v.Checkpoints) {
 		return v.invalid("a file is named twice")
 	}
 	return v.validateLists()
@@ -39,11 +39,14 @@ func (v *View) validateLists() error {
 		}
 		covered = d.After
 	}
-	for i := range v.Regions {
+	if err := v.validateCheckpoints(); err != nil {
+		return err
+	}
+	for i, checkpointed := range v.AllCheckpointed() {
 		switch r := &v.Regions[i]; {
 		case r.ID > v.LastRegion || i > 0 && r.ID <= v.Regions[i-1].ID:
 			return v.invalid("region %d is out of order", r.ID)
-		case r.Base < covered || r.Base > v.Frontier:
+		case checkpointed < covered || r.Base > v.Frontier:
 			return v.invalid("region %d has base %v, but the deltas cover (%v, %v]", r.ID, r.Base, covered, v.Frontier)
 		case len(r.Owners) == 0 || repeats(r.Owners):
 			return v.invalid("region %d has owners %v", r.ID, r.Owners)
@@ -95,6 +98,11 @@ func (v *View) Follows(prev *View) error {
 			added = append(added, d.File)
 		}
 	}
+	for old, c := range pairs(prev.Checkpoints, v.Checkpoints) {
+		if old == nil {
+			added = append(added, c.File)
+		}
+	}
 	return v.checkAdded(prev, added)
 }
 
@@ -120,6 +128,11 @@ func (v *View) checkAdded(prev *View, added []string) error {
 	}
 	for i := range v.Deltas {
 		if isAdded[v.Deltas[i].File] {
+			mentions++
+		}
+	}
+	for i := range v.Checkpoints {
+		if isAdded[v.Checkpoints[i].File] {
 			mentions++
 		}
 	}

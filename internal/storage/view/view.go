@@ -47,12 +47,14 @@ type View struct {
 	Reverted Number
 
 	Regions []Region // by rising ID
-	Deltas  []Delta  // consecutive, from the oldest region's base to Frontier
+	Deltas  []Delta  // consecutive, up to Frontier, from no later than any region's newest checkpoint or base
+	// Checkpoints are in order of time. A region needs all those that cover it.
+	Checkpoints []Checkpoint `json:",omitempty"`
 }
 
 // Region is a neighbourhood of vector space: the unit of placement, replication
 // and compaction. It holds the rows of its base file and of its sections of the
-// deltas, less those whose keys a later delta lists as changed.
+// deltas, less those whose keys a later delta lists as changed. Checkpoints stand in for its older deltas.
 type Region struct {
 	ID    RegionID
 	File  string
@@ -89,6 +91,7 @@ func (v *View) Revert(prev *View, stamp uint64) *View {
 	next := *v
 	next.Number, next.Stamp = v.Number+1, stamp
 	next.Frontier, next.Regions, next.Deltas = prev.Frontier, prev.Regions, prev.Deltas
+	next.Checkpoints = prev.Checkpoints
 	next.Reverted, next.Oldest, next.Floor = next.Number, next.Number, next.Frontier
 	return &next
 }
@@ -125,11 +128,15 @@ func (r *Region) Suits(metric vector.Metric) bool {
 
 // Region returns the region with that ID, or nil.
 func (v *View) Region(id RegionID) *Region {
-	i := sort.Search(len(v.Regions), func(i int) bool { return v.Regions[i].ID >= id })
-	if i == len(v.Regions) || v.Regions[i].ID != id {
-		return nil
+	if i, found := v.regionIndex(id); found {
+		return &v.Regions[i]
 	}
-	return &v.Regions[i]
+	return nil
+}
+
+func (v *View) regionIndex(id RegionID) (i int, found bool) {
+	i = sort.Search(len(v.Regions), func(i int) bool { return v.Regions[i].ID >= id })
+	return i, i < len(v.Regions) && v.Regions[i].ID == id
 }
 
 // Pairs yields, by rising ID, each region as it is in old and in v. One of the two is nil
@@ -183,7 +190,7 @@ const borrowAbove = 32
 // rows than to replay its files.
 func (v *View) WorthBorrowing(r *Region, dim int) bool {
 	allowance := borrowAbove * vector.Breadth(dim) * r.Size()
-	for _, d := range v.DeltasAfter(r.Base) {
+	for _, d := range v.DeltasAfter(v.Checkpointed(r)) {
 		if allowance -= d.Bytes; allowance < 0 {
 			return true
 		}

@@ -73,7 +73,7 @@ func (c *compactor) pendingRows() (pending, overdue int) {
 }
 
 // oldestBase returns the time before which no region's base should lie. Every
-// region keeps all the deltas since its base, so one that nobody writes to would
+// region keeps all the deltas or checkpoints since its base, so one that nobody writes to would
 // keep them for ever. They may weigh as much as the base files, and no more.
 func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
 	if wanted := c.wanted; wanted <= c.view.Frontier {
@@ -93,6 +93,15 @@ func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
 		allowance -= d.Bytes
 		if allowance < 0 {
 			return max(oldest, d.After+1)
+		}
+	}
+	for _, checkpoint := range slices.Backward(c.view.Checkpoints) {
+		if checkpoint.Earliest == 0 || checkpoint.Through > c.view.DeltasBegin() {
+			continue // Some of its rows have just been counted, in deltas that are about to go.
+		}
+		allowance -= checkpoint.Bytes
+		if allowance < 0 {
+			return max(oldest, checkpoint.Earliest)
 		}
 	}
 	return oldest

@@ -60,6 +60,17 @@ func (d *damageReports) report(files []string) {
 			note(delta.File, delta.Through)
 		}
 	}
+	for _, checkpoint := range d.view.Checkpoints {
+		if !reported[checkpoint.File] {
+			continue
+		}
+		note(checkpoint.File, 0)
+		for _, id := range checkpoint.Regions {
+			if r := d.view.Region(id); r != nil {
+				d.stats.of(*r).damaged = true
+			}
+		}
+	}
 }
 
 // expire dates the reports that have come since the last Step, and forgets those that have expired.

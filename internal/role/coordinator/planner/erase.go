@@ -12,18 +12,28 @@ import (
 //
 // Nobody knows which region held such a row, and its key is in a delta that stays
 // until every region has passed it. So all that are older must be rewritten. That
-// begins at half the limit, which leaves them the other half.
+// begins at half the limit, which leaves them the other half. A checkpoint keeps the date of the deltas that it replaces.
 func (c *compactor) erasureBase() hlc.Timestamp {
 	if c.policy.EraseWithin <= 0 {
 		return 0
 	}
 	old := c.oldFrontier()
+	due := func(earliest hlc.Timestamp) bool {
+		return earliest != 0 && (earliest <= old || c.reachedOrWake(earliest.Time().Add(c.policy.EraseWithin/2)))
+	}
+	var base hlc.Timestamp
 	for _, d := range slices.Backward(c.view.Deltas) {
-		if d.Earliest != 0 && (d.Earliest <= old || c.reachedOrWake(d.Earliest.Time().Add(c.policy.EraseWithin/2))) {
-			return d.Through
+		if due(d.Earliest) {
+			base = d.Through
+			break
 		}
 	}
-	return 0
+	for _, checkpoint := range slices.Backward(c.view.Checkpoints) {
+		if due(checkpoint.Earliest) {
+			return max(base, checkpoint.Through)
+		}
+	}
+	return base
 }
 
 // frontierSeen says that every change up to a frontier had been made by some time on the planner's clock.

@@ -138,6 +138,9 @@ func (g *growth) loan(from, to transport.Addr, begins time.Time) time.Time {
 }
 
 func (g *growth) answer(call Call) any {
+	if job, ok := call.Request.(protocol.CheckpointJob); ok {
+		return fakeCheckpoint(job, func(r *view.Region) protocol.RegionState { return protocol.RegionState{ID: r.ID, Live: r.Rows} })
+	}
 	v, ok := call.Request.(*view.View)
 	if _, asked := call.Request.(protocol.AskBacklog); asked && g.writes.IsZero() {
 		return protocol.Backlog{Newest: hlc.At(g.now)}

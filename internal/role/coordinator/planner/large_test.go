@@ -151,7 +151,7 @@ func (c *largeCluster) tick() {
 func (c *largeCluster) duration(call Call) time.Duration {
 	ticks := map[transport.Kind]int{
 		protocol.KindPrepare: 10, protocol.KindSeal: 10, protocol.KindSealJob: 20,
-		protocol.KindPreload: 100, protocol.KindMergeJob: 200, protocol.KindCompactJob: 400,
+		protocol.KindPreload: 100, protocol.KindMergeJob: 200, protocol.KindCheckpointJob: 200, protocol.KindCompactJob: 400,
 	}[call.Kind]
 	return largeTick * time.Duration(1+ticks+c.random.IntN(1+ticks))
 }
@@ -178,6 +178,10 @@ func (c *largeCluster) answer(call Call) any {
 	case protocol.MergeJob:
 		first, last := request.Deltas[0], request.Deltas[len(request.Deltas)-1]
 		return view.Delta{File: request.Prefix, After: first.After, Through: last.Through, Earliest: first.Earliest, Bytes: mergeBytes, Tier: first.Tier + 1}
+	case protocol.CheckpointJob:
+		return fakeCheckpoint(request, func(r *view.Region) protocol.RegionState {
+			return protocol.RegionState{ID: r.ID, Live: r.Rows + r.Added, Digest: 1 << 31}
+		})
 	case *view.View:
 		var prepared protocol.Prepared
 		for _, r := range request.Regions {

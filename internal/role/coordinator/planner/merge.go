@@ -21,13 +21,14 @@ const (
 	trimBelow = 0.4
 )
 
-// merger rewrites runs of deltas as one.
+// merger rewrites runs of deltas as one, where writes are too light for checkpoints to keep them few.
 type merger struct {
 	*env
-	calls     *dispatcher
-	ingest    *ingest
-	workers   *workerPool
-	compactor *compactor
+	calls        *dispatcher
+	ingest       *ingest
+	workers      *workerPool
+	compactor    *compactor
+	checkpointer *checkpointer
 
 	deltaUse deltaUse
 	merging
@@ -61,7 +62,7 @@ func (m *merger) merge() {
 		return
 	}
 	deltas, bytes := m.mostlyObsolete()
-	if deltas == nil && !m.ingest.bulkLoad() {
+	if deltas == nil && !m.ingest.bulkLoad() && !m.checkpointer.comesSoon() {
 		deltas, bytes = m.mergeable()
 	}
 	if deltas == nil {
@@ -92,8 +93,18 @@ func (m *merger) merge() {
 func (m *merger) settledDeltas() []view.Delta {
 	// Query nodes have applied what is under the floor. And no delta may straddle
 	// a compaction's time: its remnant would regain rows that its outputs have.
-	limit := m.compactor.oldestSnapshot(m.view.Floor)
+	// The same goes for the time of a checkpoint.
+	limit := m.checkpointer.oldestSnapshot(m.compactor.oldestSnapshot(m.view.Floor))
 	return m.view.Deltas[:len(m.view.Deltas)-len(m.view.DeltasAfter(limit))]
+}
+
+// lastCheckpoint returns the time of the newest checkpoint, or 0. Deltas before it are never rewritten: they
+// will soon go, and no delta may straddle a checkpoint.
+func (m *merger) lastCheckpoint() hlc.Timestamp {
+	if all := m.view.Checkpoints; len(all) > 0 {
+		return all[len(all)-1].Through
+	}
+	return 0
 }
 
 // deltaUse estimates how much of each delta is still needed, from how many regions have a base
@@ -136,7 +147,7 @@ func (u *deltaUse) update(v *view.View) {
 // sections of regions that have since been compacted, or nil.
 func (m *merger) mostlyObsolete() (run []view.Delta, bytes int) {
 	for i, d := range m.settledDeltas() {
-		obsolete := float64(m.deltaUse.current[i]) < trimBelow*float64(m.deltaUse.initial[i])
+		obsolete := d.After >= m.lastCheckpoint() && float64(m.deltaUse.current[i]) < trimBelow*float64(m.deltaUse.initial[i])
 		if obsolete && d.Bytes >= m.sealBytes()/4 && (run == nil || bytes+d.Bytes <= mergeBytes) {
 			run, bytes = append(run, d), bytes+d.Bytes
 		} else if run != nil {
@@ -150,6 +161,9 @@ func (m *merger) mostlyObsolete() (run []view.Delta, bytes int) {
 func (m *merger) mergeable() (run []view.Delta, bytes int) {
 	deltas := m.settledDeltas()
 	for first := range deltas {
+		if deltas[first].After < m.lastCheckpoint() {
+			continue
+		}
 		bytes = 0
 		for n, d := range deltas[first:] {
 			if d.Tier != deltas[first].Tier || bytes+d.Bytes > mergeBytes && n < minMerge {

@@ -66,6 +66,8 @@ func (w *world) serve(n *node, c Call) (any, error) {
 		return result, err
 	case protocol.MergeJob:
 		return w.worker.Merge(ctx, request)
+	case protocol.CheckpointJob:
+		return w.worker.Checkpoint(ctx, request)
 	}
 	v := c.Request.(*view.View)
 	if c.Kind == protocol.KindPreload && n.failure != "" {
@@ -88,13 +90,13 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	holdings, err := w.replay(v, mine)
 	prepared := protocol.Prepared{LowMemory: n.lowMemory}
 	for i, h := range holdings {
-		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: n.slips[mine[i].ID], Probes: w.probes(mine[i])})
+		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: h.Digest() + n.slips[mine[i].ID], Probes: w.probes(mine[i])})
 	}
 	return prepared, err
 }
 
 func (w *world) replay(v *view.View, regions []view.Region) ([]*segment.Holding, error) {
-	return segment.Replay(w.t.Context(), w.store, regions, v.Deltas)
+	return segment.Replay(w.t.Context(), w.store, regions, v)
 }
 
 func (w *world) changes(shard int, after, through hlc.Timestamp) []*growing.Change {

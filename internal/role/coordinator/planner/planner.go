@@ -6,7 +6,7 @@
 // calls to make, and Done brings their results, so that a simulator can run it
 // as the coordinator does.
 //
-// Each kind of work is a type that owns its state. The sealer, the merger, the placer
+// Each kind of work is a type that owns its state. The sealer, the merger, the checkpointer, the placer
 // and the garbage collector propose edits to one publisher, which drafts the next view
 // from them. A compaction is committed by a seal, which finds regions for the rows
 // that it evicted. Which region to compact is a pure function: see pickCompactions.
@@ -54,11 +54,12 @@ type Planner struct {
 	workers *workerPool
 
 	// The background work.
-	sealer    *sealer
-	compactor *compactor
-	merger    *merger
-	placer    *placer
-	gc        *collector
+	sealer       *sealer
+	compactor    *compactor
+	merger       *merger
+	checkpointer *checkpointer
+	placer       *placer
+	gc           *collector
 
 	publisher *publisher
 }
@@ -83,14 +84,15 @@ func New(now time.Time, c Config) *Planner {
 		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage,
 		nodes: p.nodes, workers: p.workers, placer: p.placer, gc: p.gc,
 	}
-	p.merger = &merger{env: e, calls: p.calls, ingest: p.ingest, workers: p.workers, compactor: p.compactor}
+	p.checkpointer = &checkpointer{env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, workers: p.workers, compactor: p.compactor, gc: p.gc}
+	p.merger = &merger{env: e, calls: p.calls, ingest: p.ingest, workers: p.workers, compactor: p.compactor, checkpointer: p.checkpointer}
 	p.sealer = &sealer{
 		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage, workers: p.workers, compactor: p.compactor, gc: p.gc,
 		since: now, leaders: make([]transport.Addr, len(c.Collection.Shards)),
 	}
 	p.publisher = &publisher{
 		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer,
-		editors: []editor{p.placer, p.merger, p.sealer, p.gc}, changed: c.View.Number,
+		editors: []editor{p.placer, p.merger, p.checkpointer, p.sealer, p.gc}, changed: c.View.Number,
 	}
 
 	p.calls.succeeded = p.workers.noteSuccess
@@ -148,6 +150,7 @@ func (p *Planner) Step(now time.Time) Actions {
 		}
 		p.compactor.compact()
 		p.sealer.poll()
+		p.checkpointer.checkpoint()
 		p.merger.merge()
 		p.placer.move()
 

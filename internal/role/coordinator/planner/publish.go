@@ -71,11 +71,7 @@ func (p *publisher) propose() {
 		}
 	}
 	p.placer.findOwners(&next)
-	base := next.Frontier
-	for i := range next.Regions {
-		base = min(base, next.Regions[i].Base)
-	}
-	next.Deltas = next.DeltasAfter(base)
+	next.Trim()
 	p.draft, p.covered = &next, time.Time{}
 }
 

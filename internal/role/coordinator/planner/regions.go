@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -41,16 +42,23 @@ type region struct {
 	stamp      uint64
 	live, dead int
 	digest     uint32
+	reporter   transport.Addr // the first owner to give them
+	seconded   bool           // another has given the same
 
-	crowds    map[uint32]int             // rows added to each cell, in seals where it got the most
-	crowd     int                        // the greatest of those
-	heat      map[transport.Addr]float64 // probes a second on each owner
-	damaged   bool                       // some node cannot read it from the store, but an owner may lend its rows
-	disputed  bool                       // two owners have had different rows in one view, so only its files can be trusted
-	due       bool                       // for compaction, when that was last considered
-	outdated  bool                       // a compaction of it has been discarded; see outdated.go
-	notBefore time.Time                  // of another attempt to compact it
-	failure   error                      // of the last attempt that failed
+	// Its AddedBytes were addedThen when this planner last began a checkpoint of it, at checkpointedAt.
+	checkpointedAt hlc.Timestamp
+	addedThen      int
+
+	crowds      map[uint32]int             // rows added to each cell, in seals where it got the most
+	crowd       int                        // the greatest of those
+	heat        map[transport.Addr]float64 // probes a second on each owner
+	damaged     bool                       // some node cannot read it from the store, but an owner may lend its rows
+	disputed    bool                       // two owners have had different rows in one view, so only its files can be trusted
+	unlikeFiles bool                       // a checkpoint of it has differed from its owners, so it gets no more
+	due         bool                       // for compaction, when that was last considered
+	outdated    bool                       // a compaction of it has been discarded; see outdated.go
+	notBefore   time.Time                  // of another attempt to compact it
+	failure     error                      // of the last attempt that failed
 }
 
 func (s *regionStats) of(r view.Region) *region {
@@ -141,6 +149,10 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 			q.stats.dispute(r, h)
 		}
 		if v.Number >= known.number {
+			if known.stamp != v.Stamp {
+				known.reporter, known.seconded = h.addr, false
+			}
+			known.seconded = known.seconded || known.reporter != h.addr
 			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
 			known.dead = max(known.dead, state.Dead) // An owner that loaded it after a merge holds fewer.
 		}

@@ -151,6 +151,9 @@ func verifyFiles(ctx context.Context, store blob.Store, v *view.View, suspects [
 	for _, d := range v.Deltas {
 		unchecked[d.File] = segment.VerifyDelta
 	}
+	for _, c := range v.Checkpoints {
+		unchecked[c.File] = segment.VerifyCheckpoint
+	}
 	for len(unchecked) > 0 {
 		files := slices.Sorted(maps.Keys(unchecked))
 		for _, suspect := range suspects {

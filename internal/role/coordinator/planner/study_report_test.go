@@ -99,7 +99,7 @@ func (s *study) queries() (queries [][]float32) {
 func (s *study) liveRows() (rows schema.Rows) {
 	v := s.planner.View()
 	rows.Vectors = make([]float32, 0, len(s.alive)*studyDim)
-	for _, h := range must(segment.Replay(s.Context(), s.store, v.Regions, v.Deltas)) {
+	for _, h := range must(segment.Replay(s.Context(), s.store, v.Regions, v)) {
 		rows.Keys, rows.Vectors = append(rows.Keys, h.Keys...), append(rows.Vectors, h.Vectors...)
 	}
 	if rows.Len() != len(s.alive) {

@@ -207,6 +207,8 @@ func (s *study) perform(call planner.Call) (value any, delay time.Duration) {
 		return result, time.Duration((input.Rows+input.Added)**studyShrink) * 20 * time.Microsecond
 	case protocol.MergeJob:
 		return runJob(s, s.worker.Merge, request), time.Second
+	case protocol.CheckpointJob:
+		return runJob(s, s.worker.Checkpoint, request), time.Second
 	case *view.View:
 		value = s.host(call.Kind, request)
 	}

@@ -4,11 +4,10 @@ import (
 	"encoding/binary"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
 )
 
 // Columns grow by chunks, so nothing ever moves. These sizes give a region of
@@ -159,10 +158,10 @@ func (c *columns) row(row uint32) (key schema.Key, attrs []byte) {
 	return key, attrs
 }
 
-// hash covers all of a row but its vector, which has a checksum on disk.
+// hash returns the row's part of its region's digest.
 func (c *columns) hash(row uint32) uint32 {
 	key, attrs := c.row(row)
-	return uint32(key.Hash() ^ xxhash.Sum64(attrs))
+	return uint32(segment.RowHash(key, attrs, c.fingerprint(row)))
 }
 
 func cutField(b []byte) (field, rest []byte) {

@@ -31,7 +31,7 @@ type Region struct {
 	uniform    uniformCells
 	probes     atomic.Uint64
 	damaged    atomic.Bool
-	buried     int // dead rows that its files have, and that it was lent without
+	buried     int // dead rows that its files have, and that it was loaded without
 
 	columns        columns
 	ranked         ranksByOperand // the first rows, for the scalar indexes that Index has yet to finish
@@ -44,23 +44,33 @@ type Region struct {
 	tentative []*version
 }
 
-// Load reads a region's base file, and encodes it for the collection's metric. The
-// region is then at its Base, and the caller must close it.
-func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
-	base, err := segment.OpenBase(ctx, s.host.store, spec.File)
+// Load reads a region's base file and the runs of its checkpoints, and encodes the live rows for the collection's metric.
+// The checkpoints must be those of a published view that lists the region. It is then at the newest of its own,
+// or at its Base, and the caller must close it.
+func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric, checkpoints ...view.Checkpoint) (*Region, error) {
+	opened, err := segment.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
 	if err != nil {
 		return nil, err
 	}
-	dim := s.schema.Dim
-	if len(base.Centres)%dim != 0 {
+	stored, dim := opened[0], s.schema.Dim
+	if len(stored.Base.Centres)%dim != 0 {
 		return nil, &segment.DamageError{File: spec.File, Cause: fmt.Errorf("its centroids are not of dimension %d", dim)}
 	}
-	index := rabitq.New(encoding(spec.Normalized, metric), dim, base.Centres)
-	return s.load(ctx, spec, spec.Base, index, func(add addRows) error {
-		return base.Stream(ctx, func(b *segment.Block, first segment.Origin) error {
-			return add(newRows{Block: b, origins: first.Run(b)})
+	index := rabitq.New(encoding(spec.Normalized, metric), dim, stored.Base.Centres)
+	r, err := s.load(ctx, spec, stored.Through, index, func(add addRows) error {
+		return stored.Stream(ctx, stored.Dead(), func(b *segment.Block, origins []segment.Origin) error {
+			return add(newRows{Block: b, origins: origins})
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	r.buried = stored.DeadRows()
+	if err := stored.Check(r.settled.count, r.settled.digest); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
 }
 
 // addRows adds some rows to a region that is being loaded.

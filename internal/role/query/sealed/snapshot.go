@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -21,9 +22,10 @@ type Snapshot struct {
 	parts    []part // by rising ID
 	byID     map[view.RegionID]*part
 	// deltas are the lists in which to look for a row's file; see NotePublished.
-	deltas    atomic.Pointer[[][]view.Delta]
-	published bool
-	masks     *masks // shared with the snapshot before, if that has the very same rows
+	deltas      atomic.Pointer[[][]view.Delta]
+	checkpoints atomic.Pointer[[]view.Checkpoint] // which have the rows of older deltas
+	published   bool
+	masks       *masks // shared with the snapshot before, if that has the very same rows
 }
 
 // NotePublished gives the snapshot the deltas of a published view. A view that is only being prepared
@@ -32,8 +34,15 @@ type Snapshot struct {
 func (s *Snapshot) NotePublished(v *view.View) {
 	if !s.published {
 		s.published = v.Number >= s.number
+		s.checkpoints.Store(new(v.Checkpoints))
 		s.deltas.Store(new(append([][]view.Delta{v.Deltas}, *s.deltas.Load()...)))
 	}
+}
+
+// files returns where the store has the rows of a region.
+func (s *Snapshot) files(id view.RegionID, base string) *segment.Files {
+	deltas := slices.Clip(*s.deltas.Load())
+	return &segment.Files{Region: id, Base: base, Deltas: append(deltas, view.Runs(*s.checkpoints.Load(), id))}
 }
 
 // NeedsStore reports whether some of the snapshot's vectors are only in the object store.
@@ -59,6 +68,7 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 		byFile[r.file] = r
 	}
 	snap := &Snapshot{shelf: s, number: v.Number, frontier: v.Frontier, byID: make(map[view.RegionID]*part, len(regions))}
+	snap.checkpoints.Store(new(v.Checkpoints))
 	snap.deltas.Store(&[][]view.Delta{v.Deltas})
 	for _, spec := range v.Regions {
 		if r := byFile[spec.File]; r != nil {

@@ -94,7 +94,7 @@ func (r *Reader) fetchStored(rows []sourceRow) error {
 			continue
 		}
 		if files[s] == nil {
-			files[s] = &segment.Files{Region: s.id, Base: s.region.file, Deltas: *r.snapshot.deltas.Load()}
+			files[s] = r.snapshot.files(s.id, s.region.file)
 		}
 		batch[hash] = floats[len(wants)*dim:][:dim]
 		wants = append(wants, segment.Want{Files: files[s], Key: s.columns.key(at.row), Origin: origin, Hash: hash, Vector: batch[hash]})

@@ -70,6 +70,13 @@ func (r *Region) ancestor(v *view.View) *version {
 	return best
 }
 
+// Stranded reports whether a published view no longer has the deltas that the region needs next,
+// because checkpoints have replaced them. The region must then be loaded afresh.
+func (r *Region) Stranded(published *view.View) bool {
+	at := r.ancestor(published)
+	return len(published.Checkpoints) > 0 && at != nil && at.through < published.DeltasBegin()
+}
+
 // keep records a version. History up to the published frontier has no rivals.
 func (r *Region) keep(v *version, published hlc.Timestamp) {
 	switch {
