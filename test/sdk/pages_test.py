@@ -84,3 +84,13 @@ class Pages(unittest.TestCase):
         for output, words in ("sum(seller)", "needs a number"), ("median(price)", "unsupported"), ("min(colour)", "does not exist"):
             with self.assertRaisesRegex(MilvusException, "refused.*" + words):
                 client.query(self.name, "", output_fields=[output])
+
+    def test_times_and_fields_that_were_added_later(self):
+        client.add_collection_field(self.name, "stock", DataType.INT64, nullable=True, default_value=2)
+        client.add_collection_field(self.name, "listed", DataType.TIMESTAMPTZ, nullable=True)
+        client.upsert(self.name, [row(key, QUERY) | {"stock": key, "listed": f"2026-01-0{key}T00:00:00Z"} for key in (1, 3)])
+        self.assertEqual(client.query(self.name, "", output_fields=["sum(stock)", "max(listed)"])[0],
+                         {"sum(stock)": 2 * ROWS, "max(listed)": "2026-01-03T00:00:00Z"})
+        self.assertEqual(ids(client.query(self.name, "id >= 0", limit=2, order_by=["stock"])), [1, 0])
+        for field in "stock", "listed":
+            self.assertEqual(len(client.search(self.name, [QUERY], limit=9, group_by_field=field, group_size=2, strict_group_size=True)[0]), 4)

@@ -3,12 +3,14 @@ package milvus
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -116,20 +118,24 @@ func (c *collection) forEachID(ids *schemapb.IDs, request read.Request) ([]read.
 	common := cmp.Or(request.Page, &read.Page{})
 	return convert(keys, func(key schema.Key) read.Request {
 		page := *common
-		page.Like, request.Page = &key, &page
+		page.Like, page.Scope, request.Page = &key, c.scope, &page
 		return request
 	}), nil
 }
 
 // cutPages leaves in each result only the hits that the client asked for, in their order.
-func (s *server) cutPages(ctx context.Context, c *collection, requests []read.Request, results []read.Result, order *read.Order, o *options) (err error) {
+func (s *server) cutPages(ctx context.Context, c *collection, r *milvuspb.SearchRequest, requests []read.Request, results []read.Result, order *read.Order, o *options) (err error) {
+	var name []byte
+	if o.retainOrder {
+		name, err = searchName(ctx, c, r, o)
+	}
 	for i := 0; i < len(results) && err == nil; i++ {
 		hits := o.within(c.Metric, results[i].Hits)
 		switch {
 		case len(o.groupBy) > 0:
 			hits = read.SkipGroups(hits, int(o.offset))
 		case o.retainOrder && !o.iterator:
-			hits = s.pages.RetainedPage(searchName(ctx, c, requests[i], o), hits, int(o.offset), int(o.limit))
+			hits = s.pages.RetainedPage(name, &requests[i], hits, int(o.offset), int(o.limit))
 		default:
 			hits = skip(hits, o.offset)
 		}
@@ -141,10 +147,13 @@ func (s *server) cutPages(ctx context.Context, c *collection, requests []read.Re
 	return err
 }
 
-// searchName is the same for all the pages of one client's search.
-func searchName(ctx context.Context, c *collection, request read.Request, o *options) []byte {
-	request.Limit, request.Projection = 0, read.Projection{}
-	return fmt.Appendf(codec.Marshal(&request), "%d %v %q %q", c.ID, o.radius, header(ctx, "identifier"), o.pageSession)
+// searchName is the same for all the pages of one client's search. It uses the filter's
+// text, because under a TTL the compiled filter changes with the time.
+func searchName(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options) ([]byte, error) {
+	selection := &milvuspb.SearchRequest{Dsl: r.Dsl, ExprTemplateValues: r.ExprTemplateValues, PartitionNames: r.PartitionNames}
+	text, err := proto.MarshalOptions{Deterministic: true}.Marshal(selection)
+	name := sha256.Sum256(fmt.Appendf(text, "%d %v %v %q %q", c.ID, o.radius, o.rangeFilter, header(ctx, "identifier"), o.pageSession))
+	return name[:], err
 }
 
 var jsonTypes = map[string]schema.Type{
@@ -161,7 +170,7 @@ func (c *collection) groupColumn(by *read.Grouping, hits []read.Hit, o *options)
 			return nil, unsupported("casting a group's value to the json_type %.40q; without it, each value keeps its own type", o.jsonType)
 		}
 	}
-	data, err := computedColumn(o.groupBy[0], t, values)
+	data, err := c.computedColumn(o.groupBy[0], t, values)
 	if f := c.field(o.groupBy[0]); f != nil {
 		data.FieldId = int64(f.ID)
 	}

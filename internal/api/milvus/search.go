@@ -74,7 +74,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if err != nil {
 		return nil, err
 	}
-	if err := s.cutPages(ctx, c, query.Requests, answer.Results, order, &o); err != nil {
+	if err := s.cutPages(ctx, c, r, query.Requests, answer.Results, order, &o); err != nil {
 		return nil, err
 	}
 	var pageEnd *schemapb.SearchIteratorV2Results

@@ -2,6 +2,7 @@ package paging
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,11 +58,15 @@ func (m *Memory) expire() {
 	}
 }
 
-// RetainedPage returns the page at an offset, given an exact search's hits up to that page's end. The search's
-// name tells it from other searches and other clients' pages. If the earlier pages were served from here, the
+// RetainedPage returns the page at an offset, given an exact search's hits up to that page's end. The name
+// tells it from other searches with the same query. If the earlier pages were served from here, the
 // page has the best rows that they did not show, so that writes in between neither repeat a row nor skip one.
-func (m *Memory) RetainedPage(name []byte, hits []read.Hit, offset, size int) []read.Hit {
-	key := sha256.Sum256(name)
+func (m *Memory) RetainedPage(name []byte, q *read.Request, hits []read.Hit, offset, size int) []read.Hit {
+	query := codec.FloatBytes(q.Vector)
+	if q.Page != nil && q.Page.Like != nil {
+		query = codec.Marshal(q.Page.Like)
+	}
+	key := sha256.Sum256(slices.Concat(name, query))
 	var shown []schema.Key
 	if encoded, known := m.get(key); known && offset > 0 {
 		shown = schema.DecodeKeys(codec.NewReader(encoded))

@@ -32,7 +32,7 @@ func (s *Searcher) Search(ctx context.Context, q read.Request) (hits []read.Hit,
 	page := q.Page
 	q.Page = nil
 	if page.Like != nil {
-		q.Vector, err = s.vectorOf(ctx, *page.Like)
+		q.Vector, err = s.vectorOf(ctx, *page.Like, page.Scope)
 		if err != nil {
 			return nil, err
 		}
@@ -82,8 +82,10 @@ func (s *Searcher) withVectors(ctx context.Context, hits []read.Hit) ([]read.Hit
 	return kept, nil
 }
 
-func (s *Searcher) vectorOf(ctx context.Context, key schema.Key) ([]float32, error) {
-	rows, err := s.withVectors(ctx, []read.Hit{{Row: schema.Row{Key: key}}})
+func (s *Searcher) vectorOf(ctx context.Context, key schema.Key, scope *filter.Expr) ([]float32, error) {
+	get := read.Scan(scope.Among(s.Schema, []schema.Key{key}), 1)
+	get.WantVector = true
+	rows, err := s.hits(ctx, get, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,9 @@ import (
 // Page describes a search that is answered by several plain reads of one snapshot, which package
 // paging makes. No part of the rows ever sees it. At most one of Group, Size and Iterator is set.
 type Page struct {
-	// Like names the row whose vector is the query.
-	Like *schema.Key
+	// Like names the row whose vector is the query. It must pass Scope, which leaves out expired rows.
+	Like  *schema.Key
+	Scope *filter.Expr
 	// Group makes the request's Limit count groups. Their hits are listed together, the best group first.
 	Group *Grouping
 	// Size says that the client reads pages of so many rows, and wants a later one than the first.
@@ -83,6 +84,7 @@ func (p *Page) encode(w *codec.Writer) {
 	w.Uint(uint64(p.Size))
 	w.Bool(p.Iterator)
 	w.Int(int64(p.Position))
+	p.Scope.Encode(w)
 	w.Bool(p.Like != nil)
 	if p.Like != nil {
 		p.Like.Encode(w)
@@ -96,7 +98,7 @@ func (p *Page) encode(w *codec.Writer) {
 }
 
 func decodePage(r *codec.Reader) *Page {
-	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int())}
+	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int()), Scope: filter.Decode(r)}
 	if r.Bool() {
 		p.Like = new(schema.Key)
 		p.Like.Decode(r)
