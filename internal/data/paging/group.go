@@ -39,7 +39,7 @@ type group struct {
 // among the rows of other groups, so one seller's ten thousand look-alikes cost one more round.
 func (s *Searcher) grouped(ctx context.Context, q read.Request, by *read.Grouping) ([]read.Hit, error) {
 	g := grouper{Searcher: s, Grouping: by, request: q, byKey: map[string]*group{}, taken: map[schema.Key]bool{}}
-	g.request.Projection = read.Projection{WantAttrs: true}
+	g.request.WantAttrs = true
 	err := g.findGroups(ctx)
 	if err == nil && by.Strict {
 		err = g.fillGroups(ctx)
@@ -55,9 +55,6 @@ func (s *Searcher) grouped(ctx context.Context, q read.Request, by *read.Groupin
 			hit.Values = key
 			hits = append(hits, hit)
 		}
-	}
-	if q.WantVector {
-		return s.withVectors(ctx, hits)
 	}
 	return hits, nil
 }

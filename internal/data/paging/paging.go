@@ -60,28 +60,6 @@ func (s *Searcher) among(hits []read.Hit) *filter.Expr {
 	return (*filter.Expr)(nil).Among(s.Schema, keys)
 }
 
-// withVectors returns the hits with their vectors, less any that have just been taken down.
-func (s *Searcher) withVectors(ctx context.Context, hits []read.Hit) ([]read.Hit, error) {
-	if len(hits) == 0 {
-		return nil, nil
-	}
-	get := read.Scan(s.among(hits), len(hits))
-	get.WantVector = true
-	rows, err := s.hits(ctx, get, 0)
-	if err != nil {
-		return nil, err
-	}
-	kept := hits[:0]
-	for _, hit := range hits {
-		i, found := slices.BinarySearchFunc(rows, hit.Key, func(row read.Hit, key schema.Key) int { return row.Key.Compare(key) })
-		if found {
-			hit.Vector = rows[i].Vector
-			kept = append(kept, hit)
-		}
-	}
-	return kept, nil
-}
-
 func (s *Searcher) vectorOf(ctx context.Context, key schema.Key, scope *filter.Expr) ([]float32, error) {
 	get := read.Scan(scope.Among(s.Schema, []schema.Key{key}), 1)
 	get.WantVector = true

@@ -17,8 +17,9 @@ var listings = &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64},
 
 // shop has rows 0 to 2,999, nearest first. An ordinary search misses row 3, which a thorough one finds.
 type shop struct {
-	seller func(key int64) int64 // 0 for null
-	reads  int
+	seller    func(key int64) int64 // 0 for null
+	reads     int
+	takesDown bool // row 0 is deleted after the first read
 }
 
 func (s *shop) read(_ context.Context, q read.Request, recall float32) (read.Result, error) {
@@ -26,6 +27,9 @@ func (s *shop) read(_ context.Context, q read.Request, recall float32) (read.Res
 	var p read.Partial
 	p.Reset(q.Collector)
 	for key := range int64(3000) {
+		if s.takesDown && key == 0 && s.reads > 1 {
+			continue
+		}
 		hit := read.Hit{Row: schema.Row{Key: schema.Key{Int: key}}, Distance: float32(key / 10), Fingerprint: vector.Fingerprint(1 + key/10)}
 		if s.seller != nil && s.seller(key) != 0 {
 			hit.Attrs = schema.AppendAttrs(nil, []schema.Value{{Type: schema.Int64, Int: s.seller(key)}})
@@ -59,6 +63,15 @@ func TestGroupsAreFoundBehindOneSellersLookAlikes(t *testing.T) {
 		if got := fmt.Sprint(keysOf(s.search(t, q))); got != "[0 1 2000 2001]" || s.reads != 2 {
 			t.Errorf("got %s in %d reads", got, s.reads)
 		}
+	}
+}
+
+func TestATakedownDuringAGroupedSearchLeavesItsPageFull(t *testing.T) {
+	id, _ := filter.ParseField("id", listings)
+	q := read.Nearest(vector.L2, nil, 10)
+	q.WantVector, q.Page = true, &read.Page{Group: &read.Grouping{Field: id, Size: 1}}
+	if hits := (&shop{takesDown: true}).search(t, q); len(hits) != 10 {
+		t.Errorf("got %d groups", len(hits))
 	}
 }
 
