@@ -217,7 +217,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [178](bug-178-other-errors-of-a-log-file.md) | A log file that gave an error other than an I/O error was never mended | fixed |
 | [179](bug-179-inheriting-holds-every-copy.md) | A new collection held every earlier shard's record of last writes at once | fixed |
 | [180](bug-180-damaged-merge-replaces-its-inputs.md) | A merged run that the local disk had damaged replaced its good inputs | fixed |
-| [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | shown impossible |
+| [181](bug-181-node-search-iterator.md) | The Node SDK's search iterator ends with no rows and no exception when its page is refused | fixed |
 | [182](bug-182-unreadable-logs-were-replaced.md) | Log files that were only unreadable were replaced, although they held the only copies of writes | fixed |
 | [183](bug-183-read-is-hedged-only-once.md) | A read waits for a silent owner although the other owner has come back | fixed |
 | [184](bug-184-failover-on-slow-disks.md) | A failover takes over 1.5 s while every disk is slow | partly fixed |
@@ -343,3 +343,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [304](bug-304-a-load-shuts-out-new-listings.md) | Under the limit on inserts, a load shut out new listings | fixed |
 | [305](bug-305-recall-of-a-rare-kind-of-vector.md) | A rare kind of query that differs only in its vector can miss its recall | fixed |
 | [306](bug-306-commands-at-a-gateway-without-etcd.md) | Operators' commands found no gateway at one that had not reached etcd | fixed |
+| [307](bug-307-grouped-search-came-back-short.md) | A grouped search that returned vectors could come back a group short | fixed |

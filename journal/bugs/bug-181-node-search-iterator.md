@@ -1,12 +1,12 @@
 # Bug 181: the Node SDK's search iterator ends with no rows and no exception when its page is refused
 
-State: shown impossible
+State: fixed
 
 Found by: the work on bug 161.
 
 ## How it showed
 
-It was found by reading the SDK's source for [bug 161](bug-161-node-iterator-with-a-failed-page.md). Tidewater does not support search iterators, and refuses their pages.
+It was found by reading the SDK's source for [bug 161](bug-161-node-iterator-with-a-failed-page.md). Tidewater did not support search iterators, and refused their pages.
 A Node program that calls `searchIterator` sees an error on its console, and a loop that ends at once, as if nothing matched.
 
 ## Cause
@@ -16,12 +16,11 @@ The SDK (3.0.6) fetches each page inside a `try`, whose `catch` logs the error a
 ## Fix
 
 No reply to a page can make the SDK throw. The two calls that it makes outside the `try` are an ordinary `count()` and `describeCollection()`, which come before any page, and cannot be refused.
-Supporting search iterators would be a new feature, and has not been tried. It would make such failures rare, but the SDK would hide them all the same.
-A Node client can call `search` with a `limit` and an `offset`.
+So [search iterators were built](../search/pages.md), and their pages are no longer refused. The SDK still hides a page that fails for another reason, such as an outage, and the compatibility guide says so.
 
 ## Tests
 
-`test_node_search_iterator_that_is_refused`, which is expected to fail.
+`test_node_search_iterator_returns_every_row`.
 
 ## Cost
 

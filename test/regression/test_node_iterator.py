@@ -52,6 +52,6 @@ def test_node_iterator_under_inserts(up):
 
 
 @bug(181)
-def test_node_search_iterator_that_is_refused(up):
-    skipped, end = iterate(up, lambda k, client: None, "searchIterator")
-    assert end != "ok" or not skipped, f"the search iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows"
+def test_node_search_iterator_returns_every_row(up):
+    skipped, end = iterate(up, insert, "searchIterator")
+    assert end == "ok" and not skipped, f"the search iterator ended with {end}, and skipped {len(skipped)} of {len(KEYS)} rows"
