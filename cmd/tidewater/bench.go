@@ -126,6 +126,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
 	flags.StringToStringVar(&o.config.SearchParams, "search-param", nil, "search parameters, such as recall=0.99")
+	// --ungrouped lets the marketplace run against a server that cannot group, such as ef1d3e8. It is off because it
+	// makes the workload easier. Give it to both sides of such a comparison. See journal/search/pages.md.
+	flags.BoolVar(&o.config.Ungrouped, "ungrouped", false, "send the marketplace's grouped searches as plain ones")
 
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
 	// --search finds the highest passing rate without trials by hand; no gain was measured. It is off because it runs

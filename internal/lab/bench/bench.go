@@ -95,6 +95,8 @@ type Config struct {
 	// IndexParams and SearchParams tune a server that needs it. Tidewater
 	// is measured without any.
 	IndexParams, SearchParams map[string]string
+	// Ungrouped sends a marketplace's grouped searches as plain ones.
+	Ungrouped bool
 	// SkipCompaction measures a collection as loading has left it. Otherwise the
 	// server is first asked to rewrite all of it.
 	SkipCompaction bool

@@ -67,7 +67,7 @@ func (r *run) findsItself() bool { return r.config.Catalogue.Metric != vector.IP
 func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 	query := r.source.AppendRow(nil, uint64(n))
 	for r.ledger.end(n) == neverSent {
-		a, _ := r.driver.search(ctx, query, nil, r.load.K, boundedQuery, 0) // a failure finds nothing
+		a, _ := r.driver.search(ctx, query, nil, workload.Grouping{}, r.load.K, boundedQuery, 0) // a failure finds nothing
 		waited := r.now() - acked
 		if slices.Contains(a.ids, r.part.key(n)) {
 			r.tally.visibility.record(waited)
@@ -83,12 +83,13 @@ func (r *run) awaitVisible(ctx context.Context, n uint32, acked time.Duration) {
 // An exchange is a query, its answer, and what the answer had to reflect.
 type exchange struct {
 	answer
-	level   kind
-	query   []float32
-	filter  workload.Predicate
-	k       int
-	sent    time.Duration
-	horizon horizon
+	level    kind
+	query    []float32
+	filter   workload.Predicate
+	grouping workload.Grouping
+	k        int
+	sent     time.Duration
+	horizon  horizon
 	// floor is the oldest snapshot that the level allows.
 	floor hlc.Timestamp
 	use   use
@@ -109,7 +110,7 @@ func (r *run) query(ctx context.Context, c call) {
 	}
 	token := r.expect(e, c.session)
 	var err error
-	e.answer, err = r.driver.search(ctx, e.query, e.filter, e.k, c.kind, token)
+	e.answer, err = r.driver.search(ctx, e.query, e.filter, e.grouping, e.k, c.kind, token)
 	r.record(c, err)
 	if r.market != nil && sought == nil {
 		r.recordSearch(e, c.due, err)

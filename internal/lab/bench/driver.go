@@ -137,7 +137,7 @@ type answer struct {
 }
 
 // search asks for the k rows nearest to query. Only a Session query uses token.
-func (d *driver) search(ctx context.Context, query []float32, filter workload.Predicate, k int, level kind, token hlc.Timestamp) (answer, error) {
+func (d *driver) search(ctx context.Context, query []float32, filter workload.Predicate, grouping workload.Grouping, k int, level kind, token hlc.Timestamp) (answer, error) {
 	// A guarantee of 0 is Milvus's word for Strong, 1 for any snapshot, and 2 for Bounded.
 	consistency, guarantee, params := commonpb.ConsistencyLevel_Strong, hlc.Timestamp(0), d.plainParams
 	switch level {
@@ -146,7 +146,11 @@ func (d *driver) search(ctx context.Context, query []float32, filter workload.Pr
 	case boundedQuery:
 		consistency, guarantee = commonpb.ConsistencyLevel_Bounded, 2
 	}
-	return d.searchWith(ctx, query, filter, k, consistency, guarantee, params)
+	var more []*commonpb.KeyValuePair
+	if field := d.config.Catalogue.groupField(grouping); field != "" {
+		more = append(more, &commonpb.KeyValuePair{Key: "group_by_field", Value: field})
+	}
+	return d.searchWith(ctx, query, filter, k, consistency, guarantee, params, more...)
 }
 
 // exactSearch is a Strong search in exact mode.
@@ -155,7 +159,7 @@ func (d *driver) exactSearch(ctx context.Context, query []float32, k int) (answe
 }
 
 func (d *driver) searchWith(ctx context.Context, query []float32, filter workload.Predicate, k int,
-	consistency commonpb.ConsistencyLevel, guarantee hlc.Timestamp, params string,
+	consistency commonpb.ConsistencyLevel, guarantee hlc.Timestamp, params string, more ...*commonpb.KeyValuePair,
 ) (answer, error) {
 	group, err := placeholderGroup(query)
 	if err != nil {
@@ -169,12 +173,12 @@ func (d *driver) searchWith(ctx context.Context, query []float32, filter workloa
 		Nq:                 1,
 		ConsistencyLevel:   consistency,
 		GuaranteeTimestamp: uint64(guarantee),
-		SearchParams: []*commonpb.KeyValuePair{
+		SearchParams: append([]*commonpb.KeyValuePair{
 			{Key: "anns_field", Value: vectorField},
 			{Key: "metric_type", Value: d.config.Catalogue.Metric.String()},
 			{Key: "topk", Value: strconv.Itoa(k)},
 			{Key: "params", Value: params},
-		},
+		}, more...),
 	})
 	if err := failure(reply.GetStatus(), err); err != nil {
 		return answer{}, err

@@ -58,12 +58,12 @@ func (c Config) addEstimates(reports []KindReport, all []gauge) {
 	for i, kind := range workload.Kinds {
 		labels := c.labelsOf(kind)
 		recall, ok := meanOf(all, recallMetric+labels)
-		if !ok {
+		if !ok || kind.Grouping().Set { // A grouped search is several others, with labels of their own.
 			continue
 		}
 		var sum, shares float64
 		for j, other := range workload.Kinds {
-			if c.labelsOf(other) == labels && reports[j].Window.Recall.Samples > 0 {
+			if c.labelsOf(other) == labels && !other.Grouping().Set && reports[j].Window.Recall.Samples > 0 {
 				sum, shares = sum+other.Share*reports[j].Window.Recall.Mean, shares+other.Share
 			}
 		}

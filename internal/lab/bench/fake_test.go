@@ -155,7 +155,7 @@ func (f *fake) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchResults
 	if _, err := binary.Decode(raw, binary.LittleEndian, query); err != nil {
 		return nil, err
 	}
-	hits, snapshot := f.scan(query, parseTerms(r.Dsl))
+	hits, snapshot := f.scan(query, parseTerms(r.Dsl), r.SearchParams[4:])
 	if f.spoil != nil {
 		hits = f.spoil(hits)
 	}
@@ -198,7 +198,7 @@ func (t term) passes(fields map[string]int64) bool {
 	return slices.Contains(t.values, fields[t.field])
 }
 
-func (f *fake) scan(query []float32, terms []term) (hits []hit, snapshot hlc.Timestamp) {
+func (f *fake) scan(query []float32, terms []term, grouping []*commonpb.KeyValuePair) (hits []hit, snapshot hlc.Timestamp) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for id, v := range f.rows {
@@ -207,6 +207,13 @@ func (f *fake) scan(query []float32, terms []term) (hits []hit, snapshot hlc.Tim
 		}
 	}
 	slices.SortFunc(hits, func(a, b hit) int { return cmp.Compare(a.distance, b.distance) })
+	for _, by := range grouping {
+		met := map[int64]int{}
+		hits = slices.DeleteFunc(hits, func(h hit) bool {
+			met[f.fields[h.id][by.Value]]++
+			return met[f.fields[h.id][by.Value]] > 1
+		})
+	}
 	return hits, f.now
 }
 

@@ -17,8 +17,8 @@ const (
 	// firstQueries of each kind are all scored, and reported apart from the window.
 	firstQueries = 100
 	// A kind misses its target if its mean recall is more than allowedErrors standard
-	// errors below it. A run makes 26 such comparisons, so a server that was exactly
-	// on target for every kind would fail about one run in thirty.
+	// errors below it. A run makes 30 such comparisons, so a server that was exactly
+	// on target for every kind would fail about one run in 25.
 	allowedErrors = 3
 	// fewestSamples are needed for a standard error that can be trusted.
 	fewestSamples = 30
@@ -65,6 +65,9 @@ func (r *run) drawSearch(e *exchange, c call) {
 	search := r.market.Search(r.part.global(c.query), uint64(r.ledger.rowCount.Load())*uint64(r.part.Count))
 	kind := workload.Kinds[search.Kind]
 	e.query, e.filter, e.k = search.Vector, search.Filter, kind.K
+	if !r.config.Ungrouped {
+		e.grouping = kind.Grouping()
+	}
 	earlier := uint64(r.kinds[search.Kind].sent.Add(1) - 1)
 	e.use = use{
 		Kind:     search.Kind,

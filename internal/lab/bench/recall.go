@@ -20,13 +20,14 @@ type sample struct {
 	Sent, AckedBefore, Replied time.Duration
 	Snapshot                   hlc.Timestamp
 	Filter                     workload.Predicate
+	Grouping                   workload.Grouping
 	K                          int
 	Use                        use
 }
 
 func (e *exchange) sample() sample {
 	h := e.horizon
-	return sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter, e.k, e.use}
+	return sample{e.level, e.query, e.scores, e.ids, e.sent, h.ackedBefore, h.replied, h.snapshot, e.filter, e.grouping, e.k, e.use}
 }
 
 // exchange returns the sample as a part sees it whose run began up to skew
@@ -34,7 +35,7 @@ func (e *exchange) sample() sample {
 func (s sample) exchange(skew time.Duration) *exchange {
 	return &exchange{
 		answer: answer{ids: s.Keys, scores: s.Scores, snapshot: s.Snapshot},
-		level:  s.Level, query: s.Query, filter: s.Filter, k: s.K, sent: s.Sent - skew, use: s.Use,
+		level:  s.Level, query: s.Query, filter: s.Filter, grouping: s.Grouping, k: s.K, sent: s.Sent - skew, use: s.Use,
 		horizon: horizon{ackedBefore: s.AckedBefore - skew, snapshot: s.Snapshot, replied: s.Replied + skew},
 	}
 }
@@ -84,6 +85,9 @@ type score struct {
 type evidence struct {
 	Nearest  nearest
 	Returned []float32
+	// A grouped search has these too.
+	Groups         nearestGroups
+	ReturnedGroups []int64 // of each of Returned
 }
 
 // scoreRecall compares every part's samples with the rows that were live for
@@ -119,6 +123,15 @@ func (r *run) scoreRecall(ctx context.Context) error {
 		for _, part := range parts {
 			all.Nearest.merge(part[i].Nearest, e.k)
 			all.Returned = append(all.Returned, part[i].Returned...)
+			all.Groups.merge(part[i].Groups, e.k)
+			all.ReturnedGroups = append(all.ReturnedGroups, part[i].ReturnedGroups...)
+		}
+		distinct := true
+		if e.grouping.Set {
+			all, distinct = all.byGroup()
+		}
+		if r.part.first() && !distinct {
+			r.found(duplicateID, e, "IDs %v repeat a group", e.ids)
 		}
 		r.scores[i].recall = all.recall()
 		if r.part.first() && e.use.Exact && r.scores[i].recall < 1 {
@@ -145,6 +158,11 @@ func (r *run) returned(e *exchange) (found evidence) {
 		found.Returned = append(found.Returned, distance)
 		if !r.ledger.surelyLive(e.horizon, n) {
 			found.Nearest.offer(distance, e.k)
+		}
+		if e.grouping.Set {
+			group := r.attrs.fields(n, r.source.AppendRow(nil, uint64(n)))[e.grouping.Field]
+			found.ReturnedGroups = append(found.ReturnedGroups, group)
+			found.Groups.offer(group, distance, e.k)
 		}
 	}
 	return found

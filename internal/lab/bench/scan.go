@@ -28,7 +28,7 @@ func (r *run) bruteForce(ctx context.Context, samples []*exchange) []evidence {
 	)
 	scans := make([]*scan, runtime.GOMAXPROCS(0))
 	for i := range scans {
-		scans[i] = &scan{run: r, sketcher: sketcher, samples: samples, bounds: bounds, nearest: make([]nearest, len(samples))}
+		scans[i] = &scan{run: r, sketcher: sketcher, samples: samples, bounds: bounds, nearest: make([]nearest, len(samples)), groups: make([]nearestGroups, len(samples))}
 		workers.Go(func() {
 			for ctx.Err() == nil && scans[i].block(claimed.Add(scanBlock)-scanBlock) {
 			}
@@ -48,6 +48,7 @@ func (r *run) bruteForce(ctx context.Context, samples []*exchange) []evidence {
 		found[i] = r.returned(e)
 		for _, s := range scans {
 			found[i].Nearest.merge(s.nearest[i], e.k)
+			found[i].Groups.merge(s.groups[i], e.k)
 		}
 	}
 	return found
@@ -58,8 +59,9 @@ type scan struct {
 	*run
 	sketcher *sketcher
 	samples  []*exchange
-	bounds   []bound   // by sample
-	nearest  []nearest // by sample
+	bounds   []bound         // by sample
+	nearest  []nearest       // by sample
+	groups   []nearestGroups // by sample
 
 	numbers  []uint32 // of the block's rows
 	vectors  []float32
@@ -115,7 +117,12 @@ func (s *scan) measure(i, j int) {
 	}
 	v := s.vectors[j*len(e.query):][:len(e.query)]
 	distance := s.config.Catalogue.Metric.Distance(e.query, v)
-	if s.nearest[i].admits(distance, e.k) && s.ledger.surelyLive(e.horizon, n) {
+	switch {
+	case !s.nearest[i].admits(distance, e.k) || !s.ledger.surelyLive(e.horizon, n):
+	case e.grouping.Set:
+		s.groups[i].offer(s.fields[j][e.grouping.Field], distance, e.k)
+		s.nearest[i] = s.groups[i].distances()
+	default:
 		s.nearest[i].offer(distance, e.k)
 	}
 }

@@ -53,7 +53,9 @@ type Kind struct {
 
 // Kinds is a marketplace's traffic. The shares add up to 1.
 var Kinds = []Kind{
-	{"similar", 0.15, 10, likeAListing, noFilter},
+	{"similar", 0.11, 10, likeAListing, noFilter},
+	{"one-per-seller", 0.03, 10, likeAListing, noFilter},
+	{"one-per-product", 0.01, 10, likeAProduct, noFilter},
 	{"similar-100", 0.05, 100, likeAListing, noFilter},
 	{"category", 0.14, 10, likeAListing, ownCategory},
 	{"categories-100", 0.10, 100, likeAListing, threeCategories},
@@ -67,6 +69,17 @@ var Kinds = []Kind{
 	{"vague", 0.02, 10, vague, noFilter},
 	{"vague-price-100", 0.02, 100, vague, priceLimit},
 }
+
+// Grouping says that a search wants only the best row for each value of a field.
+type Grouping struct {
+	Set   bool
+	Field int
+}
+
+var groupings = map[string]Grouping{"one-per-seller": {true, Seller}, "one-per-product": {true, Product}}
+
+// Grouping returns how the kind's searches are grouped.
+func (k Kind) Grouping() Grouping { return groupings[k.Name] }
 
 // SampleFilter returns one of the kind's filters. They differ only in their values.
 func (k Kind) SampleFilter() Predicate { return k.filter(item{}, new(random)) }
