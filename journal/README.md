@@ -58,6 +58,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Get by ID](search/get-by-id.md)
 - [Exact search by error bounds](search/exact-search.md)
 - [A read is a source, a filter, a collector and a projection](search/collector.md)
+- [A page of results is several plain reads of one snapshot](search/pages.md)
 - [One order for rows with equal scores](search/equal-scores.md)
 - [Queries with a limit](search/queries-with-a-limit.md)
 - [The query node](search/query-node.md)

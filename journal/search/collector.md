@@ -1,6 +1,6 @@
 # A read is a source, a filter, a collector and a projection
 
-The first two sections describe what is built. The rest is the agreed design for what comes next, and is not built.
+Its designs for cursors and grouping are superseded by [pages.md](pages.md). Ordering, `offset` pages and facets are built. BM25, sparse vectors and fusion are an agreed design, and are not built.
 
 ## The problem
 
