@@ -96,6 +96,8 @@ func describeRecovery(r admin.Recovery) string {
 	if loss.Seen > loss.Certain {
 		lines = append(lines, fmt.Sprintf("A gateway saw the later writes up to %s. Of those, %d inserted or updated rows are lost, "+
 			"and %d deletes that the log lacks are applied again.", when(loss.Seen), loss.LostRows, loss.KeptDeletes))
+	} else if loss.KeptDeletes > 0 {
+		lines = append(lines, fmt.Sprintf("The gateways remember %d deletes that the log lacks, and those are applied again.", loss.KeptDeletes))
 	}
 	if len(r.SilentGateways) > 0 {
 		lines = append(lines, fmt.Sprintf("These gateways did not answer, so the deletes that only they saw are not applied again: %s.",

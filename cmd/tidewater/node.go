@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/node"
 )
 
@@ -39,6 +41,10 @@ func nodeCommand() *cobra.Command {
 	f.StringSliceVar(&c.Etcd, "etcd", nil, "an external etcd, in place of the one in the meta nodes")
 	f.StringVar(&c.API, "api", "127.0.0.1:19530", "where a gateway serves clients")
 	f.IntVar(&c.LogReplicas, "log-replicas", 0, "copies of each log in collections that this gateway creates (default: 3, or 1 with no --meta)")
+	// --read-replica remote keeps a gateway's pauses from delaying deletes, and spares it the feed. A small cluster does
+	// not choose it by itself, because each call then costs a round trip more. Use it for gateways that are small or often
+	// stall. See journal/cluster/stateless-gateways.md.
+	f.StringVar(&c.ReadReplica, "read-replica", os.Getenv("TIDEWATER_READ_REPLICA"), readReplicaUsage)
 	f.IntVar(&c.Cores, "cores", 0, "how many cores to use, where nodes share a machine (default: all)")
 	// --security encrypts traffic and turns strangers away. That gain was not measured, but TLS changed the CPU per
 	// query by -3 to +2% on a noisy host (docs/performance.md). It is off because it needs certificates and tokens to
@@ -50,3 +56,6 @@ func nodeCommand() *cobra.Command {
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --security")
 	return cmd
 }
+
+var readReplicaUsage = fmt.Sprintf("where a gateway finds the newest rows: local, in its own process; remote, on stream nodes; "+
+	"or auto, which is local with up to %d gateways (default: $TIDEWATER_READ_REPLICA, or auto)", cluster.MaxEmbeddedReplicas)

@@ -51,6 +51,7 @@ func upCommand() *cobra.Command {
 	// machine, so they are no safer, and no gain was measured. Turn it on to rehearse the loss of a zone. See
 	// journal/cluster/zones.md.
 	f.IntVar(&o.Zones, "zones", 0, "deal each role's nodes round this many zones (default none, or as many as DIR has)")
+	f.StringVar(&o.ReadReplica, "read-replica", "", readReplicaUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }

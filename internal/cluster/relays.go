@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
@@ -13,14 +12,8 @@ const maxRelays = 4
 // Relays returns a few stream nodes, for a detour between a gateway and a leader. They
 // have processors to spare, and open links to both. They are drawn at random, so that
 // no one of them carries all of a leader's feeds.
-func (s *State) Relays() (relays []transport.Addr) {
-	for _, c := range s.Catalog().Collections {
-		for _, shard := range c.Shards {
-			relays = append(relays, shard.Members...)
-		}
-	}
-	slices.Sort(relays)
-	relays = slices.Compact(relays)
+func (s *State) Relays() []transport.Addr {
+	relays := logMembers(s.Catalog())
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	return relays[:min(len(relays), maxRelays)]
 }

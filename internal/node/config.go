@@ -34,6 +34,8 @@ type Config struct {
 	// LogReplicas is how many copies each log of a new collection gets. Zero
 	// means three, or one in a cluster of one.
 	LogReplicas int
+	// ReadReplica is as in meta.Member.
+	ReadReplica string
 	// Cores is how many cores the node may keep busy. Zero means all.
 	Cores int
 	// Security is the folder of certificates and tokens. Without it, the node
@@ -83,6 +85,8 @@ func (c *Config) complete() error {
 		return errors.New("--roles is empty")
 	case strings.ContainsFunc(c.Zone, func(r rune) bool { return !unicode.IsGraphic(r) || unicode.IsSpace(r) || r == unicode.ReplacementChar }):
 		return fmt.Errorf("--zone: %q has spaces or unprintable characters", c.Zone)
+	case !slices.Contains([]string{"", meta.AutoReplica, meta.LocalReplica, meta.RemoteReplica}, c.ReadReplica):
+		return fmt.Errorf("--read-replica takes auto, local or remote, not %q", c.ReadReplica)
 	case c.LogReplicas < 1:
 		return errors.New("--log-replicas must be positive")
 	case alone && !c.has(meta.MetaRole):

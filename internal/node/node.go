@@ -27,6 +27,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -51,6 +52,7 @@ type node struct {
 // parts are the pieces of a started node.
 type parts struct {
 	gateway *gateway.Gateway // or nil
+	serving *serving.Host    // or nil
 	console *console.Console
 	network *transport.Network
 	store   *blob.Bound
@@ -141,7 +143,7 @@ func (n *node) run(ctx context.Context) error {
 		defer p.etcd.Close()
 	}
 	p.meta = meta.Join(ctx, n.etcdEndpoints(), n.etcdTLS(), meta.Member{
-		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Zone: n.Zone, Cores: cpu.Cores(), Retiring: n.retiring,
+		Name: n.Name, Addr: network.Self(), Roles: n.Roles, Zone: n.Zone, Cores: cpu.Cores(), Retiring: n.retiring, ReadReplica: n.ReadReplica,
 		StatusURL: n.guard.Scheme() + "://" + offset(n.Addr, statusPort) + "/status",
 	}, n.log)
 	defer p.meta.Close()

@@ -58,6 +58,10 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 			server.Retiring = n.retiring
 			p.roles, p.stream = append(p.roles, server), server
 			operator.Replicas = server.Replicas
+			if !n.has(meta.GatewayRole) {
+				p.serving = serving.NewHost(env) // It stays idle unless some gateway needs its read replicas.
+				p.roles = append(p.roles, p.serving)
+			}
 
 		case meta.QueryRole:
 			p.roles = append(p.roles, query.New(env))
@@ -65,7 +69,8 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 			p.roles = append(p.roles, indexer.New(env))
 
 		case meta.GatewayRole:
-			p.gateway = gateway.New(serving.NewHost(env), n.LogReplicas)
+			p.serving = serving.NewHost(env)
+			p.gateway = gateway.New(p.serving, n.LogReplicas)
 			operator.Gateway, p.gateway.CatchUp = p.gateway, operator.CatchUp
 			public := milvus.New(p.gateway, milvus.Config{
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,

@@ -133,6 +133,7 @@ func (n *node) status() protocol.Status {
 	for _, r := range p.roles {
 		status.Ready = status.Ready && r.Ready()
 	}
+	status.ReadReplica = p.serving != nil && p.serving.HasReplica()
 	if p.stream != nil {
 		status.LeaderOf = append(status.LeaderOf, p.stream.LeaderOf()...)
 	}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/golden"
-	_ "github.com/parcelbright/tidewater/internal/cluster/protocol" // so that the test cache sees its changes
+	_ "github.com/parcelbright/tidewater/internal/cluster/replicarpc" // so that the test cache sees its changes, and those of package protocol
 )
 
 const internalPath = "github.com/parcelbright/tidewater/internal/"
@@ -27,7 +27,7 @@ const internalPath = "github.com/parcelbright/tidewater/internal/"
 func TestMessagesMatchTheGoldenFile(t *testing.T) {
 	w := wire{}
 	kinds := map[string]string{} // by number
-	for _, path := range []string{"cluster/protocol", "base/failure"} {
+	for _, path := range []string{"cluster/protocol", "cluster/replicarpc", "base/failure"} {
 		scope := loadPackage(t, path).Scope()
 		for _, name := range scope.Names() {
 			if !token.IsExported(name) {
@@ -55,6 +55,9 @@ func TestMessagesMatchTheGoldenFile(t *testing.T) {
 		}
 	}
 	w.describe(loadPackage(t, "data/read").Scope().Lookup("Result").Type())
+	for _, name := range []string{"Forwarded", "Outcome"} {
+		w.describe(loadPackage(t, "cluster/shardclient").Scope().Lookup(name).Type())
+	}
 	golden.Lines(t, "testdata/wire.golden", slices.Collect(maps.Values(w)))
 }
 

@@ -382,13 +382,22 @@ func (j *shardRecovery) planAfresh(members []meta.Member, failures map[transport
 	return raftlog.Plan{Action: raftlog.ActionForce, Best: raftlog.Report{Member: raftlog.Member{Addr: host}}, Missing: j.placed}, nil
 }
 
-// longestMirror returns what the gateway that has followed the shard furthest saw after some time, and the names of the
+// longestMirror returns what the read replica that has followed the shard furthest saw after some time, and the names of the
 // gateways that have stopped. One that is running must answer, since it may be the only one to know of a takedown.
 func (j *shardRecovery) longestMirror(ctx context.Context, members []meta.Member, after hlc.Timestamp) (longest protocol.Mirror, silent []string, err error) {
+	ask := protocol.AskMirror{Shard: j.id, After: after}
 	gateways := withRole(members, meta.GatewayRole)
-	mirrors, failures := askAll(ctx, j.Net, mirrorTimeout, gateways, protocol.MirrorMethod, protocol.AskMirror{Shard: j.id, After: after})
-	for _, gateway := range gateways {
+	// Any stream node may have been running a read replica, but only those that now should must answer.
+	asked := slices.Compact(slices.Sorted(slices.Values(slices.Concat(gateways, withRole(members, meta.StreamRole)))))
+	asked = slices.DeleteFunc(asked, func(node transport.Addr) bool { return !slices.Contains(gateways, node) && !isAlive(members, node) })
+	mirrors, failures := askAll(ctx, j.Net, mirrorTimeout, asked, protocol.MirrorMethod, ask)
+	answered := slices.DeleteFunc(slices.Clone(gateways), func(node transport.Addr) bool { return failures[node] != nil })
+	forwarded, moreFailures := askAll(ctx, j.Net, mirrorTimeout, answered, protocol.ForwardedDeletesMethod, ask)
+	maps.Copy(failures, moreFailures)
+	hosts := j.ReadReplicas().Hosts
+	for _, gateway := range asked {
 		switch mirror, name := mirrors[gateway], nameOf(members, gateway); {
+		case failures[gateway] != nil && !slices.Contains(gateways, gateway) && !slices.Contains(hosts, gateway):
 		case failures[gateway] != nil && isAlive(members, gateway):
 			return longest, nil, fmt.Errorf("%s is running and may have seen deletes that the log lacks, but cannot be consulted (%w); "+
 				"repair it, or stop it to give those up", name, failures[gateway])
@@ -400,7 +409,32 @@ func (j *shardRecovery) longestMirror(ctx context.Context, members []meta.Member
 			longest = mirror
 		}
 	}
-	return longest, silent, nil
+	slices.Sort(silent)
+	return addForwarded(longest, slices.Collect(maps.Values(forwarded))), silent, nil
+}
+
+// addForwarded adds to a mirror the later deletes that gateways without mirrors have forwarded.
+func addForwarded(mirror protocol.Mirror, forwarded []protocol.Mirror) protocol.Mirror {
+	for _, record := range forwarded {
+		if record.LogEpoch > mirror.LogEpoch {
+			mirror = protocol.Mirror{LogEpoch: record.LogEpoch}
+		}
+	}
+	for _, record := range forwarded {
+		if record.LogEpoch < mirror.LogEpoch {
+			continue
+		}
+		mirror.Issued = max(mirror.Issued, record.Issued)
+		for _, w := range record.Writes {
+			if w.Time > mirror.Newest {
+				mirror.Writes = append(mirror.Writes, w)
+			}
+		}
+	}
+	// A client may have sent one write through two gateways.
+	slices.SortStableFunc(mirror.Writes, func(a, b protocol.MirroredWrite) int { return cmp.Compare(a.Time, b.Time) })
+	mirror.Writes = slices.CompactFunc(mirror.Writes, func(a, b protocol.MirroredWrite) bool { return a.Time == b.Time && a.Time > mirror.Newest })
+	return mirror
 }
 
 // weighLoss compares the best log with what is sealed and with the longest of the gateways' mirrors,
@@ -411,7 +445,7 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 	}
 	// The clock orders two recoveries that know nothing of each other, so that the later one prevails.
 	epoch := max(uint64(hlc.At(now)), best.Log.Epoch+1, best.Log.Record.Epoch+1, mirror.LogEpoch+1)
-	a.force = protocol.Force{Inspected: best.Log, LogEpoch: epoch, After: max(sealed, mirror.Newest)}
+	a.force = protocol.Force{Inspected: best.Log, LogEpoch: epoch, After: max(sealed, mirror.Newest, mirror.Issued)}
 	// A committed timestamp that no replica has reached proves that some disk is an old copy.
 	if a.Complete && a.force.After <= best.Newest && mirror.LogEpoch <= best.Log.Epoch {
 		return

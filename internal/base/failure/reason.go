@@ -10,10 +10,13 @@ type Reason uint8
 const (
 	// VectorsUnreadable means that a query node failed a read for want of the object store.
 	VectorsUnreadable Reason = 1
+	// NotPinned means that a node lacks the snapshot of an iterator.
+	NotPinned Reason = 10
 )
 
 var reasons = map[Reason]string{
 	VectorsUnreadable: "cannot read vectors from the object store",
+	NotPinned:         "this gateway does not have it",
 }
 
 func (r Reason) Error() string { return reasons[r] }

@@ -42,6 +42,13 @@ const (
 	GatewayRole = "gateway"
 )
 
+// The values of Member.ReadReplica.
+const (
+	AutoReplica   = "auto"   // local while the cluster has few gateways
+	LocalReplica  = "local"  // in the gateway's own process
+	RemoteReplica = "remote" // on stream nodes
+)
+
 // Member is a node of the cluster.
 type Member struct {
 	Name        string         `json:"name"`
@@ -59,6 +66,8 @@ type Member struct {
 	// holds logs. They may have the only copy of a write, and only a running replica erases deleted rows from them.
 	// Its replicas move to other nodes, as a drained node's do.
 	Retiring bool `json:"retiring,omitempty"`
+	// ReadReplica says where a gateway's read replica is to run. Empty means AutoReplica.
+	ReadReplica string `json:"read_replica,omitempty"`
 }
 
 // IsRetiring reports whether the member at addr is giving up the stream role.

@@ -61,8 +61,9 @@ type Mirror struct {
 	LogEpoch uint64
 	// HasLeader says that a leader has answered the gateway within the length of a lease.
 	HasLeader bool
-	Newest    hlc.Timestamp
-	Writes    []MirroredWrite
+	// Writes is complete through Newest. Issued, unless zero, is a timestamp that the log has given some write, perhaps a later one.
+	Newest, Issued hlc.Timestamp
+	Writes         []MirroredWrite
 }
 
 // MirroredWrite is a committed write, without its rows.

@@ -17,6 +17,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// LeaderOf names the shards that this node leads.
 	LeaderOf []string `json:"leader_of"`
+	// ReadReplica says that this node follows the logs, to serve their growing rows.
+	ReadReplica bool `json:"read_replica"`
 	// Coordinator says that this node is the elected coordinator.
 	Coordinator bool `json:"coordinator"`
 	// Problems lists what is wrong on this node now. A node can have problems and still be Ready.

@@ -5,7 +5,7 @@
 // Invariant: every row that Finish returns has been checked against mirrors that held every delete that
 // was acknowledged before the snapshot was asked for, unless its Freshness gave that up.
 //
-// Each gateway runs one in its own process. The package knows nothing of gateways or query nodes.
+// It runs in a gateway, or on a stream node for many gateways. The package knows nothing of gateways or query nodes.
 package readreplica
 
 import (
@@ -41,6 +41,9 @@ func (h *Host) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(rec
 	follower := h.hub.Open(c, floor, onPanic)
 	return h.Attach(follower), follower
 }
+
+// Replicas returns how many collections have one here.
+func (h *Host) Replicas() int { return h.hub.Followers() }
 
 // Attach returns a replica that reads through logs which are already being followed.
 func (h *Host) Attach(logs Logs) *Replica { return &Replica{host: h, logs: logs} }

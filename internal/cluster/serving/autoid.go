@@ -12,10 +12,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -82,6 +85,15 @@ func (h *Host) TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int6
 	if err != nil {
 		return 0, 0, err
 	}
+	if c.remote == nil {
+		return c.takeAutoIDs(ctx, shard, n)
+	}
+	var ids replicarpc.AutoIDs
+	err = c.remote.Ask(ctx, transport.Fast, protocol.KindTakeAutoIDs, &replicarpc.TakeAutoIDs{Shard: shard, Count: n}, &ids)
+	return ids.First, ids.Free, h.Explain(id, err)
+}
+
+func (c *Collection) takeAutoIDs(ctx context.Context, shard int, n int64) (first int64, free hlc.Timestamp, err error) {
 	take := func() bool {
 		first, free = c.autoIDs.take(shard, c.logs.Mirrors()[shard], n)
 		return free != 0
@@ -317,7 +329,7 @@ func (h *Host) keepCheckingSpareAutoIDs(ctx context.Context) {
 		var checks panics.Group
 		checks.SetLimit(spareChecksAtOnce)
 		for _, c := range *h.open.Load() {
-			if c.def.Load().Schema.AutoID {
+			if c.remote == nil && c.def.Load().Schema.AutoID {
 				checks.Go(func() error { return c.checkSpareAutoIDs(ctx) })
 			}
 		}
@@ -345,7 +357,7 @@ func (h *Host) keepSpareAutoIDs(ctx context.Context) {
 func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
 	blocks := map[*Collection]idBlock{}
 	for _, c := range *h.open.Load() {
-		if c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
+		if c.remote == nil && c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
 			blocks[c] = idBlock{}
 		}
 	}

@@ -29,13 +29,16 @@ func (h *Host) Refresh(ctx context.Context) error {
 // Superseded reports whether the logs have told this gateway of a later epoch than def's.
 func (h *Host) Superseded(def *catalog.Collection) bool {
 	c := (*h.open.Load())[def.ID]
-	return c != nil && c.logs.Epoch() > def.Epoch
+	return c != nil && c.Logs.Epoch() > def.Epoch
 }
 
 // Clock returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
 func (h *Host) Clock(def *catalog.Collection) hlc.Timestamp {
 	at := hlc.At(time.Now())
 	if c := (*h.open.Load())[def.ID]; c != nil {
+		if c.remote != nil {
+			return max(at, c.remote.Clock())
+		}
 		for _, mirror := range c.logs.Mirrors() {
 			_, newest := mirror.Bounds()
 			at = max(at, newest)

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -32,10 +33,12 @@ const (
 
 // Logs is a collection's logs, as shardclient.Follower documents them. They may be followed by another node.
 type Logs interface {
+	readreplica.Snapshots
 	Write(context.Context, shardclient.Write) (hlc.Timestamp, []schema.Key, error)
-	Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error)
 	Epoch() catalog.Epoch
 	Leased() bool
+	Stale() bool
+	Close()
 	CheckBans(context.Context, []schema.Write, shardclient.Retry) error
 }
 
@@ -43,10 +46,15 @@ type Logs interface {
 type Collection struct {
 	// Logs takes the collection's writes.
 	Logs Logs
+	// Either logs and replica are set, or remote is. Logs is whichever of logs and remote that is.
+	logs           *shardclient.Follower
+	replica        *readreplica.Replica
+	remote         *replicaclient.Collection
+	successor      atomic.Pointer[Collection] // see followMode
+	firstAvailable time.Time                  // of a successor; followMode's own
+	kept           keptView
 
 	host      *Host
-	logs      *shardclient.Follower
-	replica   *readreplica.Replica
 	reader    *reader.Reader
 	name      string
 	opened    time.Time
@@ -94,15 +102,23 @@ func (c *Collection) views() []*heldView {
 	return nil
 }
 
+// mirrors returns each shard's mirror, or nil if the replica is on other nodes.
+func (c *Collection) mirrors() []*growing.Segment {
+	if c.logs == nil {
+		return nil
+	}
+	return c.logs.Mirrors()
+}
+
 func (c *Collection) define(def *catalog.Collection) {
-	if c.def.Swap(def) != def {
+	if c.def.Swap(def) != def && c.logs != nil {
 		c.logs.SetMembers(def.Shards)
 	}
 }
 
 // checkDefinition notes for how long the definition has been known to be out of date.
 func (c *Collection) checkDefinition() {
-	if c.logs.Epoch() > c.def.Load().Epoch {
+	if c.Logs.Epoch() > c.def.Load().Epoch {
 		c.supersededAt.CompareAndSwap(nil, new(time.Now()))
 	} else {
 		c.supersededAt.Store(nil)
@@ -121,7 +137,7 @@ func (c *Collection) adopt(ctx context.Context, v *view.View) error {
 		// The frontier has fallen, perhaps below what the mirrors hold.
 		err := fmt.Errorf("view %d has been undone", v.Reverted-1)
 		c.scheduleRestart(err)
-		c.logs.Close()
+		c.Logs.Close()
 		return err
 	}
 	def := c.def.Load()
@@ -155,11 +171,11 @@ func (c *Collection) hold(v *view.View, def *catalog.Collection, cells *cellmap.
 func (c *Collection) release(budget int) int {
 	c.changing.Lock()
 	defer c.changing.Unlock()
-	held, mirrors := slices.Clone(c.views()), c.logs.Mirrors()
+	held, mirrors := slices.Clone(c.views()), c.mirrors()
 	if len(held) == 0 {
 		return 0
 	}
-	oldest := min(held[0].Oldest, c.oldestLocatable(held))
+	oldest := min(held[0].Oldest, c.oldestLocatable(held), c.oldestShared(held))
 	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.Readers.Load() == 0 })
 	left, bytes := limitLongReads(held, oldest, mirrors, budget)
 	c.host.metrics.evictedViews.Add(float64(len(held) - len(left)))
@@ -172,7 +188,9 @@ func (c *Collection) release(budget int) int {
 	}
 	limit := c.replaceViews(left, oldest, mirrors)
 	c.autoIDs.beforeTrim(mirrors)
-	c.logs.Trim(min(limit, left[len(left)-1].Frontier))
+	if c.logs != nil {
+		c.logs.Trim(min(limit, left[len(left)-1].Frontier))
+	}
 	return bytes
 }
 

@@ -6,37 +6,55 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
-// RecentDeletes is the deletes of a collection in (After, Through], as a gateway's mirrors hold them.
-type RecentDeletes struct {
-	After, Through hlc.Timestamp
-	// Changes are the writes that deleted any key or, from ChangesAfter, all the writes.
-	Changes []*growing.Change
-}
+// RecentDeletes is some of the writes that the mirrors hold. Of their rows, only the keys may be used.
+type RecentDeletes = replicarpc.Changes
 
 // DeletesAfter returns every delete later than after that has been acknowledged so far. If the
 // mirrors no longer reach back that far, the result begins at a published view's frontier instead.
 func (h *Host) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
-	recent, err := h.ChangesAfter(ctx, id, after)
-	recent.Changes = slices.DeleteFunc(recent.Changes, func(change *growing.Change) bool { return len(change.Deletes) == 0 })
-	return recent, err
+	return h.recentChanges(ctx, id, replicarpc.AskChanges{After: after, DeletesOnly: true})
 }
 
 // ChangesAfter is DeletesAfter for every write, whether or not it deleted anything.
 func (h *Host) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	return h.recentChanges(ctx, id, replicarpc.AskChanges{After: after})
+}
+
+func (h *Host) recentChanges(ctx context.Context, id catalog.ID, ask replicarpc.AskChanges) (recent RecentDeletes, err error) {
 	c, err := h.AwaitOpen(ctx, id)
 	if err != nil {
-		return RecentDeletes{}, err
+		return recent, err
 	}
+	if c.remote != nil {
+		err = c.remote.Ask(ctx, transport.Bulk, protocol.KindRecentChanges, &ask, &recent)
+	} else {
+		recent, err = c.recentChanges(ctx, ask)
+	}
+	return recent, h.Explain(id, err)
+}
+
+func (c *Collection) recentChanges(ctx context.Context, ask replicarpc.AskChanges) (RecentDeletes, error) {
+	recent, err := c.changesAfter(ctx, ask.After)
+	if ask.DeletesOnly {
+		recent.Changes = slices.DeleteFunc(recent.Changes, func(change *growing.Change) bool { return len(change.Deletes) == 0 })
+	}
+	return recent, err
+}
+
+func (c *Collection) changesAfter(ctx context.Context, after hlc.Timestamp) (RecentDeletes, error) {
 	for {
 		at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
 		if err != nil {
-			return RecentDeletes{}, h.Explain(id, err)
+			return RecentDeletes{}, err
 		}
 		deletes, held := changesIn(at, after)
 		if held {
@@ -46,7 +64,7 @@ func (h *Host) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timest
 		if held {
 			return deletes, nil
 		}
-		h.State.Poll() // The logs were trimmed for a view that this gateway has yet to read.
+		c.host.State.Poll() // The logs were trimmed for a view that this gateway has yet to read.
 		if err := wait.Sleep(ctx, longestPause); err != nil {
 			return RecentDeletes{}, err
 		}
@@ -88,6 +106,11 @@ func (h *Host) KeepChanges(ids ...catalog.ID) (release func()) {
 
 // UnsealedRows returns how many rows were written, and how many deleted, above the frontier.
 func (c *Collection) UnsealedRows(ctx context.Context) (written, deleted int, err error) {
+	if c.remote != nil {
+		var rows replicarpc.UnsealedRows
+		err = c.remote.Ask(ctx, transport.Fast, protocol.KindUnsealedRows, &replicarpc.None{}, &rows)
+		return rows.Written, rows.Deleted, err
+	}
 	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Eventually})
 	frontier := c.views()[0].Frontier
 	for _, shard := range at.Shards {
@@ -101,6 +124,11 @@ func (c *Collection) UnsealedRows(ctx context.Context) (written, deleted int, er
 
 // UnsealedBans returns the acknowledged bans and lifts that the ledger may lack, if it is read afterwards.
 func (c *Collection) UnsealedBans(ctx context.Context) (records []ban.Record, err error) {
+	if c.remote != nil {
+		var bans replicarpc.UnsealedBans
+		err = c.remote.Ask(ctx, transport.Bulk, protocol.KindUnsealedBans, &replicarpc.None{}, &bans)
+		return bans.Records, err
+	}
 	at, err := c.logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
 	for _, mirror := range at.Shards { // What a mirror has let go of is sealed.
 		records = append(records, growing.Bans(mirror.Since(0))...)

@@ -3,8 +3,8 @@
 //
 //	answer(T) = sealed rows at F, less the keys changed in (F, T], plus growing rows in (F, T]
 //
-// The sealed rows are on query nodes. The growing ones are in this process's read replica, which
-// also hides the sealed rows that have changed.
+// The sealed rows are on query nodes. The growing ones are in a read replica, in this process or on
+// another node, which also hides the sealed rows that have changed.
 //
 // Invariant: every part of an answer comes from the same view and the same
 // snapshot. A node that cannot serve exactly those refuses, and another is asked.
@@ -19,15 +19,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/serving/keydir"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -42,6 +47,8 @@ type Host struct {
 
 	startedAt uint64 // the catalog's version then; collections with higher IDs are new
 	replicas  *readreplica.Host
+	remotes   *replicaclient.Client
+	modes     modeChooser
 	atlases   *cellmap.Cache
 	proxy     *cluster.ProxyStore
 	adoptions chan struct{} // a semaphore
@@ -54,6 +61,8 @@ type Host struct {
 	metrics   *metrics
 	readiness readiness
 	following sync.Mutex // serialises follow
+	// forwardedBytes is the memory of the reads that other nodes have forwarded.
+	forwardedBytes atomic.Int64
 	// newCollections says that open may have gained some.
 	newCollections wait.Signal
 	// newSpares says that some collections have gained a spare block of auto IDs.
@@ -76,20 +85,38 @@ func NewHost(node cluster.Node) *Host {
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	h.newCollections, h.newSpares = wait.NewSignal(), wait.NewSignal()
 	h.atlases.Spread = atlasSpread
-	exportRestores(node)
+	h.modes.gateway = node.Meta.Self().Has(meta.GatewayRole)
+	if h.modes.gateway {
+		h.remotes = replicaclient.New(node.Net, h.fanout, node.Metrics)
+		exportRestores(node)
+	}
 	h.open.Store(&map[catalog.ID]*Collection{})
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_read_replicas", Help: "Collections whose logs this node follows, to serve their growing rows.",
+	}, func() float64 { return float64(h.replicas.Replicas()) })
 	node.Metrics.MustRegister(recallCollector{h})
 	protocol.PinSnapshotMethod.Serve(node.Net, maxPinCalls, h.servePin)
 	protocol.AvailableMethod.Serve(node.Net, maxAvailableCalls, h.serveAvailable)
 	protocol.UpToDateMethod.Serve(node.Net, maxAvailableCalls, h.serveUpToDate)
 	protocol.ProveReadMethod.Serve(node.Net, maxAvailableCalls, h.serveProveRead)
 	node.Net.Handle(protocol.KindRenewSnapshot, h.serveRenewal)
+	protocol.ReachMethod.Serve(node.Net, maxReaches, h.reach)
+	h.serveReplicas()
+	h.awaitMembers()
+	h.chooseMode()
 	node.State.Subscribe(h.follow)
 	return h
 }
 
 // Run serves until ctx ends, and then gives up the gateway's leases.
 func (h *Host) Run(ctx context.Context) error {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for h.modes.mode() == modeIdle { // Most stream nodes never need the loops below.
+		if !h.awaitWork(ctx, ticker) {
+			return nil
+		}
+	}
 	var helpers sync.WaitGroup
 	defer panics.WaitOrExit(&helpers)
 	helpers.Go(func() { h.keepSampling(ctx) })
@@ -99,24 +126,16 @@ func (h *Host) Run(ctx context.Context) error {
 	helpers.Go(func() { h.keepViews(ctx) })
 	helpers.Go(func() { h.keepSpareAutoIDs(ctx) })
 	helpers.Go(func() { h.keepCheckingSpareAutoIDs(ctx) })
-	helpers.Go(func() { h.watchOutages(ctx) })
-	helpers.Go(func() { h.watchIsolation(ctx) })
 	helpers.Go(func() { h.watchStuckViews(ctx) })
 	helpers.Go(func() { h.followByProxy(ctx) })
 	helpers.Go(func() { h.keepReportingDamage(ctx) })
 	helpers.Go(func() { h.keepPrefetchingMasks(ctx) })
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-h.wake:
-		case <-ticker.C:
-		case <-ctx.Done():
-			for _, c := range *h.open.Load() {
-				c.logs.Close()
-			}
-			return nil
-		}
+	if h.modes.gateway {
+		helpers.Go(func() { h.remotes.Run(ctx, h.replicaHosts) })
+		helpers.Go(func() { h.watchOutages(ctx) })
+		helpers.Go(func() { h.watchIsolation(ctx) })
+	}
+	for h.awaitWork(ctx, ticker) {
 		failpoint.Panic("gateway/run", "")
 		budget := memoryBudget{longReads: maxLongReadBytes, stuck: maxStuckBytes, lastResort: maxLastResortBytes}
 		for id, c := range *h.open.Load() {
@@ -124,9 +143,30 @@ func (h *Host) Run(ctx context.Context) error {
 				h.follow(ctx)
 			} else if c.crashed.Load() == nil {
 				c.maintain(ctx, id, &budget, &helpers)
+				h.followMode(ctx, c, &budget, &helpers)
 			}
 		}
 	}
+	for _, c := range *h.open.Load() {
+		c.close()
+	}
+	return nil
+}
+
+// awaitWork waits for news or for a tick, and then brings the mode up to date. It returns false once ctx has ended.
+func (h *Host) awaitWork(ctx context.Context, ticker *time.Ticker) bool {
+	select {
+	case <-h.wake:
+	case <-ticker.C:
+	case <-h.Meta.Changed():
+	case <-ctx.Done():
+		return false
+	}
+	if h.chooseMode() {
+		h.Log.Info("the layout of read replicas has changed", "follows_logs", h.HasReplica())
+		h.follow(ctx)
+	}
+	return true
 }
 
 // openingPollInterval is how often a waiting call looks whether a restored collection has opened.
@@ -138,6 +178,9 @@ const staleDefinitionAfter = 2 * time.Second
 // Problems lists the collections that this gateway cannot read, and those that it refuses to serve
 // because it cannot read their new definitions.
 func (h *Host) Problems() []protocol.Problem {
+	if !h.modes.gateway {
+		return nil
+	}
 	problems := h.outageProblems()
 	for _, c := range *h.open.Load() {
 		problems = append(problems, c.catchUpProblems()...)
@@ -161,7 +204,11 @@ func (h *Host) follow(context.Context) {
 		if v == nil || def.Dropping() {
 			continue
 		}
-		if old := open[def.ID]; old == nil {
+		old := open[def.ID]
+		if old == nil && h.modes.mode() == modeIdle {
+			continue
+		}
+		if old == nil {
 			open[def.ID] = h.openCollection(def, v, false)
 		} else if old.dueForRestart() {
 			open[def.ID] = h.openCollection(def, v, true)
@@ -170,7 +217,7 @@ func (h *Host) follow(context.Context) {
 	}
 	for id, c := range open {
 		if current.Closed(id) {
-			c.logs.Close()
+			c.Logs.Close()
 			delete(open, id)
 		}
 	}

@@ -23,7 +23,7 @@ func (h *Host) watchIsolation(ctx context.Context) {
 			h.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
 		}
-		if len(askOtherGateways(ctx, h, protocol.ProveReadMethod, names)) > 0 {
+		if len(askNodes(ctx, h, h.OtherGateways(), protocol.ProveReadMethod, names)) > 0 {
 			h.readiness.isolatedChecks.Add(1)
 		} else {
 			h.readiness.isolatedChecks.Store(0)

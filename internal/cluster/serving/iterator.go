@@ -20,12 +20,12 @@ import (
 )
 
 const (
-	// pinCallTimeout is how long a first page waits for the other gateways to pin its snapshot.
+	// pinCallTimeout is how long a first page waits for the other replicas to pin its snapshot.
 	// One that misses it refuses the later pages.
 	pinCallTimeout = 250 * time.Millisecond
-	// pinAttempts is how many snapshots a first page tries, if some other gateway is past each.
+	// pinAttempts is how many snapshots a first page tries, if some other replica is past each.
 	pinAttempts = 3
-	// maxPinCalls bounds the calls from other gateways that are handled at once.
+	// maxPinCalls bounds the calls from other replicas that are handled at once.
 	maxPinCalls = 256
 )
 
@@ -38,8 +38,8 @@ type Page struct {
 
 var errViewMovedOn = failure.NotServed.Errorf("this gateway holds no view that is as old as the snapshot")
 
-func errSnapshotGone(at hlc.Timestamp, why string) error {
-	return failure.Invalid.Errorf("the iterator's snapshot %v is no longer available (%s). A snapshot is kept for %v between "+
+func errSnapshotGone(at hlc.Timestamp, why error) error {
+	return failure.Invalid.Errorf("the iterator's snapshot %v is no longer available (%w). A snapshot is kept for %v between "+
 		"pages and %v in all, and for less if memory is short or nodes restart; start a new iterator after the last key received",
 		at, why, pinIdleTimeout, maxPinAge)
 }
@@ -56,7 +56,7 @@ func (c *Collection) startPage(ctx context.Context, q Query) (Query, error) {
 	return q, err
 }
 
-// openIterator takes a Strong snapshot, and pins it here and on the other gateways.
+// openIterator takes a Strong snapshot, and pins it here and on the other replicas.
 func (c *Collection) openIterator(ctx context.Context) (hlc.Timestamp, error) {
 	began := time.Now()
 	for attempt := 1; ; attempt++ {
@@ -87,14 +87,14 @@ func (c *Collection) pin(at hlc.Timestamp) error {
 	return nil
 }
 
-// pinElsewhere has the other gateways pin a snapshot. It returns false if a seal overtook
+// pinElsewhere has the other replicas pin a snapshot. It returns false if a seal overtook
 // the snapshot on one of them, in which case a newer snapshot will do better.
 func (c *Collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 	ctx, cancel := context.WithTimeout(ctx, pinCallTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var overtaken atomic.Bool
-	for _, addr := range c.host.OtherGateways() {
+	for _, addr := range c.host.otherReplicas() {
 		calls.Go(func() {
 			_, err := protocol.PinSnapshotMethod.Call(ctx, c.host.Net, addr, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
 			if errors.Is(err, failure.NotServed) {
@@ -118,18 +118,21 @@ func (h *Host) OtherGateways() (addrs []transport.Addr) {
 
 // servePin handles protocol.KindPinSnapshot.
 func (h *Host) servePin(ctx context.Context, m protocol.SnapshotPin) (none struct{}, err error) {
-	c, err := h.Readable(ctx, m.Collection)
-	if err != nil {
+	if !h.HasReplica() {
+		return none, nil
+	}
+	c, err := h.AwaitOpen(ctx, m.Collection)
+	if err != nil || c.remote != nil {
 		return none, err
 	}
 	return none, c.pin(m.Snapshot)
 }
 
-// renewPin records that a later page has been served, and now and then tells the other gateways.
+// renewPin records that a later page has been served, and now and then tells the other replicas.
 func (c *Collection) renewPin(at hlc.Timestamp, finished bool) {
 	announce := c.host.pins.renew(c, at, finished, time.Now())
 	if announce {
-		c.host.tell(c.host.OtherGateways(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
+		c.host.tell(c.host.otherReplicas(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
 	}
 }
 
@@ -158,7 +161,7 @@ func (h *Host) tell(addrs []transport.Addr, kind transport.Kind, message any) {
 func (c *Collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (Answer, error) {
 	v, shards := c.acquirePinned(q.pinned, current.Shards)
 	if v == nil {
-		return Answer{}, errSnapshotGone(q.pinned, "this gateway does not have it")
+		return Answer{}, errSnapshotGone(q.pinned, failure.NotPinned)
 	}
 	defer v.Readers.Add(-1)
 	answer, err := c.answerFrom(ctx, v, reader.SnapshotAt(q.pinned, shards...), q)

@@ -13,6 +13,7 @@ type metrics struct {
 	restarts                                          prometheus.Counter
 	located, unlocated, keyedToQuery, keyedToGateways prometheus.Counter
 	pins, pinnedBytes                                 prometheus.Gauge
+	forwardedReads                                    prometheus.Counter
 	evictedViews                                      prometheus.Counter
 	snapshotAge                                       prometheus.Histogram
 }
@@ -36,7 +37,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		pinnedBytes:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidewater_iterator_pinned_bytes", Help: "Memory that those pins hold, roughly."}),
 		evictedViews: counter("tidewater_read_evicted_views_total", "Views taken from long reads or from iterators in progress, to stay within the limits."),
 
-		restarts: counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
+		forwardedReads: counter("tidewater_forwarded_reads_total", "Reads that a gateway without a read replica had another node answer whole."),
+		restarts:       counter("tidewater_read_restarts_total", "Reads started again because no view could be served."),
 		snapshotAge: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidewater_snapshot_age_seconds", Help: "Age of each read's snapshot when the read arrived.",
 			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},

@@ -51,13 +51,14 @@ type pin struct {
 	bytes    int                // of segments
 	detached time.Time          // when segments were first made
 
+	created           time.Time
 	iterators         int // how many have been opened on it
 	resumed, finished bool
 	used              time.Time // when a page was last served, on any gateway
 	renewed           time.Time // when the gateways last told one another of that
 }
 
-// pinTable holds a gateway's pins. The caller holds mu for all its methods but renew.
+// pinTable holds a gateway's pins. The caller holds mu for all its methods but renew and hasOlder.
 type pinTable struct {
 	// mu guards the pins. It is also held while a collection lets go of views, so that
 	// a view that is found in collection.views under it has its writes in the mirrors.
@@ -75,6 +76,13 @@ func (t *pinTable) find(c *Collection, at hlc.Timestamp) *pin {
 	return nil
 }
 
+// hasOlder reports whether a collection has a pin that was made before a moment.
+func (t *pinTable) hasOlder(c *Collection, moment time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.pins, func(p *pin) bool { return p.collection == c && p.created.Before(moment) })
+}
+
 // add pins the snapshot at, and returns nil if the gateway no longer holds a view that is old enough.
 func (t *pinTable) add(c *Collection, at hlc.Timestamp, mirrors []*growing.Segment, now time.Time) *pin {
 	held := c.views()
@@ -84,7 +92,7 @@ func (t *pinTable) add(c *Collection, at hlc.Timestamp, mirrors []*growing.Segme
 	}
 	j := slices.IndexFunc(t.pins, func(p *pin) bool { return p.collection == c && p.view.Stamp == held[i].Stamp })
 	if j < 0 {
-		j, t.pins = len(t.pins), append(t.pins, &pin{collection: c})
+		j, t.pins = len(t.pins), append(t.pins, &pin{collection: c, created: now})
 	}
 	p := t.pins[j]
 	if at > p.through {

@@ -30,13 +30,13 @@ const (
 )
 
 // keepPrefetchingMasks does that work until ctx ends. After each turn it waits as long again for each
-// other gateway, so that on average a query node is working for no more than one of them.
+// other replica, so that on average a query node is working for no more than one of them.
 func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 	for wait.Sleep(ctx, prefetchEvery) == nil {
 		for _, c := range *h.open.Load() {
 			began := time.Now()
 			if c.prefetchMask(ctx) {
-				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(h.OtherGateways())))
+				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(h.otherReplicas())))
 			}
 		}
 	}
@@ -45,7 +45,7 @@ func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 // prefetchMask takes one turn if the collection has many unsealed deletes, and reports whether it did.
 func (c *Collection) prefetchMask(ctx context.Context) bool {
 	defer c.RecoverPanic("prefetching a mask", nil)
-	views, mirrors, deletes := c.views(), c.logs.Mirrors(), 0
+	views, mirrors, deletes := c.views(), c.mirrors(), 0
 	for _, mirror := range mirrors {
 		deletes += mirror.DeleteMemory()
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/reader"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -49,11 +51,23 @@ const (
 var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view of the collection")
 
 // Read answers q.
-func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err error) {
+func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error) {
 	c, err := h.Readable(ctx, id)
 	if err != nil {
 		return Answer{}, err
 	}
+	if c.remote != nil && !q.onlySearches() {
+		return c.forward(ctx, q)
+	}
+	answer, err := c.read(ctx, q)
+	if errors.Is(err, readreplica.ErrNeedsMirrors) {
+		return c.forward(ctx, q)
+	}
+	return answer, err
+}
+
+func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
+	h, id := c.host, c.Def().ID
 	defer c.RecoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
 	ctx, stop := fanout.WithStoreDeadline(ctx)
@@ -71,7 +85,7 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err 
 	}
 	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		at, err := reader.BeginSnapshot(ctx, c.logs, q.Freshness, q.Requests)
+		at, err := reader.BeginSnapshot(ctx, c.Logs, q.Freshness, q.Requests)
 		if err != nil {
 			return Answer{}, h.Explain(id, err)
 		}
@@ -79,7 +93,7 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err 
 		if err := at.Await(ctx); err != nil {
 			return Answer{}, h.Explain(id, err)
 		}
-		if err == nil && c.logs.Check(at.Snapshot) != nil {
+		if err == nil && c.Logs.Check(at.Snapshot) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
 			// from after it arrived satisfies any bound, however long it takes.
 			q.Freshness.Level = shardclient.Strong
@@ -89,6 +103,9 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (_ Answer, err 
 			succeeded()
 			h.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
 			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
+		}
+		if errors.Is(err, replicaclient.ErrSnapshotLost) {
+			err = failure.Unavailable.Errorf("%w", err)
 		}
 		retry := fanout.Retryable(err) && time.Since(began) <= readPatience
 		if retry {
@@ -130,7 +147,7 @@ func (q Query) failure(err error, took time.Duration) error {
 	case !errors.Is(err, failure.NotServed):
 		return err
 	case q.Page != nil && q.Page.Snapshot != 0:
-		return errSnapshotGone(q.pinned, err.Error())
+		return errSnapshotGone(q.pinned, errors.New(err.Error()))
 	case took > readPatience+time.Second:
 		// Attempts that are refused at once end soon after readPatience, so this one was long.
 		return errViewLost(took, err)
@@ -162,7 +179,10 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 		}
 		c.host.metrics.unlocated.Inc()
 	}
-	views := c.views()
+	views := c.usableViews()
+	if len(views) == 0 {
+		return Answer{}, readreplica.ErrNeedsMirrors
+	}
 	var storeFailure error // says more than that the nodes have dropped an older view
 	triedNewer := false
 	for _, v := range views {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -52,7 +53,7 @@ func (r *readiness) outageOf(id catalog.ID) outage {
 
 // available reports whether a bounded read of the collection, which may be nil, could be answered.
 func (c *Collection) available() bool {
-	return c != nil && len(c.views()) > 0 && !c.stuck() && c.logs.Ready()
+	return c != nil && len(c.views()) > 0 && !c.stuck() && c.Logs.Ready()
 }
 
 // whyUnavailable names the reason for which available is false.
@@ -79,8 +80,8 @@ func (h *Host) unavailable() (down []*catalog.Collection, someAvailable bool) {
 			someAvailable = true
 			continue
 		}
-		creating := uint64(def.ID) > h.startedAt && (c == nil || time.Since(c.opened) < settling && !c.logs.Stale())
-		dropping := h.State.Catalog().Closed(def.ID) || c != nil && c.logs.Epoch() == catalog.DropEpoch
+		creating := uint64(def.ID) > h.startedAt && (c == nil || time.Since(c.opened) < settling && !c.Logs.Stale())
+		dropping := h.State.Catalog().Closed(def.ID) || c != nil && c.Logs.Epoch() == catalog.DropEpoch
 		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
 		if !creating && !dropping && !panicked {
 			down = append(down, def)
@@ -91,7 +92,11 @@ func (h *Host) unavailable() (down []*catalog.Collection, someAvailable bool) {
 
 // Ready reports whether a load balancer should send clients to this gateway. It should if the gateway
 // can read every collection, or if it can read some and no other gateway is known to read the rest.
+// A node that is no gateway need not wait for its replicas, since gateways find out about those by polling.
 func (h *Host) Ready() bool {
+	if !h.modes.gateway {
+		return true
+	}
 	if h.readiness.isolatedChecks.Load() >= outageChecks {
 		return false
 	}
@@ -135,7 +140,7 @@ func (h *Host) watchOutages(ctx context.Context) {
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		h.readiness.record(ids, askOtherGateways(ctx, h, protocol.AvailableMethod, ids))
+		h.readiness.record(ids, askNodes(ctx, h, h.OtherGateways(), protocol.AvailableMethod, ids))
 	}
 }
 
@@ -156,14 +161,13 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 	}
 }
 
-// askOtherGateways returns those of some collections that another gateway names in its answer to a call.
-func askOtherGateways[ID catalog.ID | string](ctx context.Context, h *Host, method protocol.Method[[]ID, []ID], ids []ID) []ID {
+// askNodes returns those of some collections that any of some other nodes names in its answer to a call.
+func askNodes[ID catalog.ID | string](ctx context.Context, h *Host, others []transport.Addr, method protocol.Method[[]ID, []ID], ids []ID) []ID {
 	if len(ids) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
-	others := h.OtherGateways()
 	replies := make([][]ID, len(others))
 	var calls sync.WaitGroup
 	for i, addr := range others {

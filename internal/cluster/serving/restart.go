@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -35,7 +36,7 @@ func (c *Collection) RecoverPanic(work string, err *error) {
 	if err != nil {
 		*err = cause
 	}
-	c.logs.Close()
+	c.Logs.Close()
 }
 
 // abort stops the collection from being used, and schedules its restart.
@@ -68,15 +69,22 @@ func (c *Collection) dueForRestart() bool {
 // justRestarted reports whether the collection replaced one that panicked a moment ago.
 func (c *Collection) justRestarted() bool { return c.restarted && time.Since(c.opened) < settling }
 
-// openCollection starts to follow a collection's logs above a view's floor.
+// openCollection starts to follow a collection's logs above a view's floor, or to poll the nodes that do.
 func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted bool) *Collection {
 	c := &Collection{host: h, name: def.Name, opened: time.Now(), restarted: restarted}
 	c.autoIDs.refilling = make(chan struct{}, 1)
-	c.replica, c.logs = h.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
-	c.Logs = c.logs
-	c.reader = h.readers.Open(c.replica, func(work string, recovered any) {
+	c.def.Store(def)
+	var finisher readreplica.Finisher
+	if h.modes.mode() == modeRemote {
+		c.remote = h.remotes.Open(def)
+		c.Logs, finisher = c.remote, c.remote
+	} else {
+		c.replica, c.logs = h.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
+		c.Logs, finisher = c.logs, c.replica
+	}
+	c.reader = h.readers.Open(finisher, func(work string, recovered any) {
 		_ = c.abort(work, recovered)
-		c.logs.Close()
+		c.Logs.Close()
 	})
 	return c
 }
@@ -94,9 +102,16 @@ func (c *Collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 		adoptions.Go(func() { c.adoptNewest(ctx, id) })
 	}
 	c.checkDefinition()
-	c.takeOverCatchUp(ctx, adoptions)
+	if c.host.modes.gateway {
+		c.takeOverCatchUp(ctx, adoptions)
+	}
+	c.kept.expire(wait.Elapsed())
 	budget.longReads -= c.release(budget.longReads)
-	c.limitBacklog(budget)
+	if c.remote != nil {
+		c.checkRemoteView()
+	} else {
+		c.limitBacklog(budget)
+	}
 }
 
 // adoptNewest runs on a goroutine of its own, so that no collection waits for another's reads of the store.

@@ -141,7 +141,11 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 				ids, views = append(ids, id), append(views, held[0])
 			}
 		}
-		elsewhere := askOtherGateways(ctx, h, protocol.UpToDateMethod, ids)
+		peers := h.OtherGateways
+		if h.HasReplica() {
+			peers = h.otherReplicas
+		}
+		elsewhere := askNodes(ctx, h, peers(), protocol.UpToDateMethod, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
 			c := open[ids[i]]

@@ -63,7 +63,8 @@ func (f *Forwarded) Decode(r *codec.Reader) {
 			f.Edits = append(f.Edits, protocol.DecodeEdit(r))
 		}
 		if keysOnly := r.Bool(); keysOnly {
-			f.Parts[i].Rows.Keys = schema.DecodeKeys(r)
+			keys := schema.DecodeKeys(r)
+			f.Parts[i].Rows = schema.Rows{Keys: keys, Attrs: make([][]byte, len(keys))}
 		} else {
 			f.Parts[i].Decode(r)
 		}

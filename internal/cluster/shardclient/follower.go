@@ -61,6 +61,14 @@ func (h *Hub) mirror(_ context.Context, ask protocol.AskMirror) (protocol.Mirror
 	return f.(*Follower).Mirror(ask), nil
 }
 
+// Followers returns how many collections are being followed.
+func (h *Hub) Followers() (n int) {
+	for range h.followers.Range {
+		n++
+	}
+	return n
+}
+
 func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)) {
 	if f, ok := h.followers.Load(shard.Collection); ok {
 		f.(*Follower).do(event)
@@ -204,6 +212,12 @@ func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error
 type Pending struct {
 	result promise[Snapshot]
 	broken <-chan struct{}
+}
+
+// NewPending returns a Pending whose result is whatever is passed to done.
+func NewPending() (_ Pending, done func(Snapshot, error)) {
+	result := make(promise[Snapshot], 1)
+	return Pending{result: result}, result.keep
 }
 
 // Request begins to acquire a snapshot, so that the query can do other work meanwhile.

@@ -12,6 +12,7 @@ import (
 // Status is what a Machine tells the gateways that forward their calls to it.
 type Status struct {
 	Holder protocol.Holder
+	Issuer Issuer
 	// Elapsed is its own elapsed time, and Clocks is what each shard's clock read then, or zero if it is not known.
 	Elapsed time.Duration
 	Clocks  []hlc.Timestamp
@@ -22,7 +23,7 @@ type Status struct {
 
 // Status describes the Machine.
 func (m *Machine) Status(now time.Duration) Status {
-	s := Status{Holder: m.holder, Elapsed: now, Clocks: make([]hlc.Timestamp, len(m.links)), Epoch: m.Epoch(), Ready: m.Ready(now), Connected: true}
+	s := Status{Holder: m.holder, Issuer: m.issuer(), Elapsed: now, Clocks: make([]hlc.Timestamp, len(m.links)), Epoch: m.Epoch(), Ready: m.Ready(now), Connected: true}
 	for i, l := range m.links {
 		if l.clock != 0 {
 			s.Clocks[i] = l.clock.Add(now - l.clockAt)
@@ -45,6 +46,7 @@ func (f *Follower) Status() Status {
 // Encode implements codec.Encoder.
 func (s *Status) Encode(w *codec.Writer) {
 	w.Uint64(uint64(s.Holder))
+	w.Uint64(uint64(s.Issuer))
 	w.Int(int64(s.Elapsed))
 	encodeNumbers(w, s.Clocks)
 	w.Uint(uint64(s.Epoch))
@@ -54,7 +56,7 @@ func (s *Status) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (s *Status) Decode(r *codec.Reader) {
-	*s = Status{protocol.Holder(r.Uint64()), time.Duration(r.Int()), decodeNumbers[hlc.Timestamp](r), catalog.Epoch(r.Uint()), r.Bool(), r.Bool()}
+	*s = Status{protocol.Holder(r.Uint64()), Issuer(r.Uint64()), time.Duration(r.Int()), decodeNumbers[hlc.Timestamp](r), catalog.Epoch(r.Uint()), r.Bool(), r.Bool()}
 }
 
 // driftParts allows two nodes' clocks to differ in rate by one part in this many, as leases do.

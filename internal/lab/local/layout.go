@@ -38,6 +38,8 @@ type Options struct {
 	Machines int
 	// Zones is how many zones each role's nodes are dealt round. By default there are none.
 	Zones int
+	// ReadReplica, unless empty, is each gateway's --read-replica.
+	ReadReplica string
 }
 
 // Manifest is the content of cluster.json.
@@ -84,6 +86,9 @@ type Node struct {
 
 // URL returns the address of a path on the node's status port, such as "/metrics".
 func (n *Node) URL(path string) string { return strings.TrimSuffix(n.StatusURL, "/status") + path }
+
+// HTTP returns a client that the node's status port accepts.
+func (n *Node) HTTP() *http.Client { return cmp.Or(n.web, http.DefaultClient) }
 
 // layout holds the base port of each node, by role. It is saved, because a
 // node's address is its identity.
@@ -138,6 +143,9 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 			if slices.Contains(n.Roles, "gateway") {
 				m.Gateways = append(m.Gateways, ports.Loopback(o.Port+i))
 				n.Argv = append(n.Argv, "--api", m.Gateways[i], "--log-replicas", strconv.Itoa(min(3, len(saved["stream"])+len(machines))))
+				if o.ReadReplica != "" {
+					n.Argv = append(n.Argv, "--read-replica", o.ReadReplica)
+				}
 			}
 			m.Nodes = append(m.Nodes, n)
 		}

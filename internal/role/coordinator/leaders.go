@@ -54,10 +54,10 @@ func (s *Server) standings(ctx context.Context) map[transport.Addr]protocol.Stan
 	return said
 }
 
-// handOver begins a move, unless some gateway cannot reach the heir. That gateway would
+// handOver begins a move, unless some read replica cannot reach the heir. That replica would
 // stall, and if none could, the heir would only hand the lead on.
 func (s *Server) handOver(ctx context.Context, move planner.Succession) error {
-	err := s.askEach(ctx, meta.GatewayRole, func(ctx context.Context, gateway transport.Addr) error {
+	err := askAll(ctx, s.node.ReadReplicas().All(), func(ctx context.Context, gateway transport.Addr) error {
 		_, err := protocol.ReachMethod.Call(ctx, s.node.Net, gateway, move.To)
 		return err
 	})
@@ -72,13 +72,21 @@ func (s *Server) handOver(ctx context.Context, move planner.Succession) error {
 
 // askEach calls ask for all the live nodes of a role at once, and returns the first error.
 func (s *Server) askEach(ctx context.Context, role string, ask func(context.Context, transport.Addr) error) error {
+	var nodes []transport.Addr
+	for _, m := range s.node.Meta.Members() {
+		if m.Serves(role) {
+			nodes = append(nodes, m.Addr)
+		}
+	}
+	return askAll(ctx, nodes, ask)
+}
+
+func askAll(ctx context.Context, nodes []transport.Addr, ask func(context.Context, transport.Addr) error) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, m := range s.node.Meta.Members() {
-		if m.Serves(role) {
-			calls.Go(func() error { return ask(ctx, m.Addr) })
-		}
+	for _, node := range nodes {
+		calls.Go(func() error { return ask(ctx, node) })
 	}
 	return calls.Wait()
 }

@@ -38,7 +38,6 @@ const catalogPause, coordinatorPause = 5 * time.Millisecond, 100 * time.Millisec
 // New returns a gateway whose new collections get logReplicas copies of each log. The caller runs the host.
 func New(host *serving.Host, logReplicas int) *Gateway {
 	g := &Gateway{Host: host, logReplicas: logReplicas}
-	protocol.ReachMethod.Serve(g.Net, maxReaches, g.reach)
 	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.serveChallenge)
 	g.State.Subscribe(func(context.Context) { g.versions.note(g.State.Catalog().Version, time.Now()) })
 	return g

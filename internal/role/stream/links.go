@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -27,13 +26,8 @@ func (s *Server) peersToWatch() (peers []transport.Addr) {
 	}
 	var gateways []transport.Addr
 	if len(peers) > 0 {
-		for _, m := range s.Meta.Members() {
-			if m.Serves(meta.GatewayRole) {
-				gateways = append(gateways, m.Addr)
-			}
-		}
+		gateways = s.ReadReplicas().All()
 	}
-	slices.Sort(gateways)
 	gateways = gateways[:min(len(gateways), maxWatchedGateways)]
 	s.gateways.Store(&gateways)
 	peers = append(peers, gateways...)

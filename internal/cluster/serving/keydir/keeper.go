@@ -14,9 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
-	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -93,13 +91,8 @@ func (k *Keeper) Holders() *Holders {
 			return r.Holders
 		}
 	}
-	stale, gateways := k.node.Meta.Changed(), []transport.Addr{k.node.Net.Self()}
-	for _, m := range k.node.Meta.Members() {
-		if m.Serves(meta.GatewayRole) && !slices.Contains(gateways, m.Addr) {
-			gateways = append(gateways, m.Addr)
-		}
-	}
-	r := &roster{assign(gateways), stale}
+	stale := k.node.Meta.Changed()
+	r := &roster{assign(k.node.ReadReplicas().All()), stale}
 	k.roster.Store(r)
 	return r.Holders
 }

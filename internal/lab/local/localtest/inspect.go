@@ -11,9 +11,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/lab/local"
 )
 
-// Get returns the page at a path on the status port of a node that has no TLS.
+// Get returns the page at a path on a node's status port.
 func Get(n *local.Node, path string) ([]byte, error) {
-	response, err := (&http.Client{Timeout: time.Minute}).Get(n.URL(path))
+	response, err := (&http.Client{Transport: n.HTTP().Transport, Timeout: time.Minute}).Get(n.URL(path))
 	if err != nil {
 		return nil, err
 	}

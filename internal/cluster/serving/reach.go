@@ -1,4 +1,4 @@
-package gateway
+package serving
 
 import (
 	"context"
@@ -10,8 +10,8 @@ import (
 // maxReaches allows for rival coordinators, each of which asks one thing at a time.
 const maxReaches = 4
 
-// reach tells the coordinator whether this gateway could follow a lead to a stream node.
-func (g *Gateway) reach(ctx context.Context, node transport.Addr) (none struct{}, err error) {
-	_, err = protocol.StandingsMethod.Call(ctx, g.Net, node, none)
+// reach tells the coordinator whether this node's replicas could follow a lead to a stream node.
+func (h *Host) reach(ctx context.Context, node transport.Addr) (none struct{}, err error) {
+	_, err = protocol.StandingsMethod.Call(ctx, h.Net, node, none)
 	return none, err
 }

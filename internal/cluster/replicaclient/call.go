@@ -1,0 +1,159 @@
+package replicaclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+// A quick call is hedged, by package fanout. A write or a long read is not worth doing twice merely
+// because it is slow. It stays with one replica until the polls show that another is fitter.
+
+const (
+	// replicaWait is how long a call looks for a replica that will take it. It is as long as one waits for a snapshot.
+	replicaWait = 3 * time.Second
+	// retryPause separates the attempts at one call, after the first two.
+	retryPause = 20 * time.Millisecond
+)
+
+var (
+	errNoReplica = failure.Unavailable.Errorf("this gateway can reach no read replica of the collection; check the stream nodes")
+	errOvertaken = failure.Unavailable.Errorf("a read replica has stopped answering, or has lost a shard's leader")
+)
+
+// Ask puts a question that may take long to one replica, and to another if that fails.
+func (c *Collection) Ask(ctx context.Context, lane transport.Lane, kind transport.Kind, question, answer replicarpc.Message) error {
+	_, err := c.ask(ctx, need{enough: ready}, lane, kind, c.marshal(ctx, question), answer)
+	return err
+}
+
+// ask is Ask for some of the replicas. It returns the one that answered, if any did.
+func (c *Collection) ask(ctx context.Context, n need, lane transport.Lane, kind transport.Kind, body []byte, answer replicarpc.Message) (r *replica, err error) {
+	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
+		r = choose(replicas)
+		return c.call(ctx, r, n, lane, kind, body)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r, c.unmarshal(reply, answer)
+}
+
+// askHedged is ask for a quick question. A replica that is waiting for the logs may be silent for as long as timeout.
+func (c *Collection) askHedged(ctx context.Context, n need, timeout time.Duration, kind transport.Kind, body []byte, answer replicarpc.Message) error {
+	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
+		call := fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: func(w *codec.Writer, _ []fanout.Part) { w.Raw(body) }}
+		call.Class.Timeout = timeout
+		replies, err := call.Ask(ctx, asPart(replicas), nil)
+		if err != nil {
+			return nil, err
+		}
+		return replies[0], nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.unmarshal(reply, answer)
+}
+
+// retry makes attempts at a call, each with the replicas that are then the fittest, until one has a reply.
+func (c *Collection) retry(ctx context.Context, n need, attempt func([]*replica) ([]byte, error)) (reply []byte, err error) {
+	err = errNoReplica
+	for attempts, end := 0, c.client.now()+replicaWait; c.client.now() < end; attempts++ {
+		if err := c.errEnded(); err != nil {
+			return nil, err
+		}
+		if replicas, _ := c.fittest(n); len(replicas) > 0 {
+			reply, err = attempt(replicas)
+			if !fanout.Retryable(err) {
+				break
+			}
+		}
+		if c.pause(ctx, attempts) != nil {
+			break
+		}
+	}
+	if errors.Is(err, failure.NotServed) {
+		err = errNoReplica
+	}
+	return reply, err
+}
+
+// pause follows a failed attempt, and has the replicas polled meanwhile.
+func (c *Collection) pause(ctx context.Context, earlierAttempts int) error {
+	c.client.hurry.Raise()
+	if earlierAttempts == 0 {
+		return ctx.Err()
+	}
+	return wait.Sleep(ctx, retryPause)
+}
+
+// asPart describes a call that any of some replicas can answer.
+func asPart(replicas []*replica) []fanout.Part {
+	owners := make([]*fanout.Peer, len(replicas))
+	for i, r := range replicas {
+		owners[i] = r.node.Peer
+	}
+	return []fanout.Part{{Owners: owners}}
+}
+
+// choose returns one of some replicas, passing over any that reads have found to be slow.
+func choose(replicas []*replica) *replica {
+	assignments, _ := fanout.Assign(asPart(replicas), nil, false)
+	return replicas[slices.IndexFunc(replicas, func(r *replica) bool { return r.node.Peer == assignments[0].Peer })]
+}
+
+// call waits for one replica's reply, unless another becomes fitter for the need.
+func (c *Collection) call(ctx context.Context, r *replica, n need, lane transport.Lane, kind transport.Kind, body []byte) ([]byte, error) {
+	type result struct {
+		reply []byte
+		err   error
+	}
+	done, changed := make(chan result, 1), c.nextChange()
+	pending := c.client.net.Go(r.node.Addr, lane, kind, body, func(reply []byte, err error) { done <- result{reply, err} })
+	for {
+		select {
+		case result := <-done:
+			return result.reply, result.err
+		case <-ctx.Done():
+			pending.Cancel()
+			return nil, ctx.Err()
+		case <-changed:
+		}
+		changed = c.nextChange()
+		if others, best := c.fittest(n); best >= ready && !slices.Contains(others, r) && pending.Cancel() {
+			c.client.failovers.Inc()
+			return nil, errOvertaken
+		}
+	}
+}
+
+func (c *Collection) marshal(ctx context.Context, question replicarpc.Message) []byte {
+	call := replicarpc.Call{Collection: c.id, Body: question}
+	if deadline, ok := ctx.Deadline(); ok {
+		call.Timeout = max(time.Until(deadline), 1)
+	}
+	const usualSize = 2 << 10
+	return protocol.MarshalLarge(&call, usualSize)
+}
+
+// unmarshal decodes a reply into answer, and returns the replica's error if it gave one.
+func (c *Collection) unmarshal(body []byte, answer replicarpc.Message) error {
+	reply := replicarpc.Reply{Body: answer}
+	if err := codec.Unmarshal(body, &reply); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epoch = max(c.epoch, reply.Epoch)
+	return reply.Err
+}

@@ -1,0 +1,218 @@
+package replicaclient
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// Collection is one collection's replicas. It takes the place of a shardclient.Follower
+// and of a readreplica.Replica, which document its methods. It is safe for concurrent use.
+type Collection struct {
+	client  *Client
+	id      catalog.ID
+	windows windows
+	deletes deleteRecord
+	keepers atomic.Int32 // see KeepChanges
+
+	mu       sync.Mutex // guards the fields below, and those of the replicas
+	replicas []*replica
+	epoch    catalog.Epoch
+	wasReady bool
+	closed   bool
+	changed  chan struct{} // closed when waiting calls should look again, or nil
+}
+
+// replica is what the gateway last heard of one.
+type replica struct {
+	node   *node
+	remote shardclient.Remote
+	views  []readreplica.ViewID
+}
+
+// fitness orders replicas. A call goes to one of the fittest.
+type fitness int
+
+const (
+	silent    fitness = iota
+	answering         // its node answers polls
+	ready             // it also has its leases, which is all that a read asks
+	connected         // it also hears from every shard's leader, as a write needs
+)
+
+func (r *replica) fitness() fitness {
+	switch {
+	case r.node.silent.Load():
+		return silent
+	case !r.remote.Ready:
+		return answering
+	case !r.remote.Connected:
+		return ready
+	}
+	return connected
+}
+
+// Open starts to poll for a collection's replicas.
+func (c *Client) Open(def *catalog.Collection) *Collection {
+	collection := &Collection{client: c, id: def.ID, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.collections[def.ID] = collection
+	c.hurry.Raise()
+	return collection
+}
+
+// Close ends the polls, and fails the calls that are waiting for a replica.
+func (c *Collection) Close() {
+	c.client.mu.Lock()
+	if c.client.collections[c.id] == c {
+		delete(c.client.collections, c.id)
+	}
+	c.client.mu.Unlock()
+	defer c.wakeCalls()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+}
+
+// hear takes what a node says of its replica, which is nil if it has none.
+func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica) {
+	defer c.wakeCalls()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if said != nil {
+		c.epoch = max(c.epoch, said.Status.Epoch)
+	}
+	onNode := func(r *replica) bool { return r.node == n }
+	if said == nil || len(said.Views) == 0 {
+		c.replicas = slices.DeleteFunc(c.replicas, onNode)
+		return
+	}
+	if !slices.ContainsFunc(c.replicas, onNode) {
+		c.replicas = append(c.replicas, &replica{node: n})
+	}
+	r := c.replicas[slices.IndexFunc(c.replicas, onNode)]
+	r.remote.Hear(asked, c.client.now(), said.Status)
+	r.views = said.Views
+	c.wasReady = c.wasReady || said.Status.Ready
+	c.deletes.trim(said.Views[len(said.Views)-1].Frontier)
+}
+
+func (c *Collection) wakeCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// nextChange returns a channel that is closed at the next news of any replica.
+func (c *Collection) nextChange() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.changed == nil {
+		c.changed = make(chan struct{})
+	}
+	return c.changed
+}
+
+// need says which replicas can take a call.
+type need struct {
+	enough fitness             // any more is no advantage
+	suits  func(*replica) bool // or nil; it is called under Collection.mu
+}
+
+// fittest returns the fittest of the replicas that suit a need.
+func (c *Collection) fittest(n need) (replicas []*replica, best fitness) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	replicas = make([]*replica, 0, len(c.replicas))
+	for _, r := range c.replicas {
+		f := min(r.fitness(), n.enough)
+		if f < best || n.suits != nil && !n.suits(r) {
+			continue
+		}
+		if f > best {
+			replicas, best = replicas[:0], f
+		}
+		replicas = append(replicas, r)
+	}
+	return replicas, best
+}
+
+// Holds reports whether any of the replicas that reads now go to holds a view, and whether all of them do.
+func (c *Collection) Holds(view readreplica.ViewID) (some, all bool) {
+	replicas, _ := c.fittest(need{enough: ready})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holders := 0
+	for _, r := range replicas {
+		if slices.Contains(r.views, view) {
+			holders++
+		}
+	}
+	return holders > 0, holders > 0 && holders == len(replicas)
+}
+
+// Ready reports whether some replica could answer a bounded query without a barrier.
+func (c *Collection) Ready() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.fitness() >= ready })
+}
+
+// Stale reports whether some replica has been ready, and none is now.
+func (c *Collection) Stale() bool {
+	isReady := c.Ready()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wasReady && !isReady
+}
+
+// Epoch returns the highest epoch that any replica has reported.
+func (c *Collection) Epoch() catalog.Epoch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.epoch
+}
+
+// Clock returns the latest time that any shard's clock is known to have read.
+func (c *Collection) Clock() (latest hlc.Timestamp) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.replicas {
+		for _, clock := range r.remote.Clocks {
+			latest = max(latest, clock)
+		}
+	}
+	return latest
+}
+
+// KeepChanges has the replicas' mirrors keep their changes until release is called.
+func (c *Collection) KeepChanges() (release func()) {
+	c.keepers.Add(1)
+	c.client.hurry.Raise()
+	return func() { c.keepers.Add(-1) }
+}
+
+// errEnded returns why the collection takes no more calls, or nil.
+func (c *Collection) errEnded() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.epoch == catalog.DropEpoch:
+		return shardclient.ErrDropped
+	case c.closed:
+		return shardclient.ErrClosed
+	}
+	return nil
+}

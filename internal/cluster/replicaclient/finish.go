@@ -1,0 +1,152 @@
+package replicaclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+const (
+	// snapshotTimeout outlasts a replica's own wait for a snapshot, so that its error is the one reported.
+	snapshotTimeout = replicaWait + 500*time.Millisecond
+	// maxQuickBytes is the largest call that may use the fast lane, where it holds up barriers and searches.
+	maxQuickBytes = 256 << 10
+	// leasedTimeout bounds the round trip of Leased.
+	leasedTimeout = 100 * time.Millisecond
+)
+
+// ErrSnapshotLost ends a read whose snapshot came from a replica that has failed since. The read must start again with
+// a new snapshot. The error is not fanout.Retryable, because no other view would help.
+var ErrSnapshotLost = errors.New("the read replica that gave the snapshot has failed")
+
+// Acquire implements readreplica.Snapshots.
+func (c *Collection) Acquire(ctx context.Context, want shardclient.Freshness) (shardclient.Snapshot, error) {
+	reply, err := c.Finish(ctx, &readreplica.Request{Freshness: want}, nil)
+	return reply.At, err
+}
+
+// Request implements readreplica.Snapshots.
+func (c *Collection) Request(want shardclient.Freshness) shardclient.Pending {
+	pending, done := shardclient.NewPending()
+	c.RequestThen(want, done)
+	return pending
+}
+
+// RequestThen implements readreplica.Snapshots.
+func (c *Collection) RequestThen(want shardclient.Freshness, done func(shardclient.Snapshot, error)) {
+	go func() { done(c.Acquire(context.Background(), want)) }()
+}
+
+// Check implements readreplica.Snapshots.
+func (c *Collection) Check(s shardclient.Snapshot) error { return s.Check(c.client.ticketClock()) }
+
+// Leased asks a replica whether it holds every lease. If so, Epoch covers every change that was acknowledged before the call.
+func (c *Collection) Leased() bool {
+	if !c.Ready() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leasedTimeout)
+	defer cancel()
+	_, err := c.Acquire(ctx, shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound})
+	return err == nil
+}
+
+// Local implements readreplica.Finisher.
+func (*Collection) Local() *readreplica.Replica { return nil }
+
+// TryFinish implements readreplica.Finisher.
+func (*Collection) TryFinish(*readreplica.Request, []readreplica.Outcome) (readreplica.Reply, bool) {
+	return readreplica.Reply{}, false
+}
+
+// Finish implements readreplica.Finisher.
+func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, buf []readreplica.Outcome) (readreplica.Reply, error) {
+	for i := range request.Reads {
+		if !replicarpc.CanFinish(&request.Reads[i]) {
+			return failEach(request, buf, readreplica.ErrNeedsMirrors), nil
+		}
+	}
+	at, asked := request.At, c.client.ticketClock()
+	finished := replicarpc.Finished{Outcomes: buf[len(buf):]}
+	err := c.sendFinish(ctx, request, &finished)
+	switch {
+	case err != nil && at.Taken():
+		return failEach(request, buf, err), nil
+	case err != nil && errors.Is(err, ctx.Err()):
+		return readreplica.Reply{}, failure.Unavailable.Errorf("waiting for a read replica: %w", err)
+	case err != nil:
+		return readreplica.Reply{}, err
+	case !at.Taken():
+		at = finished.Ticket.Snapshot(asked)
+	}
+	for i := range finished.Outcomes {
+		replicarpc.RestoreRows(finished.Outcomes[i].Hits, request.Reads[i].Sealed)
+	}
+	return readreplica.Reply{At: at, Time: finished.Time, Epoch: c.Epoch(), Outcomes: finished.Outcomes}, nil
+}
+
+// sendFinish sends a request to the replica that gave its snapshot, or to any if it has none.
+func (c *Collection) sendFinish(ctx context.Context, request *readreplica.Request, finished *replicarpc.Finished) error {
+	body := c.marshal(ctx, &replicarpc.Finish{Ticket: request.At.Ticket(), Freshness: request.Freshness, View: request.View, Reads: request.Reads})
+	lane := transport.Fast
+	if len(body) > maxQuickBytes || slices.ContainsFunc(request.Reads, mayBeLong) {
+		lane = transport.Bulk
+	}
+	if request.At.Taken() {
+		return c.redeem(ctx, request.At.Issuer, lane, body, finished)
+	}
+	n := need{enough: ready}
+	if some, _ := c.Holds(request.View); some {
+		n.suits = func(r *replica) bool { return slices.Contains(r.views, request.View) }
+	}
+	if lane == transport.Fast {
+		return c.askHedged(ctx, n, snapshotTimeout, protocol.KindFinish, body, finished)
+	}
+	_, err := c.ask(ctx, n, lane, protocol.KindFinish, body, finished)
+	return err
+}
+
+// mayBeLong reports whether a read may take long, or return many whole rows.
+func mayBeLong(q readreplica.Read) bool {
+	const fewRows = 128
+	return q.Slow || q.Request.Limit > fewRows && q.Request.Projection != read.Projection{}
+}
+
+// redeem sends a Finish to the replica that issued its ticket.
+func (c *Collection) redeem(ctx context.Context, issuer shardclient.Issuer, lane transport.Lane, body []byte, finished *replicarpc.Finished) error {
+	issuers, _ := c.fittest(need{suits: func(r *replica) bool { return r.remote.Issuer == issuer }})
+	if len(issuers) == 0 {
+		c.client.hurry.Raise()
+		return ErrSnapshotLost
+	}
+	reply, err := c.call(ctx, issuers[0], need{enough: ready}, lane, protocol.KindFinish, body)
+	if fanout.Retryable(err) {
+		return ErrSnapshotLost
+	}
+	if err == nil {
+		err = c.unmarshal(reply, finished)
+	}
+	if errors.Is(err, shardclient.ErrTicket) {
+		return ErrSnapshotLost
+	}
+	return err
+}
+
+// failEach returns a reply in which every read has failed.
+func failEach(request *readreplica.Request, buf []readreplica.Outcome, err error) readreplica.Reply {
+	outcomes := buf[len(buf):]
+	for range request.Reads {
+		outcomes = append(outcomes, readreplica.Outcome{Err: err})
+	}
+	return readreplica.Reply{At: request.At, Outcomes: outcomes}
+}

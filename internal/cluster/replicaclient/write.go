@@ -1,0 +1,151 @@
+package replicaclient
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+)
+
+// window bounds the bytes of one class of writes that await a replica's answer, so that
+// no class can fill a lane, or hold up another class. It is a fraction of what its lane can queue.
+type window struct {
+	*semaphore.Weighted
+	bytes int64
+	lane  transport.Lane
+	kind  transport.Kind
+}
+
+type windows struct{ smallDeletes, largeDeletes, smallInserts, inserts, largeInserts window }
+
+// smallInsertBytes is the largest insert that shares the lane of searches and deletes.
+const smallInsertBytes = 64 << 10
+
+func newWindows() windows {
+	of := func(bytes int64, lane transport.Lane, kind transport.Kind) window {
+		return window{semaphore.NewWeighted(bytes), bytes, lane, kind}
+	}
+	return windows{
+		smallDeletes: of(8<<20, transport.Fast, protocol.KindForwardDelete),
+		largeDeletes: of(16<<20, transport.Log, protocol.KindForwardDelete),
+		smallInserts: of(8<<20, transport.Fast, protocol.KindForwardInsert),
+		inserts:      of(32<<20, transport.Late, protocol.KindForwardInsert),
+		largeInserts: of(32<<20, transport.Late, protocol.KindForwardInsert),
+	}
+}
+
+func (w *windows) of(bytes, rows int) *window {
+	switch {
+	case rows == 0 && bytes <= maxQuickBytes:
+		return &w.smallDeletes
+	case rows == 0:
+		return &w.largeDeletes
+	case bytes <= smallInsertBytes:
+		return &w.smallInserts
+	case bytes < protocol.LargeMessage:
+		return &w.inserts
+	}
+	return &w.largeInserts
+}
+
+// enter waits for room until a timeout. A write that is larger than the window has it to itself.
+func (w *window) enter(ctx context.Context, bytes int, timeout time.Duration) (taken int64, err error) {
+	taken = min(int64(bytes), w.bytes)
+	if w.TryAcquire(taken) {
+		return taken, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if w.Acquire(ctx, taken) != nil {
+		return 0, failure.Overloaded.Errorf("this gateway has more writes under way than it may; retry later")
+	}
+	return taken, nil
+}
+
+// CheckBans does nothing, because the replica checks each write that it is sent.
+func (*Collection) CheckBans(context.Context, []schema.Write, shardclient.Retry) error { return nil }
+
+// Write forwards a write. shardclient.Forwarding decides what to send, and what the client may be told.
+func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
+	now := c.client.now()
+	w.SetAges(c.client.origin, now)
+	f := shardclient.Forward(now, w, c.client.nextName())
+	bytes, rows := w.Size()
+	window := c.windows.of(bytes, rows)
+	taken, err := window.enter(ctx, bytes, replicaWait)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer window.Release(taken)
+	ctx, cancel := context.WithTimeout(ctx, f.Deadline()-c.client.now())
+	defer cancel()
+
+	outcome := shardclient.Outcome{Err: errNoReplica}
+	for attempts := 0; c.client.now() < f.LastCopy(); attempts++ {
+		if err := c.errEnded(); err != nil {
+			outcome = shardclient.Outcome{Err: err}
+			break
+		}
+		if replicas, _ := c.fittest(need{enough: connected}); len(replicas) > 0 {
+			var resend bool
+			outcome, resend = c.sendCopy(ctx, f, choose(replicas), window, bytes)
+			c.deletes.add(&w, &outcome)
+			if !resend {
+				break
+			}
+		}
+		if c.pause(ctx, attempts) != nil {
+			break
+		}
+	}
+	if outcome.Err != nil {
+		err = f.GiveUp(outcome.Err)
+	}
+	return outcome.Time(err), outcome.Skipped, err
+}
+
+// sendCopy sends a write to one replica, and reports whether to try again.
+func (c *Collection) sendCopy(ctx context.Context, f *shardclient.Forwarding, r *replica, window *window, bytes int) (outcome shardclient.Outcome, resend bool) {
+	c.mu.Lock()
+	call := replicarpc.Call{Collection: c.id, Body: f.Copy(&r.remote)}
+	c.mu.Unlock()
+	asked := c.client.now()
+	const overhead = 256
+	reply, err := c.call(ctx, r, need{enough: connected}, window.lane, window.kind, protocol.MarshalLarge(&call, bytes+overhead))
+	if err == nil {
+		err = c.unmarshal(reply, &outcome)
+	}
+	switch {
+	case failure.CodeOf(err) == failure.NotServed: // The node has no replica, so it has done nothing.
+		f.Failed(err)
+		return shardclient.Outcome{Err: errNoReplica}, true
+	case failure.CodeOf(err) == failure.Overloaded || errors.Is(err, shardclient.ErrDropped):
+		return shardclient.Outcome{Err: err}, f.Failed(err)
+	case err != nil: // The copy remains in doubt.
+		return shardclient.Outcome{Err: failure.Unavailable.Errorf("forwarding the write to %s: %v", r.node.Addr, err)}, fanout.Retryable(err)
+	}
+	if outcome.Status.Holder != 0 {
+		// This reading of the replica's clock puts the client's next call after this write.
+		c.mu.Lock()
+		r.remote.Hear(asked, c.client.now(), outcome.Status)
+		c.mu.Unlock()
+	}
+	return outcome, outcome.Err != nil && f.Failed(outcome.Err)
+}
+
+func (c *Client) nextName() (name [16]byte) {
+	binary.LittleEndian.PutUint64(name[:], c.name)
+	binary.LittleEndian.PutUint64(name[8:], c.writes.Add(1))
+	return name
+}

@@ -1,0 +1,86 @@
+package serving
+
+import (
+	"context"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+// A gateway without a replica routes approximate searches and asks the query nodes itself, so that
+// this work is spread over all the gateways. It forwards every other read whole.
+
+const (
+	// spreadTime is how long such a gateway waits for every replica to hold a new view, before it uses those that do.
+	spreadTime = time.Second
+	// remoteViewGrace is how long a replica keeps a view that has been replaced, for gateways that have yet to hear of that.
+	remoteViewGrace = 2 * time.Second
+)
+
+// onlySearches reports whether every request of a query begins with an ask that needs neither mirrors nor the directory of keys.
+func (q *Query) onlySearches() bool {
+	for i := range q.Requests {
+		r := &q.Requests[i]
+		if _, byKey, _ := r.Filter.Keys(); byKey || !r.Approximate() {
+			return false
+		}
+	}
+	return q.Page == nil
+}
+
+// forward has a replica's node answer a query.
+func (c *Collection) forward(ctx context.Context, q Query) (Answer, error) {
+	c.host.metrics.forwardedReads.Inc()
+	m := replicarpc.Read{Freshness: q.Freshness, Recall: q.Recall, Requests: q.Requests}
+	if q.Page != nil {
+		m.Paged, m.Snapshot = true, q.Page.Snapshot
+	}
+	answer, err := c.remote.Read(ctx, m, q.Reserve)
+	if err != nil {
+		return Answer{}, c.host.Explain(c.Def().ID, err)
+	}
+	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: c.remote.Epoch()}, nil
+}
+
+// usableViews returns the views that a read should try, in order. It is empty if no remote replica holds any.
+func (c *Collection) usableViews() []*heldView {
+	held := c.views()
+	if c.remote == nil {
+		return held
+	}
+	var partly []*heldView
+	for i, v := range held {
+		some, all := c.remote.Holds(v.ID())
+		if all || some && partly == nil && wait.Elapsed()-v.adopted > int64(spreadTime) {
+			return held[i:]
+		}
+		if some && partly == nil {
+			partly = held[i:]
+		}
+	}
+	return partly
+}
+
+// oldestShared returns the oldest of the views, newest first, that must be kept because a gateway and its replicas adopt them at different times.
+func (c *Collection) oldestShared(held []*heldView) view.Number {
+	if usable := c.usableViews(); c.remote != nil && len(usable) > 0 {
+		return usable[0].Oldest
+	}
+	i := 0
+	if c.host.modes.hosting(wait.Elapsed()) {
+		for i+1 < len(held) && held[i+1].replacedFor() < remoteViewGrace {
+			i++
+		}
+	}
+	return held[i].Number
+}
+
+// checkRemoteView is limitBacklog for a gateway without mirrors. Once the replicas have let go of its newest view it
+// can only forward its searches, so clients are better off at another gateway.
+func (c *Collection) checkRemoteView() {
+	if held := c.views(); len(held) > 0 && held[0].outdated.Load() && len(c.usableViews()) == 0 && c.remote.Ready() {
+		held[0].givenUp.Store(true)
+	}
+}

@@ -1,0 +1,247 @@
+package serving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
+	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// These are the calls that gateways on other nodes make to this node's replicas. The
+// gateway has already admitted the client, and checked that a restore does not hold it back.
+
+const (
+	// maxReplicaCalls bounds the calls of one kind that are handled at once. Most only wait for the logs.
+	maxReplicaCalls = 1 << 15
+	// maxForwardedBytes bounds the results of the whole reads that are under way.
+	maxForwardedBytes = 2 * read.MaxBytes
+	// maxAnnouncedViews is more than a gateway would fall back through.
+	maxAnnouncedViews = 8
+	// keepLease is how long one poll has the mirrors keep their changes.
+	keepLease = 5 * time.Second
+)
+
+var errNoReplica = failure.NotServed.Errorf("this node has no read replica of the collection")
+
+func (h *Host) serveReplicas() {
+	replicarpc.PollMethod.Serve(h.Net, maxReplicaCalls, h.servePoll)
+	serveReplica(h, protocol.KindFinish, (*Collection).serveFinish)
+	serveReplica(h, protocol.KindForwardRead, (*Collection).serveRead)
+	serveReplica(h, protocol.KindForwardInsert, (*Collection).serveWrite)
+	serveReplica(h, protocol.KindForwardDelete, (*Collection).serveWrite)
+	serveReplica(h, protocol.KindTakeAutoIDs, func(c *Collection, ctx context.Context, m *replicarpc.TakeAutoIDs) (replicarpc.Message, error) {
+		first, free, err := c.takeAutoIDs(ctx, m.Shard, m.Count)
+		return &replicarpc.AutoIDs{First: first, Free: free}, err
+	})
+	serveReplica(h, protocol.KindRecentChanges, func(c *Collection, ctx context.Context, m *replicarpc.AskChanges) (replicarpc.Message, error) {
+		changes, err := c.recentChanges(ctx, *m)
+		return &changes, err
+	})
+	serveReplica(h, protocol.KindUnsealedRows, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
+		written, deleted, err := c.UnsealedRows(ctx)
+		return &replicarpc.UnsealedRows{Written: written, Deleted: deleted}, err
+	})
+	serveReplica(h, protocol.KindUnsealedBans, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
+		records, err := c.UnsealedBans(ctx)
+		return &replicarpc.UnsealedBans{Records: records}, err
+	})
+}
+
+// serveReplica handles one kind of replicarpc.Call. The handler's context ends if the gateway cancels the call.
+func serveReplica[Body any, P interface {
+	*Body
+	replicarpc.Message
+}](h *Host, kind transport.Kind, handler func(*Collection, context.Context, P) (replicarpc.Message, error)) {
+	answer := func(ctx context.Context, request []byte) (_ []byte, err error) {
+		defer h.Panics.Recover("", "a gateway's call", &err)
+		body := P(new(Body))
+		call := replicarpc.Call{Body: body}
+		if err := codec.UnmarshalInPlace(request, &call); err != nil {
+			return nil, failure.Invalid.Errorf("message of kind %d: %w", kind, err)
+		}
+		reply, err := h.answerCall(ctx, &call, func(ctx context.Context, c *Collection) (replicarpc.Message, error) { return handler(c, ctx, body) })
+		if err != nil {
+			return nil, err
+		}
+		const usualSize = 512
+		return protocol.MarshalLarge(&reply, usualSize), nil
+	}
+	var calls atomic.Int32
+	h.Net.Handle(kind, func(r transport.Request) {
+		if calls.Add(1) > maxReplicaCalls {
+			calls.Add(-1)
+			r.Fail(failure.Overloaded.Errorf("the read replica on %s has too many calls under way; retry later", h.Name))
+			return
+		}
+		ctx, stop := r.Context()
+		go func() {
+			defer calls.Add(-1)
+			defer stop()
+			if reply, err := answer(ctx, r.Body); err != nil {
+				r.Fail(err)
+			} else {
+				r.Reply(reply)
+			}
+		}()
+	})
+}
+
+// answerCall fails only if another replica might do better.
+func (h *Host) answerCall(ctx context.Context, call *replicarpc.Call, handler func(context.Context, *Collection) (replicarpc.Message, error)) (reply replicarpc.Reply, err error) {
+	dropped := replicarpc.Reply{Epoch: catalog.DropEpoch, Err: shardclient.ErrDropped}
+	c := h.localReplica(call.Collection)
+	if c == nil && h.State.Catalog().Closed(call.Collection) {
+		return dropped, nil
+	}
+	if c == nil {
+		return reply, errNoReplica
+	}
+	if call.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, call.Timeout)
+		defer cancel()
+	}
+	defer c.RecoverPanic("a gateway's call", &reply.Err)
+	reply.Body, reply.Err = handler(ctx, c)
+	reply.Epoch = c.logs.Epoch()
+	switch {
+	case errors.Is(reply.Err, ErrDropped):
+		return dropped, nil
+	case errors.Is(reply.Err, shardclient.ErrClosed):
+		return reply, errNoReplica
+	}
+	return reply, nil
+}
+
+// localReplica returns a collection if its replica is in this process and can be used, and otherwise nil.
+func (h *Host) localReplica(id catalog.ID) *Collection {
+	c := h.Opened(id)
+	if c == nil || c.remote != nil || len(c.views()) == 0 || c.crashed.Load() != nil {
+		return nil
+	}
+	return c
+}
+
+func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replicarpc.Polled, _ error) {
+	now, current := wait.Elapsed(), h.State.Catalog()
+	h.modes.noteWanted(now)
+	if !h.HasReplica() {
+		h.wake.Raise()
+	}
+	for _, id := range poll.Collections {
+		replica := replicarpc.Replica{Collection: id}
+		switch c := h.localReplica(id); {
+		case c != nil:
+			replica.Status = c.logs.Status()
+			replica.Status.Ready = replica.Status.Ready && !c.stuck()
+			held := c.views()
+			for _, v := range held[:min(len(held), maxAnnouncedViews)] {
+				replica.Views = append(replica.Views, v.ID())
+			}
+		case current.Closed(id):
+			replica.Status.Epoch = catalog.DropEpoch
+		default:
+			h.State.Poll()
+			continue
+		}
+		polled.Replicas = append(polled.Replicas, replica)
+	}
+	for _, id := range poll.Keep {
+		if c := h.localReplica(id); c != nil {
+			c.kept.extend(c.views(), now+int64(keepLease))
+		}
+	}
+	return polled, nil
+}
+
+func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ replicarpc.Message, err error) {
+	request := readreplica.Request{Freshness: m.Freshness, View: m.View, Reads: m.Reads}
+	if m.Ticket.Issuer != 0 {
+		request.At, err = c.logs.Redeem(m.Ticket)
+		if err != nil {
+			return nil, err
+		}
+	}
+	reply, err := c.replica.Finish(ctx, &request, nil)
+	return &replicarpc.Finished{Ticket: reply.At.Ticket(), Time: reply.Time, Outcomes: reply.Outcomes}, cmp.Or(err, c.errCrashed())
+}
+
+func (c *Collection) serveRead(ctx context.Context, m *replicarpc.Read) (replicarpc.Message, error) {
+	share := memoryShare{total: &c.host.forwardedBytes}
+	defer share.set(0)
+	q := Query{Freshness: m.Freshness, Recall: m.Recall, Requests: m.Requests, Reserve: share.reserve}
+	if m.Paged {
+		q.Page = &Page{Snapshot: m.Snapshot}
+	}
+	answer, err := c.read(ctx, q)
+	reply := &replicarpc.Answer{Snapshot: answer.Snapshot, Token: answer.Token}
+	for i := range answer.Results {
+		reply.Size += answer.Results[i].Size()
+	}
+	if reply.Size <= m.Room {
+		reply.Results = answer.Results
+	}
+	return reply, err
+}
+
+// serveWrite never fails by itself, since only the outcome can say what has been applied.
+func (c *Collection) serveWrite(ctx context.Context, m *shardclient.Forwarded) (replicarpc.Message, error) {
+	return new(c.logs.WriteForwarded(ctx, m)), nil
+}
+
+// memoryShare is one forwarded read's part of a total.
+type memoryShare struct {
+	total *atomic.Int64
+	own   atomic.Int64
+}
+
+func (s *memoryShare) set(bytes int64) (total int64) { return s.total.Add(bytes - s.own.Swap(bytes)) }
+
+// reserve is a Query.Reserve. It lets small reads pass, so that a few large ones cannot stop them.
+func (s *memoryShare) reserve(bytes int64) error {
+	if s.set(bytes) > maxForwardedBytes && bytes > fanout.Interactive.MaxReply {
+		return failure.Overloaded.Errorf("a read replica has too many large results under way; retry later")
+	}
+	return nil
+}
+
+// keptView is KeepChanges on behalf of other nodes. The zero value keeps nothing.
+type keptView struct {
+	mu    sync.Mutex
+	view  *heldView
+	until int64
+}
+
+// extend begins with the oldest of some views, because the gateway asked a moment ago.
+func (k *keptView) extend(held []*heldView, until int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.view == nil {
+		k.view = held[len(held)-1]
+		k.view.Readers.Add(1)
+	}
+	k.until = until
+}
+
+func (k *keptView) expire(now int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.view != nil && now > k.until {
+		k.view.Readers.Add(-1)
+		k.view = nil
+	}
+}
