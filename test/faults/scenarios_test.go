@@ -44,7 +44,7 @@ func scenarios() []scenario {
 		{name: "broken-links", play: inTurn(linkFaults()...)},
 		{name: "fail-at-each-step", play: inTurn(failuresAt()...)},
 	}
-	list = slices.Concat(s3Scenarios(), list, workloadScenarios(), placementScenarios(), zoneScenarios(), slowScenarios(), busyScenarios(), banScenarios(), editScenarios())
+	list = slices.Concat(s3Scenarios(), list, workloadScenarios(), placementScenarios(), zoneScenarios(), slowScenarios(), busyScenarios(), banScenarios(), editScenarios(), statelessScenarios())
 	for i := range 6 {
 		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10, stops...)})
 	}

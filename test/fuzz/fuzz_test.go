@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
@@ -76,7 +77,11 @@ func TestFuzz(t *testing.T) {
 		next = rand.Uint64N(1e9)
 	}
 	for left := *duration; left > 0 && !t.Failed(); left, next = left-roundLength, next+1 {
-		t.Run(fmt.Sprint("seed=", next), func(t *testing.T) { runRound(t, actions, next, min(left, roundLength)) })
+		t.Run(fmt.Sprint("seed=", next), func(t *testing.T) { runRound(t, actions, next, min(left, roundLength), "") })
+	}
+	// Gateways that follow no log get a quarter as long again.
+	for left := *duration / 4; left > 0 && !t.Failed(); left, next = left-roundLength, next+1 {
+		t.Run(fmt.Sprint("stateless,seed=", next), func(t *testing.T) { runRound(t, actions, next, min(left, roundLength), meta.RemoteReplica) })
 	}
 }
 
@@ -94,7 +99,7 @@ type round struct {
 	counts map[string]int
 }
 
-func runRound(t *testing.T, actions []action, seed uint64, length time.Duration) {
+func runRound(t *testing.T, actions []action, seed uint64, length time.Duration, readReplica string) {
 	dir, err := os.MkdirTemp(*keep, fmt.Sprintf("tidewater-fuzz-%d-", seed))
 	if err != nil {
 		t.Fatal(err)
@@ -108,7 +113,7 @@ func runRound(t *testing.T, actions []action, seed uint64, length time.Duration)
 	t.Logf("seed %d, for %v, with TIDEWATER_SEAL=%s, in %s", seed, length, policy, dir)
 
 	r := &round{actions: actions, counts: map[string]int{}}
-	r.cluster = localtest.Start(t, local.Options{Dir: dir, Binary: *binary, Meta: 1, Env: []string{"TIDEWATER_SEAL=" + policy}})
+	r.cluster = localtest.Start(t, local.Options{Dir: dir, Binary: *binary, Meta: 1, ReadReplica: readReplica, Env: []string{"TIDEWATER_SEAL=" + policy}})
 	for _, address := range r.cluster.Gateways {
 		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), firstattempt.DialOption(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))

@@ -29,7 +29,7 @@ const (
 func (b bug) String() string { return fmt.Sprintf("%d %s, by %s", b.promise, b.name, b.checker) }
 
 func (b bug) simulated() bool {
-	return b.checker == simulator || b.checker == stories || b.checker == drops || b.checker == bans || b.checker == edits
+	return b.checker == simulator || b.checker == stories || b.checker == drops || b.checker == bans || b.checker == stateless || b.checker == edits
 }
 
 func TestEveryPromiseHasABugOnRealProcesses(t *testing.T) {
@@ -123,7 +123,7 @@ func (b bug) simulate(t *testing.T) (failures []string) {
 	goTool(t, "test", "-c", "-vet=off", "-overlay", b.overlay(t), "-o", program, "./internal/lab/sim")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops", bans: "TestBans", edits: "TestEdits"}[b.checker]
+	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops", bans: "TestBans", stateless: "TestStatelessGateways", edits: "TestEdits"}[b.checker]
 	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", test, "-test.cpu", "3", "-seeds", seeds)
 	out, err := run.StdoutPipe()
 	must(t, err)

@@ -22,11 +22,15 @@ type laggingShard struct {
 // startLagging seals rows 0 to 2, and stops a follower. It then deletes row 0, inserts row 3, and seals
 // those too if seal is set. Lastly it stops sealing, deletes row 1 and inserts row 4.
 func startLagging(t *testing.T, seal bool, otherCollections ...string) laggingShard {
+	return startLaggingWith(t, "", seal, otherCollections...)
+}
+
+func startLaggingWith(t *testing.T, readReplica string, seal bool, otherCollections ...string) laggingShard {
 	if testing.Short() {
 		t.Skip("waits for nodes to be listed as dead")
 	}
 	t.Parallel()
-	s := laggingShard{site: start(t, local.Options{Stream: 4, Query: 1, Index: 1})}
+	s := laggingShard{site: start(t, local.Options{Stream: 4, Query: 1, Index: 1, ReadReplica: readReplica})}
 	var err error
 	s.c, err = client.Create[int64](t.Context(), s.client, client.Spec{Name: "listings", Dim: 4, Shards: 1})
 	s.check(err)

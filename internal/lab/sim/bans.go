@@ -41,9 +41,9 @@ func (l *load) callBans() {
 	for _, part := range x.Parts {
 		x.Bans = append(x.Bans, order.Records(part.Deletes))
 	}
-	pick(l.world, l.gateways...).write(x, func(error) {})
+	pick(l.world, l.doors...).write(x, func(error) {})
 	l.after(l.upTo(2*l.shape.latency), func() { // This write often reaches the leader while the ban is uncommitted.
-		pick(l.world, l.gateways...).write(l.model.newWrite(nil, keys), func(error) {})
+		pick(l.world, l.doors...).write(l.model.newWrite(nil, keys), func(error) {})
 	})
 	lifted := slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool { return key.Int%8 == 0 })
 	l.after(l.upTo(pick(l.world, 100*time.Millisecond, 3*time.Second)), func() { l.lift(x, lifted) })
@@ -65,7 +65,7 @@ func (l *load) lift(made *write, keys []schema.Key) {
 		}
 		x.Bans, part.Deletes = append(x.Bans, lifts), part.Deletes[:marker]
 	}
-	pick(l.world, l.gateways...).write(x, func(err error) {
+	pick(l.world, l.doors...).write(x, func(err error) {
 		if err != nil {
 			l.after(time.Second, func() { l.lift(made, keys) })
 		}

@@ -26,7 +26,7 @@ func (l *load) callConditionally() {
 		return
 	}
 	l.after(time.Duration(l.rand.ExpFloat64()*float64(2*l.shape.callEvery)), l.callConditionally)
-	g := pick(l.world, l.gateways...)
+	g := pick(l.world, l.doors...)
 	g.query(pick(l.world, strong, bounded), func(a answer, err error) {
 		if err == nil {
 			l.after(l.upTo(pick(l.world, time.Millisecond, 50*time.Millisecond, 3*time.Second)), func() { l.writeIfUnchanged(g, a.snapshot) })
@@ -34,7 +34,7 @@ func (l *load) callConditionally() {
 	})
 }
 
-func (l *load) writeIfUnchanged(g *gatewayNode, since hlc.Timestamp) {
+func (l *load) writeIfUnchanged(g door, since hlc.Timestamp) {
 	if l.stopped {
 		return
 	}
@@ -53,7 +53,7 @@ func (l *load) writeIfUnchanged(g *gatewayNode, since hlc.Timestamp) {
 		x.Retry.Expiry = hlc.At(epoch.Add(l.now + time.Minute))
 		l.after(l.upTo(pick(l.world, 10*time.Millisecond, 6*time.Second)), func() {
 			if !x.refused && !l.stopped {
-				pick(l.world, l.gateways...).write(x, func(error) {})
+				pick(l.world, l.doors...).write(x, func(error) {})
 			}
 		})
 	}

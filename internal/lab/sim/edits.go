@@ -42,7 +42,7 @@ func (l *load) callEdits() {
 		return
 	}
 	l.after(time.Duration(l.rand.ExpFloat64()*float64(2*l.shape.callEvery)), l.callEdits)
-	g := pick(l.world, l.gateways...)
+	g := pick(l.world, l.doors...)
 	g.query(pick(l.world, strong, bounded), func(a answer, err error) {
 		if err == nil {
 			l.after(l.upTo(pick(l.world, time.Millisecond, 200*time.Millisecond, 3*time.Second)), func() { l.edit(g, a) })
@@ -50,7 +50,7 @@ func (l *load) callEdits() {
 	})
 }
 
-func (l *load) edit(g *gatewayNode, read answer) {
+func (l *load) edit(g door, read answer) {
 	if l.stopped {
 		return
 	}
@@ -73,7 +73,7 @@ func (l *load) edit(g *gatewayNode, read answer) {
 		x.Retry.Expiry = hlc.At(epoch.Add(l.now + time.Minute))
 		l.after(l.upTo(pick(l.world, 10*time.Millisecond, 6*time.Second)), func() {
 			if !x.refused && !l.stopped {
-				pick(l.world, l.gateways...).write(x, func(error) {})
+				pick(l.world, l.doors...).write(x, func(error) {})
 			}
 		})
 	}

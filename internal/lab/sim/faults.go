@@ -36,6 +36,9 @@ var stutters = []fault{{"pause", pause}, {"isolate", isolate}, {"cut some links 
 
 // victim chooses a node, most often a shard's leader or a gateway.
 func (w *world) victim() *process {
+	if len(w.stateless) > 0 && w.chance(0.2) {
+		return pick(w, w.stateless...).process
+	}
 	leader := w.leader(w.rand.IntN(w.shape.shards))
 	switch n := w.rand.IntN(10); {
 	case n < 3 && leader != nil:

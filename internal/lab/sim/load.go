@@ -39,7 +39,7 @@ func (l *load) call() {
 		return
 	}
 	l.after(time.Duration(l.rand.ExpFloat64()*float64(l.shape.callEvery)), l.call)
-	g, token := pick(l.world, l.gateways...), &l.sessions[l.rand.IntN(len(l.sessions))]
+	g, token := pick(l.world, l.doors...), &l.sessions[l.rand.IntN(len(l.sessions))]
 	switch l.rand.IntN(12) {
 	case 0, 1, 2:
 		l.write("insert", g, l.model.newWrite(nil, l.someKeys()), token)
@@ -67,7 +67,7 @@ func (w *world) someKeys() []schema.Key {
 
 // write sends x as one of three kinds of client would: one that says nothing, a
 // stock one, or one that names its writes and impatiently tries other gateways.
-func (l *load) write(kind string, g *gatewayNode, x *write, token *hlc.Timestamp) {
+func (l *load) write(kind string, g door, x *write, token *hlc.Timestamp) {
 	now := hlc.At(epoch.Add(l.now))
 	x.Confirm = kind == "delete" && l.chance(0.1)
 	switch l.rand.IntN(3) {
@@ -78,7 +78,7 @@ func (l *load) write(kind string, g *gatewayNode, x *write, token *hlc.Timestamp
 		x.Retry.Expiry = now.Add(pick(l.world, 4*time.Second, time.Minute))
 		l.after(l.upTo(pick(l.world, 10*time.Millisecond, 6*time.Second)), func() {
 			if !x.refused && !l.stopped {
-				pick(l.world, l.gateways...).write(x, func(error) {})
+				pick(l.world, l.doors...).write(x, func(error) {})
 			}
 		})
 	}
@@ -104,7 +104,7 @@ func (l *load) superseded(x *write) bool {
 	})
 }
 
-func (l *load) query(kind string, g *gatewayNode, want shardclient.Freshness, token *hlc.Timestamp) {
+func (l *load) query(kind string, g door, want shardclient.Freshness, token *hlc.Timestamp) {
 	timed := l.time(kind, g)
 	g.query(want, func(a answer, err error) {
 		if errors.Is(err, failure.Invalid) {
@@ -118,15 +118,15 @@ func (l *load) query(kind string, g *gatewayNode, want shardclient.Freshness, to
 }
 
 // time returns a function that holds a call, when it ends, to promise 9.
-func (l *load) time(kind string, g *gatewayNode) func(error) {
+func (l *load) time(kind string, g door) func(error) {
 	sent := l.now
 	return func(err error) {
-		if !l.shape.gentle || kind == "" || sent < g.troubled+time.Second {
+		if !l.shape.gentle || kind == "" || sent < g.node().troubled+time.Second {
 			return
 		}
 		took := l.now - sent
 		if l.slowest[kind] = max(l.slowest[kind], took); err != nil || took > limits[kind] {
-			l.fail("promise 9: a call (%s) through %s took %v with one fault: error %v", kind, g.addr, took, err)
+			l.fail("promise 9: a call (%s) through %s took %v with one fault: error %v", kind, g.node().addr, took, err)
 		}
 	}
 }

@@ -52,22 +52,27 @@ func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error
 		g.counts["views too old for a feed"]++
 		return answer{}, err
 	}
-	if listed.Duplicates > 0 {
-		g.fail("promise 4: the merge at %v found %d keys twice", reply.Time, listed.Duplicates)
-	}
 	for _, counted := range reply.Outcomes[1:] {
 		if int(counted.Count) != len(listed.Hits) {
 			g.fail("promise 7: at %v a count gives %d rows, and a query %d", reply.Time, counted.Count, len(listed.Hits))
 		}
 	}
-	a := answer{make(rows, len(listed.Hits)), reply.Time, listed.Token}
+	return g.answerOf(v, reply.Time, listed), g.machine.Check(g.elapsed(), at)
+}
+
+// answerOf returns the rows that a query for all of them has listed.
+func (w *world) answerOf(v *view.View, at hlc.Timestamp, listed readreplica.Outcome) answer {
+	if listed.Duplicates > 0 {
+		w.fail("promise 4: the merge at %v found %d keys twice", at, listed.Duplicates)
+	}
+	a := answer{make(rows, len(listed.Hits)), at, listed.Token}
 	for _, hit := range listed.Hits {
-		a.rows[hit.Key] = sealed[hit.Key]
+		a.rows[hit.Key] = w.model.sealed[v.Number][hit.Key]
 		if hit.Vector != nil { // It is a growing row.
-			a.rows[hit.Key] = g.model.writes[writerOf(hit.Row)].applied[hit.Key.Shard(len(at.Shards))]
+			a.rows[hit.Key] = w.model.writes[writerOf(hit.Row)].applied[hit.Key.Shard(w.shape.shards)]
 		}
 	}
-	return a, g.machine.Check(g.elapsed(), at)
+	return a
 }
 
 // list returns a query for every row, with what the query nodes would say to it. Their hits have no vectors.

@@ -55,18 +55,24 @@ type variant struct {
 	bans        bool // a client bans keys, and lifts the bans
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
+	stateless   bool // most calls go through gateways that use the others as their read replicas
 	suspends    bool // the only faults are suspended machines, and the stutters that they meet
 }
 
 func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	w := newWorld(seed, trace)
 	defer w.recoverViolation(seed, &err)
-	s := w.drawShape(!v.suspends && (seed%4 == 0 || v.zoned && seed%2 == 0))
+	s := w.drawShape(!v.suspends && !v.stateless && (seed%4 == 0 || v.zoned && seed%2 == 0))
 	if v.zoned {
 		s.zoned, s.streams, s.gateways = true, replicas+w.rand.IntN(4), zoneCount
 	}
 	s.chunkBytes = v.chunkBytes
 	w.build(s)
+	if v.stateless {
+		for range 2 * s.gateways {
+			w.addStateless()
+		}
+	}
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
 	load := w.startLoad()
 	if v.conditional {
@@ -119,16 +125,11 @@ func (w *world) checkProgress() {
 	w.awaitSeal()
 	w.runFor(5 * time.Second) // The backlog is trimmed.
 	for _, g := range w.gateways {
-		ended := 0
-		succeed := func(err error) {
-			ended++
-			if err != nil && !errors.Is(err, shardclient.ErrBanned) {
-				w.fail("after healing, %s failed: %v", g.addr, err)
-			}
-		}
-		g.write(w.model.newWrite(w.someKeys(), w.someKeys()), succeed)
-		g.query(strong, func(_ answer, err error) { succeed(err) })
-		w.runUntil("a write and a query have ended", 3*time.Second, func() bool { return ended == 2 })
+		w.checkDoor(g)
+	}
+	for _, g := range w.stateless {
+		g.only = w.gateways[0]
+		w.checkDoor(g)
 	}
 	w.awaitSeal()
 	w.runUntil("every replica has let go of sealed writes and dead gateways", healTime, w.tidy)
@@ -137,4 +138,17 @@ func (w *world) checkProgress() {
 func (w *world) awaitSeal() {
 	written := w.model.lastWrite()
 	w.runUntil("every write is sealed", healTime, func() bool { return w.view.Floor >= written })
+}
+
+func (w *world) checkDoor(g door) {
+	ended := 0
+	succeed := func(err error) {
+		ended++
+		if err != nil && !errors.Is(err, shardclient.ErrBanned) {
+			w.fail("after healing, %s failed: %v", g.node().addr, err)
+		}
+	}
+	g.write(w.model.newWrite(w.someKeys(), w.someKeys()), succeed)
+	g.query(strong, func(_ answer, err error) { succeed(err) })
+	w.runUntil("a write and a query have ended", 3*time.Second, func() bool { return ended == 2 })
 }

@@ -93,6 +93,11 @@ func TestSuspendedMachines(t *testing.T) {
 	testVariant(t, variant{suspends: true}, gatewaysSuspended)
 }
 
+// TestStatelessGateways forwards writes of every kind to replicas chosen at random, and often to several.
+func TestStatelessGateways(t *testing.T) {
+	testVariant(t, variant{stateless: true, conditional: true}, copiesInDoubt, copiesResent, ticketsUsed, ticketsRefused, finishesHedged)
+}
+
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4
@@ -101,6 +106,10 @@ func testVariant(t *testing.T, v variant, events ...string) {
 	}
 	if testing.Short() {
 		seeds = 4
+	}
+	enough := seeds >= 50
+	if v.stateless { // Its runs take longer, and each has its events many times over.
+		seeds = (seeds + 4) / 5
 	}
 	var trace io.Writer
 	if *seedCount == 1 {
@@ -129,7 +138,7 @@ func testVariant(t *testing.T, v variant, events ...string) {
 	_ = runs.Wait()
 	for _, name := range events {
 		t.Logf("%10d %s", counts[name], name)
-		if counts[name] == 0 && seeds >= 50 {
+		if counts[name] == 0 && enough {
 			t.Errorf("no run had any %s", name)
 		}
 	}

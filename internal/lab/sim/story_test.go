@@ -30,6 +30,8 @@ import (
 //	query GATEWAY LEVEL [bound=D] [token=D]
 //	kill|pause|isolate|stop|blind NODE, and undo NODE for its oldest fault
 //	cut|mend FROM TO, skew NODE D, backlog BYTES, leader, clock, run D
+//	stateless                                             adds stateless-1, whose replicas are the gateways
+//	use GATEWAY, search D                                 its replica, and its time between a snapshot and its use
 func TestStories(t *testing.T) {
 	files, _ := filepath.Glob("testdata/*.txt")
 	for _, file := range files {
@@ -87,11 +89,17 @@ func (s *story) command(verb string, args []string, line string) {
 	case "run":
 		s.runFor(s.duration(args[0]))
 	case "insert", "delete", "confirm":
-		s.node(args[0]).program.(*gatewayNode).write(s.newWrite(verb, args[1:]), func(err error) { hear(verdict(err, "ok")) })
+		s.node(args[0]).program.(door).write(s.newWrite(verb, args[1:]), func(err error) { hear(verdict(err, "ok")) })
 	case "query":
-		s.node(args[0]).program.(*gatewayNode).query(s.freshness(args[1], args[2:]), func(a answer, err error) {
+		s.node(args[0]).program.(door).query(s.freshness(args[1], args[2:]), func(a answer, err error) {
 			hear(verdict(err, slices.SortedFunc(maps.Keys(a.rows), schema.Key.Compare)))
 		})
+	case "stateless":
+		s.addStateless()
+	case "use":
+		s.stateless[0].only = s.node(args[0]).program.(*gatewayNode)
+	case "search":
+		s.stateless[0].searchTime = s.duration(args[0])
 	case "undo":
 		s.undo[args[0]][0]()
 		s.undo[args[0]] = s.undo[args[0]][1:]

@@ -55,6 +55,8 @@ type world struct {
 	processes    []*process
 	streams      []*streamNode
 	gateways     []*gatewayNode
+	stateless    []*statelessNode
+	doors        []door // the gateways of both kinds
 	coordinators []*coordinatorNode
 	zones        zone.Map // or nil
 
@@ -109,6 +111,7 @@ func (w *world) build(s shape) {
 	w.catalog = &catalog.Catalog{Version: uint64(collectionID), Collections: []*catalog.Collection{c}}
 	for i := range s.gateways {
 		w.gateways = append(w.gateways, newGatewayNode(w, i+1))
+		w.doors = append(w.doors, w.gateways[i])
 	}
 	w.buildSealedSide()
 	if s.zoned {
