@@ -37,7 +37,11 @@ func buildCatalogue(d *data) *catalogue {
 	}
 	parallel(len(regions), func(r int) { regions[r].findCentres(d) })
 
-	c := &catalogue{data: d, table: d.tableOf(regions), indexes: make([]*rabitq.Index, len(regions))}
+	return newCatalogue(d, d.tableOf(regions), regions)
+}
+
+func newCatalogue(d *data, table *ivf.Table, regions []region) *catalogue {
+	c := &catalogue{data: d, table: table, indexes: make([]*rabitq.Index, len(regions))}
 	// The rows are encoded once to train the axes, and again to use them.
 	trainer := new(rabitq.Trainer)
 	if *trainAxes {

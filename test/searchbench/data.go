@@ -30,7 +30,7 @@ func (d *data) row(i int) []float32 { return d.vectors[i**dim:][:*dim] }
 // openSource returns the source of the rows, and the number of the row that is the first query.
 func openSource() (source workload.Source, firstQuery uint64) {
 	if *file == "" {
-		return workload.New(workload.Config{Seed: 1, Dim: *dim, Hard: *hard, Text: *text}), 1 << 40
+		return workload.New(workload.Config{Seed: *seed, Dim: *dim, Hard: *hard, Text: *text}), 1 << 40
 	}
 	source, err := workload.Open(*file, 1)
 	check(err)
@@ -38,19 +38,23 @@ func openSource() (source workload.Source, firstQuery uint64) {
 	return source, uint64(*rows)
 }
 
+func generate(source workload.Source, first uint64, n int) []float32 {
+	vectors := make([]float32, n**dim)
+	parallel(n, func(i int) { source.AppendRow(vectors[i**dim:][:0], first+uint64(i)) })
+	return vectors
+}
+
 func loadData(metric vector.Metric) *data {
 	source, firstQuery := openSource()
-	generate := func(first uint64, n int) []float32 {
-		vectors := make([]float32, n**dim)
-		parallel(n, func(i int) { source.AppendRow(vectors[i**dim:][:0], first+uint64(i)) })
-		return vectors
-	}
-	d := &data{metric: metric}
-	d.vectors = cached("rows.f32", func() []float32 { return generate(0, *rows) })
-	d.queries = cached("queries.f32", func() []float32 { return generate(firstQuery, *queries) })
-	*rows, *queries = len(d.vectors) / *dim, len(d.queries) / *dim
-	d.truth = cached(fmt.Sprintf("truth-%v-%d.u32", metric, *k), d.bruteForce)
+	d := &data{metric: metric, vectors: cached("rows.f32", func() []float32 { return generate(source, 0, *rows) })}
+	d.loadQueries(source, firstQuery)
 	return d
+}
+
+func (d *data) loadQueries(source workload.Source, first uint64) {
+	d.queries = cached("queries.f32", func() []float32 { return generate(source, first, *queries) })
+	*rows, *queries = len(d.vectors) / *dim, len(d.queries) / *dim
+	d.truth = cached(fmt.Sprintf("truth-%v-%d.u32", d.metric, *k), d.bruteForce)
 }
 
 // bruteForce takes queries in batches, so that each row is fetched once for many.

@@ -41,7 +41,11 @@ var (
 	file = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
 	// -axes scans codes on principal axes, which need fewer bits or fewer reranks. It is off because query nodes do not
 	// use them: they lose recall on some data. Turn it on to work on that. See journal/search/principal-axes.md.
-	trainAxes   = flag.Bool("axes", false, "train principal axes")
+	trainAxes = flag.Bool("axes", false, "train principal axes")
+	// -store shows what churn costs a search, which cells drawn afresh do not. It is off because it needs a cluster
+	// that has run. Use it to judge any change to routing. See journal/search/cost-of-lineages.md.
+	storeDir    = flag.String("store", "", "search the first collection in this store, which no cluster may be using")
+	seed        = flag.Uint64("seed", 1, "of the synthetic rows and queries")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
 	queries     = flag.Int("queries", 2000, "held-out queries")
@@ -62,7 +66,12 @@ func main() {
 		os.Exit(2)
 	}
 	check(os.MkdirAll(*dir, 0o755))
-	c := buildCatalogue(loadData(metric))
+	var c *catalogue
+	if *storeDir != "" {
+		c = loadCatalogue(metric)
+	} else {
+		c = buildCatalogue(loadData(metric))
+	}
 	if *profile != "" {
 		f, err := os.Create(*profile)
 		check(err)
@@ -70,7 +79,8 @@ func main() {
 		defer pprof.StopCPUProfile()
 	}
 	runtime.LockOSThread()
-	fmt.Println("nprobe  recall  µs CPU  routing  regions  cells  scanned  reranked   read")
+	c.measureAssign()
+	fmt.Println("nprobe  recall  µs CPU  routing  regions  cells  scanned  reranked   read  unreached")
 	for field := range strings.SplitSeq(*nprobes, ",") {
 		nprobe, err := strconv.ParseFloat(field, 64)
 		check(err)
@@ -92,6 +102,11 @@ func (s *searcher) search(query []float32, nprobe float64) []rabitq.Hit {
 	start := time.Now()
 	s.probes = s.table.Route(query, nprobe, s.probes[:0])
 	s.routing += time.Since(start)
+	return s.scan(query)
+}
+
+// scan searches the cells of s.probes.
+func (s *searcher) scan(query []float32) []rabitq.Hit {
 	s.owners = s.owners[:0]
 	for _, p := range s.probes {
 		if len(s.byOwner[p.Region]) == 0 {
@@ -136,9 +151,37 @@ func (c *catalogue) measure(nprobe float64) {
 	}
 	slices.Sort(passes)
 	mean := func(sum int) float64 { return float64(sum) / float64(len(passes)**queries) }
-	fmt.Printf("%6.0f  %.4f  %6.1f  %7.1f  %7.1f  %5.0f  %7.0f  %8.0f  %5.2f\n", nprobe,
+	fmt.Printf("%6.0f  %.4f  %6.1f  %7.1f  %7.1f  %5.0f  %7.0f  %8.0f  %5.2f  %9d\n", nprobe,
 		float64(found)/float64(len(answers)), passes[1].Seconds()*1e6/float64(*queries), mean(int(s.routing))/1e3,
-		mean(regions), mean(cells), mean(scanned), mean(reranked), mean(read))
+		mean(regions), mean(cells), mean(scanned), mean(reranked), mean(read), c.unreached(nprobe))
+}
+
+// measureAssign times the search for a new row's cell.
+func (c *catalogue) measureAssign() {
+	const passes = 50
+	start := threadTime()
+	for i := range passes * *queries {
+		c.table.Nearest(c.queries[i%*queries**dim:][:*dim])
+	}
+	fmt.Printf("a new row's cell takes %.2f µs to find\n", (threadTime()-start).Seconds()*1e6/float64(passes**queries))
+}
+
+// unreached returns for how many of about 20,000 rows the route of the row's own vector lacks its cell.
+func (c *catalogue) unreached(nprobe float64) (count int) {
+	var route []ivf.Probe
+	stride, place := *rows/20_000+1, 0
+	for region, x := range c.indexes {
+		for cell := range x.Cells() {
+			for ; place < x.Rows(cell); place += stride {
+				route = c.table.Route(c.row(int(x.Row(cell, place))), nprobe, route[:0])
+				if !slices.ContainsFunc(route, func(p ivf.Probe) bool { return p.Region == region && int(p.Cell) == cell }) {
+					count++
+				}
+			}
+			place -= x.Rows(cell)
+		}
+	}
+	return count
 }
 
 func threadTime() time.Duration {
