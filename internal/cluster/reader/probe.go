@@ -79,6 +79,9 @@ var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
 
 // probe searches until the stopping rule is satisfied, or no cell is left.
 func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer, error) {
+	if s.reference {
+		return s.probeNear(ctx, request)
+	}
 	request.LongRows = request.Metric == vector.IP
 	p := prober{search: s, asking: request}
 	table := s.view.Atlas.Table

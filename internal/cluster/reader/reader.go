@@ -7,6 +7,7 @@ package reader
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -46,6 +47,7 @@ type Reader struct {
 	replica    readreplica.Finisher
 	onPanic    func(work string, recovered any)
 	calibrator recall.Calibrator
+	nextAudit  time.Duration // when a sample is next due a full reference; it belongs to the sampler
 }
 
 // Open returns a reader whose reads a replica finishes. If the sampling of one of its

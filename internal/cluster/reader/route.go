@@ -21,6 +21,7 @@ type searchPlan struct {
 	nprobe      float64       // about how many cells the first round probes, or zero for all of them
 	calibration recall.Search // if nprobe is not zero
 	precise     bool          // the query nodes are to rank by raw vectors
+	reference   bool          // the search checks another's answer, and is not itself calibrated
 }
 
 // plan decides whether the search can be approximate, and if so the size of its first round.

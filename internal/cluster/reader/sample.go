@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
-// A gateway measures recall by taking some of the answers that it really gave, and comparing
-// each with a search of every cell and every growing row of the same snapshot, under the same filter.
-// That reference does no routing, so whatever lowers recall is counted: cells not probed, rows that
-// lie where no route leads, nodes left out, shed load and quantisation.
+// A gateway measures recall by taking some of the answers that it really gave, and comparing each with
+// a reference: a more careful search of the same snapshot, under the same filter. A full reference searches
+// every cell and every growing row. It does no routing, so whatever lowers recall is counted: cells not
+// probed, rows that lie where no route leads, nodes left out, shed load and quantisation. In a large
+// collection most samples have only a near reference, and package recall corrects for what that overlooks.
 
 const (
 	// scoreTolerance is twice the error that a score may have.
@@ -23,15 +25,23 @@ const (
 	sampleTimeout = 10 * time.Second
 	// maxWaitingSamples bounds the samples that wait for the sampler, each of which holds a view.
 	maxWaitingSamples = 4
-	// After a sample, the sampler rests for restPerCell for each cell of the reference, which is
-	// several times the processor time that they took. That keeps sampling to a fraction of one
-	// core even while every class of search is new, so a larger collection is sampled less often.
+	// A near reference probes nearFactor times the cells that the answer did, and at least minNearCells.
+	nearFactor, minNearCells = 5, 256
+	// After a sample, the sampler rests for restPerCell for each cell of the references, which is
+	// about ten times the processor time that they took. That keeps sampling to a fraction of one
+	// core even while every class of search is new.
 	restPerCell = 5 * time.Microsecond
+	// Unless the calibrator needs one sooner, a full reference follows the last after auditGapPerCell
+	// for each cell of the collection. Those then take about 1% of a core.
+	auditGapPerCell = 60 * time.Microsecond
 )
 
 // finish tells the calibrator about an approximate search that gave some hits, and hands it to
 // the sampler if it is due and there is room.
 func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
+	if s.reference {
+		return
+	}
 	now := time.Duration(wait.Elapsed())
 	due := s.calibration.Finish(sealed.nprobe, sealed.reprobed, now)
 	if !due {
@@ -43,38 +53,54 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 		return
 	}
 	reference := &search{Reader: s.Reader, view: s.view, snapshot: s.snapshot, request: s.request}
-	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true}
+	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true, reference: true}
 	reference.request.Vector = slices.Clone(s.request.Vector)
 	s.view.Readers.Add(1)
 	select {
-	case s.host.samples <- sample{reference, slices.Clone(hits)}:
+	case s.host.samples <- sample{reference, slices.Clone(hits), s.nearCells(sealed)}:
 		s.calibration.BeginSample(now)
 	default:
 		s.view.Readers.Add(-1)
 	}
 }
 
+// nearCells returns how many cells a near reference should probe, or zero if it would save too little,
+// or if the answer came partly from regions that were searched whole.
+func (s *search) nearCells(sealed *sealedAnswer) int {
+	cells := max(nearFactor*sealed.nprobe, minNearCells)
+	if sealed.cells == nil || sealed.complete != nil || 3*cells > s.view.Atlas.Table.Cells() {
+		return 0
+	}
+	return cells
+}
+
 // sample is an answer, and the search that is to check it. It holds that search's view.
 type sample struct {
 	reference *search
 	hits      []read.Hit
+	nearCells int // zero if only a full reference will do
 }
 
-// takeSamples checks one answer at a time, until ctx ends.
+// TakeSamples checks one answer at a time, until ctx ends.
 func (h *Host) TakeSamples(ctx context.Context) {
 	for {
 		select {
 		case next := <-h.samples:
-			next.take(ctx)
-			v := next.reference.view
-			_ = wait.Sleep(ctx, time.Duration(v.Atlas.Table.Cells()*vector.Breadth(v.Schema.Dim))*restPerCell)
+			cells := next.take(ctx)
+			_ = wait.Sleep(ctx, next.timeFor(cells, restPerCell))
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (x sample) take(ctx context.Context) {
+// timeFor multiplies a time for each cell of 128 dimensions by some cells of the sample's collection.
+func (x sample) timeFor(cells int, each time.Duration) time.Duration {
+	return time.Duration(cells*vector.Breadth(x.reference.view.Schema.Dim)) * each
+}
+
+// take runs the sample's references, and returns how many cells they searched.
+func (x sample) take(ctx context.Context) (cells int) {
 	s, limit := x.reference, x.reference.request.Limit
 	defer s.view.Readers.Add(-1)
 	defer s.recoverPanic("the sampling of recall")
@@ -87,10 +113,42 @@ func (x sample) take(ctx context.Context) {
 	if len(x.hits) == limit {
 		s.request.MaxDistance = boundAbove(x.hits[limit-1].Distance)
 	}
+	var seen float64
+	all, now := s.view.Atlas.Table.Cells(), time.Duration(wait.Elapsed())
+	if x.nearCells > 0 {
+		s.nprobe = float64(x.nearCells)
+		near, err := s.run(ctx)
+		if err != nil {
+			return x.nearCells
+		}
+		seen = missed(x.hits, near.Hits, limit)
+		if now < s.nextAudit && !s.calibration.NeedsAudit() {
+			s.calibration.AddNearSample(seen)
+			return x.nearCells
+		}
+		s.nprobe, s.nextAudit = 0, now+x.timeFor(all, auditGapPerCell)
+	}
 	truth, err := s.run(ctx)
-	if err == nil {
+	switch {
+	case err != nil:
+	case x.nearCells > 0:
+		s.calibration.AddAudit(missed(x.hits, truth.Hits, limit), seen)
+	default:
 		s.calibration.AddSample(missed(x.hits, truth.Hits, limit))
 	}
+	return x.nearCells + all
+}
+
+// probeNear asks the sealed side for a near reference. It has one round, which leaves out no node.
+func (s *search) probeNear(ctx context.Context, request read.Request) (sealedAnswer, error) {
+	request.LongRows = request.Metric == vector.IP
+	ring := s.view.Atlas.Table.RouteWide(request.Vector, int(s.nprobe), nil, nil)
+	cells := make([]schema.Tag, len(ring))
+	for i, probe := range ring {
+		cells[i] = s.view.Atlas.Tag(probe)
+	}
+	results, err := s.call(request, fanout.Scan).Read(ctx, append(s.view.partsFor(ring), s.view.strays...))
+	return sealedAnswer{results: results, cells: cells}, err
 }
 
 // missed returns the fraction of the first limit rows of truth that hits lack. Any row as near

@@ -76,3 +76,32 @@ func TestTheRecallMetricSeesRowsThatRoutingCannotReach(t *testing.T) {
 		t.Errorf("the recall is %.3f, which should be poor, and is estimated at %.3f", truth, estimate)
 	}
 }
+
+func TestNearReferencesTakeOverFromAuditsAndGiveTheSameRecall(t *testing.T) {
+	store := blob.NewMemory()
+	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
+	const searches, target = 150, 0.8
+	var truth float64
+	samples, audits := 0, 0
+	for query := range uint64(searches) {
+		s.nextAudit = math.MaxInt64 // Only the calibrator asks for audits.
+		request := read.Nearest(vector.L2, shopData.Query(query), 10)
+		got := s.search(request, target)
+		if len(s.host.samples) == 0 {
+			continue
+		}
+		samples++
+		if (<-s.host.samples).take(t.Context()) >= s.view.Atlas.Table.Cells() {
+			audits++
+		}
+		request.Exact = true
+		want := s.search(request, target)
+		truth += float64(len(slices.DeleteFunc(got, func(key int64) bool { return !slices.Contains(want, key) }))) / 10
+	}
+	truth /= float64(samples)
+	estimate := s.calibrator.Estimates()[0].Recall
+	t.Logf("%d of %d samples searched every cell; the recall is %.3f, and is estimated at %.3f", audits, samples, truth, estimate)
+	if audits == 0 || 2*audits > samples || math.Abs(truth-estimate) > 0.02 {
+		t.Error("want a few such samples, and an estimate within 0.02")
+	}
+}

@@ -60,6 +60,8 @@ type class struct {
 	recentMissed float64 // the mean of the last reportWindow samples or so
 	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
 
+	audits audits
+
 	harder, easier cusum
 	// These are set when a settled class becomes harder.
 	hardenedAt     time.Duration
