@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/data/vector"
-	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
 // A row is put in its nearest cell, and stays there until its own region is compacted. Meanwhile
@@ -23,7 +21,7 @@ import (
 // Take a row in a region R, and any centroid c at a distance d from the row. If c has moved by m since
 // R's horizon, then some centroid lay within d+m when the row was placed, and so the row's cell does too.
 // A search probes R's nearest cell whenever it lies within that bound, and R's next nearest as
-// far as the same margin that it allows in the ordinary way.
+// far as the same margin that it allows in the ordinary way. Any centroid gives such a bound, so it takes the least of several.
 //
 // This depends on nothing but the regions of one view, so it holds whatever the order of compactions,
 // and for growing rows as for sealed ones. See journal/bugs/bug-041-new-market.md.
@@ -148,161 +146,4 @@ func root(square float32) float32 { return float32(math.Sqrt(float64(square))) }
 // squareTo returns the squared distance from the query to a cell's centroid.
 func (d *searchState) squareTo(cell Probe) float32 {
 	return d.table.regions[cell.Region].squareTo(d.query, cell.Cell)
-}
-
-const (
-	// boundSlack allows for the rounding of centroids, as a share of a squared distance.
-	boundSlack = 0.05
-	// maxFormerRegions bounds the work for each step. It is the outputs of dozens of overlapping compactions.
-	maxFormerRegions = 4 * maxAssignRegions
-)
-
-// nearestOf is a region, and the squared distance to its nearest centroid.
-type nearestOf struct {
-	*age
-	square float32
-}
-
-// withFormerCells adds to a route, which begins at buf[start], the cells in which rows near the query
-// may have been placed before the route's cells existed. They get the distances that they would have if
-// the nearest cell of their time were the route's first. A route grows to twice its length at most.
-// The nearest cell is nil if it is not known.
-func (d *searchState) withFormerCells(buf []Probe, start int, nearestCell *Probe, skip []bool) []Probe {
-	t, route := d.table, buf[start:]
-	if len(route) == 0 || len(route) >= t.cells || t.ages == nil {
-		return buf
-	}
-	first, unit := route[0], float32(1) // of a probe's distance, in squared Euclidean distance
-	if d.byProduct {
-		unit = 2 * d.scale
-	} else if t.metric == vector.Cosine {
-		unit = 2
-	}
-	margin := unit * (route[len(route)-1].Distance - first.Distance)
-	d.former = d.former[:0]
-	if d.byProduct {
-		// The best products are those of the rows around the first centroid, wherever the query is.
-		d.byProduct = false
-		if nearestCell != nil {
-			kernel.AddScaled(d.query, d.query, d.query, 1/d.scale-1)
-			d.findFormerCells(*nearestCell, margin, skip)
-		}
-		t.regions[first.Region].centroid(d.query, int(first.Cell))
-	}
-	d.findFormerCells(first, margin, skip)
-	if len(d.former) == 0 {
-		return buf
-	}
-	for i := range d.former {
-		d.former[i].Distance = first.Distance + d.former[i].Distance/unit
-	}
-	return append(buf[:start], d.merger.merge(route, d.former, len(route)+maxAssignRegions)...)
-}
-
-// findFormerCells appends to d.former. The caller probes every cell whose squared distance exceeds
-// that of the near cell by less than margin, so there is nothing to do unless that cell has moved further.
-func (d *searchState) findFormerCells(near Probe, margin float32, skip []bool) {
-	t := d.table
-	moves := t.appendMoves(make([]Move, 0, len(Moves{})), near)
-	if len(moves) == 0 {
-		return
-	}
-	for i := 1; i < len(moves); i++ {
-		moves[i].Length += moves[i-1].Length
-	}
-	square, generation := d.squareTo(near), t.ages[near.Region].generation
-	d.nearests = d.nearests[:0]
-	// Each turn takes the regions for which one step is the earliest that they do not know of.
-	known := uint32(0)
-	for _, m := range slices.Backward(moves) {
-		if bound := root(square) + m.Length; !(bound*bound > square+margin) {
-			return
-		}
-		d.passed = vector.Resize(d.passed, len(t.ages))
-		some := false
-		for r := range t.ages {
-			age := &t.ages[r]
-			d.passed[r] = age.horizon < known || age.horizon >= m.Generation || age.generation == generation || r < len(skip) && skip[r]
-			some = some || !d.passed[r]
-		}
-		if some {
-			d.searchFormerRegions(square, m.Length, margin)
-		}
-		known = m.Generation
-	}
-}
-
-// searchFormerRegions looks in the regions that are not set in d.passed, for a query that lies at a
-// squared distance from a centroid which has moved by so much since their horizons.
-func (d *searchState) searchFormerRegions(square, moved, margin float32) {
-	t := d.table
-	// The bound always holds. But a step is nearly always about at right angles to the way to the
-	// query, so margins are measured from no farther than likely.
-	bound := (1 + boundSlack) * (root(square) + moved) * (root(square) + moved)
-	likely := square + moved*moved
-	// Cells that were far from the query's neighbours lie far apart, and so need a wider margin.
-	widening := func(nearest float32) float32 {
-		if ratio := min(nearest, likely) / max(square, margin); ratio > 1 && ratio < infinity {
-			return root(ratio)
-		}
-		return 1
-	}
-
-	// A row's region was among the nearest few when the row was placed. Those that have themselves
-	// gained centroids near the query have come nearer since, and are not counted.
-	d.scoreRegions(d.passed)
-	d.least = vector.Resize(d.least, len(t.ages))
-	for wanted, opened := t.assignRegions(), 0; wanted > 0 && opened < maxFormerRegions; {
-		block := len(d.firsts)
-		d.open(wanted)
-		if len(d.firsts) == block {
-			break
-		}
-		for block < len(d.firsts) {
-			r := d.firsts[block].region
-			first, lanes := block*kernel.Lanes, len(t.regions[r].squares)
-			least := d.rerankRegion(first, lanes, min(bound, kernel.Cutoff(d.bounds[first:][:lanes], assignReranks, assignReranks/4)))
-			least = min(least, d.rerankRegion(first, lanes, max(min(least, bound), min(least, likely)+margin*widening(least))))
-			d.least[r], d.nearests = least, append(d.nearests, nearestOf{&t.ages[r], least})
-			if least > square+moved*moved/4 || moved*moved < margin {
-				wanted--
-			}
-			block, opened = block+lanes/kernel.Lanes, opened+1
-		}
-	}
-
-	// A row is no farther from its centroid than from any that it was compared with.
-	var region *age
-	var nearest float32
-	for i, cell := range d.found {
-		if age := &t.ages[cell.Region]; age != region {
-			region, nearest = age, d.least[cell.Region]
-			for _, other := range d.nearests {
-				if other.square < nearest && region.knows(other.generation) {
-					nearest = other.square
-				}
-			}
-		}
-		score := d.scores[i]
-		excess := (score - min(nearest, likely)) / widening(nearest)
-		if excess <= margin || score == nearest && score <= bound {
-			cell.Distance = min(excess, margin)
-			d.former = append(d.former, cell)
-		}
-	}
-}
-
-// rerankRegion reranks the cells of one region whose bounds are below limit, and returns their least score.
-func (d *searchState) rerankRegion(first, lanes int, limit float32) float32 {
-	positions, start := d.below(d.bounds[first:][:lanes], limit), len(d.found)
-	for i := range positions {
-		positions[i] += uint32(first)
-	}
-	least := infinity
-	if d.score(positions) {
-		for _, score := range d.scores[start:len(d.found)] {
-			least = min(least, score)
-		}
-	}
-	return least
 }

@@ -66,11 +66,13 @@ type searchState struct {
 	// These serve withFormerCells.
 	// former has the cells that would have been near the query when their rows were placed. The distance of
 	// each is by how much its squared distance exceeds that of the nearest cell at that time.
-	former   []Probe
-	merger   routeMerger
-	nearests []nearestOf // of the regions opened
-	passed   []bool      // by position, the regions that one turn leaves out
-	least    []float32   // by position, the least score in each region opened
+	former    []Probe
+	merger    routeMerger
+	serves    bool // see servingBreadth
+	witnesses []witness
+	nearests  []nearestOf // of the regions opened
+	passed    []bool      // by position, the regions that one turn leaves out
+	outlooks  []outlook   // by position, of the regions opened
 
 	from          offset
 	signs         vector.SignScanner
@@ -104,6 +106,7 @@ func (d *searchState) end() {
 		level.table, level.skip = nil, nil
 	}
 	clear(d.nearests[:cap(d.nearests)])
+	clear(d.witnesses[:cap(d.witnesses)])
 	searchStates.Put(d)
 }
 
@@ -251,12 +254,15 @@ func (d *searchState) scoreRegionsFinely() {
 }
 
 // open scans the n best regions not yet opened.
-func (d *searchState) open(n int) {
+func (d *searchState) open(n int) { d.scan(d.takeRegions(n)) }
+
+// takeRegions returns the positions of the n best regions not yet opened, and counts them as opened.
+func (d *searchState) takeRegions(n int) []uint32 {
 	chosen := d.bestRegions(n, n/16)
 	for _, i := range chosen {
 		d.regions[i] = infinity
 	}
-	d.scan(d.toPositions(chosen))
+	return d.toPositions(chosen)
 }
 
 // bestRegions returns the indexes in d.regions of the n best not yet opened, and up to slack more.
