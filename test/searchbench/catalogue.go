@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -42,15 +41,7 @@ func buildCatalogue(d *data) *catalogue {
 
 func newCatalogue(d *data, table *ivf.Table, regions []region) *catalogue {
 	c := &catalogue{data: d, table: table, indexes: make([]*rabitq.Index, len(regions))}
-	// The rows are encoded once to train the axes, and again to use them.
-	trainer := new(rabitq.Trainer)
-	if *trainAxes {
-		parallel(len(regions), func(r int) { regions[r].encode(d, trainer).Close() })
-		start := time.Now()
-		trainer.Train(context.Background())
-		fmt.Printf("the axes take %.2f s to train\n", time.Since(start).Seconds())
-	}
-	spent := parallel(len(regions), func(r int) { c.indexes[r] = regions[r].encode(d, trainer) })
+	spent := parallel(len(regions), func(r int) { c.indexes[r] = regions[r].encode(d) })
 	var bytes int64
 	for _, x := range c.indexes {
 		bytes += x.Bytes()
@@ -130,9 +121,8 @@ func (r *region) findCentres(d *data) {
 	}
 }
 
-func (r *region) encode(d *data, trainer *rabitq.Trainer) *rabitq.Index {
+func (r *region) encode(d *data) *rabitq.Index {
 	x := rabitq.New(d.metric, *dim, r.centroids)
-	x.SetTrainer(trainer)
 	for c, members := range r.members() {
 		for _, row := range members {
 			x.Add(c, row, d.row(int(row)))

@@ -39,9 +39,6 @@ var (
 	// reason as -hard. Use them to judge any change to the codes. See journal/search/real-spectrum.md.
 	text = flag.Bool("text", false, "use the catalogue that has the spectrum of text embeddings")
 	file = flag.String("file", "", "take the rows, and then the queries, from this fvecs file")
-	// -axes scans codes on principal axes, which need fewer bits or fewer reranks. It is off because query nodes do not
-	// use them: they lose recall on some data. Turn it on to work on that. See journal/search/principal-axes.md.
-	trainAxes = flag.Bool("axes", false, "train principal axes")
 	// -store shows what churn costs a search, which cells drawn afresh do not. It is off because it needs a cluster
 	// that has run. Use it to judge any change to routing. See journal/search/cost-of-lineages.md.
 	storeDir    = flag.String("store", "", "search the first collection in this store, which no cluster may be using")

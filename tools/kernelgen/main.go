@@ -35,7 +35,7 @@ func main() {
 	}
 	mix()
 	signs()
-	addSigns()
+	signDot()
 	int8Dot()
 	buildTables()
 	setMagnitudes()

@@ -21,27 +21,21 @@ func signs() {
 	finish()
 }
 
-func addSigns() {
+func signDot() {
 	s := avx2
-	s.function("addSigns", "func(sum, rest, v, weights []float32)")
-	sums, rest, v, weights, n, i := base("sum"), base("rest"), base("v"), base("weights"), length("weights"), counter()
-	signBit := s.splat(1 << 31)
-	// step emits the work for as many values as move transfers, given the part of a register that it takes.
-	step := func(move func(...Op), part func(vec) Op) {
-		x, sum, weight := YMM(), YMM(), YMM()
-		move(at(v, i, 4), part(x))
-		move(at(sums, i, 4), part(sum))
-		move(at(weights, i, 4), part(weight))
-		VSUBPS(sum, x, x)
-		move(part(x), at(rest, i, 4))
-		VANDPS(signBit, x, x)
-		VORPS(weight, x, x)
-		VADDPS(x, sum, sum)
-		move(part(sum), at(sums, i, 4))
-	}
-	loop("whole", i, n, s.lanes, func() { step(VMOVUPS, func(x vec) Op { return x }) })
-	loop("tail", i, n, 1, func() { step(VMOVSS, func(x vec) Op { return x.AsX() }) })
-	finish()
+	s.function("signDot", "func(signs, v []float32) float32")
+	signs, v, n, i := base("signs"), base("v"), length("signs"), counter()
+	signBit, sums := s.splat(1<<31), []vec{s.zero(), s.zero()}
+	loop("whole", i, n, len(sums)*s.lanes, func() {
+		for u, sum := range sums {
+			x := s.vec()
+			VANDPS(at(signs, i, 4).Offset(u*s.bytes()), signBit, x)
+			VXORPS(at(v, i, 4).Offset(u*s.bytes()), x, x)
+			VADDPS(x, sum, sum)
+		}
+	})
+	VADDPS(sums[1], sums[0], sums[0])
+	finish(s.reduce(VADDPS, sums[0]))
 }
 
 // buildTables makes each table as the sum of four shuffles, of which shuffle j

@@ -56,7 +56,7 @@ func NewFromExport(metric vector.Metric, dim int, c Centroids) (*Index, error) {
 }
 
 // EncodedRow is all that a node keeps of a vector: its Refinement, and then its record without
-// the row number. The short code is derived from the record, with the axes of the index that takes the row.
+// the row number. The short code is derived from the record.
 type EncodedRow []float32
 
 // rowNumberBytes is the size of the first field of a record, which differs between copies of a row.

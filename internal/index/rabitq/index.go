@@ -30,7 +30,6 @@ import (
 type Index struct {
 	layout
 	metric   vector.Metric
-	axes     *axes // of the short codes
 	rotation *vector.Rotation
 	// origin is subtracted before rotating, so that data far from zero keeps
 	// its precision. It is nil for other data, so that a search can rotate its query
@@ -46,11 +45,6 @@ type Index struct {
 
 	// These belong to the writer.
 	arena             arena
-	trainer           *Trainer // may be nil
-	added             int      // rows, for offering some to the trainer
-	coder             shortCoder
-	projected         projection // of the centroid of projectedCell
-	projectedCell     int
 	residual, scratch []float32
 	expanded          []int8    // an extended code
 	spare             []float32 // for checksumCodes
@@ -61,8 +55,6 @@ type Index struct {
 // behind the pointer would cost each probe a cache miss, and the collector an object.
 type cell struct {
 	rows, count atomic.Int32
-	misfits     atomic.Int32        // rows that the axes suit badly; see misfitShare
-	widening    atomic.Uint32       // the bits of a float32; see widenBelow
 	first       atomic.Pointer[run] // of count runs, in an array whose length is the next power of two
 	// These are set before the first row is counted, and never change. Each saves a probe a
 	// visit to another page, which in a virtual machine costs more than the cache miss does.
@@ -102,8 +94,7 @@ func newIndex(metric vector.Metric, dim int, rotated []float32) *Index {
 		centroids: rotated, cells: make([]cell, n), radii: make([]atomic.Uint32, n),
 		residual: make([]float32, l.width), scratch: make([]float32, l.width),
 	}
-	x.arena.large, x.projectedCell = n >= largeCells, -1
-	x.SetTrainer(nil)
+	x.arena.large = n >= largeCells
 	return x
 }
 
@@ -165,10 +156,6 @@ func (x *Index) finishAdding(cell int, r *record, block []byte, lane int) {
 	}
 	x.setShortCode(cell, r, block, lane)
 	x.commit(cell, r)
-	x.added++
-	if x.trainer != nil && x.added%offerEvery == 0 && r.norm > 0 && r.norm < infinity {
-		x.trainer.offer(x.integers(r, &x.expanded))
-	}
 }
 
 // nextPlace returns the memory for the codes of a cell's next row.

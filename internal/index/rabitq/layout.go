@@ -12,17 +12,20 @@ import (
 // kernel.Lanes rows at a time: a block of short codes, and a record for each.
 type layout struct {
 	width       int // dimensions after padding
-	blockBytes  int // depends on the axes, so only an Index or Lists sets it
+	blockBytes  int
+	short       shortCode
 	recordBytes int
 	wide        bool // records hold extended codes, not SQ8 ones
 }
 
 func newLayout(dim int) layout {
 	width := vector.CodeWidth(dim)
+	l := layout{width: width, short: newShortCode(width), recordBytes: int(unsafe.Sizeof(record{})) + width}
+	l.blockBytes = kernel.BlockBytes(l.short.bits)
 	if width >= wideFrom {
-		return layout{width: width, recordBytes: int(unsafe.Sizeof(extendedRecord{})) + kernel.PlaneBytes(width), wide: true}
+		l.wide, l.recordBytes = true, int(unsafe.Sizeof(extendedRecord{}))+kernel.PlaneBytes(width)
 	}
-	return layout{width: width, recordBytes: int(unsafe.Sizeof(record{})) + width}
+	return l
 }
 
 // run is a stretch of a cell whose blocks are adjacent, as are its records. It

@@ -14,17 +14,15 @@ func (x *Index) Fragmented() bool {
 }
 
 // Repack returns a new index of the rows that keep approves, with each cell in
-// one piece. It copies codes, which is several times cheaper than making them,
-// but makes the short codes again if x is Outdated.
+// one piece. It copies codes, which is several times cheaper than making them.
 // Like Add it is for x's one writer, who must close both indexes.
 func (x *Index) Repack(keep func(row uint32) bool) *Index {
 	x.mustBeOpen()
 	packed := &Index{
 		layout: x.layout, metric: x.metric, rotation: x.rotation, origin: x.origin, centroids: x.centroids, radii: x.radii,
 		cells: make([]cell, len(x.cells)), residual: make([]float32, x.width), scratch: make([]float32, x.width),
-		centroidChecksum: x.centroidChecksum, projectedCell: -1,
+		centroidChecksum: x.centroidChecksum,
 	}
-	packed.SetTrainer(x.trainer)
 	packed.arena.large = x.arena.large
 	for i := range x.cells {
 		packed.copyCell(i, x, keep)
@@ -67,10 +65,6 @@ func (x *Index) copyCell(c int, old *Index, keep func(row uint32) bool) {
 		return
 	}
 	to.square, to.local = from.square, from.local
-	if x.axes == old.axes {
-		to.misfits.Store(from.misfits.Load())
-		to.widening.Store(from.widening.Load())
-	}
 	runs := from.runs()
 	for n := range rows {
 		if len(runs) > 1 && runs[1].first == n {
@@ -86,11 +80,7 @@ func (x *Index) copyCell(c int, old *Index, keep func(row uint32) bool) {
 		last := x.arena.runFor(x.layout, to, kept)
 		copy(x.bytes(x.record(last, kept)), x.bytes(r))
 		block := unsafe.Slice(x.block(last, kept), x.blockBytes)
-		if x.axes == old.axes {
-			kernel.CopyLane(block, kept%kernel.Lanes, unsafe.Slice(old.block(runs[0], n), old.blockBytes), n%kernel.Lanes)
-		} else {
-			x.setShortCode(c, r, block, kept%kernel.Lanes)
-		}
+		kernel.CopyLane(block, kept%kernel.Lanes, unsafe.Slice(old.block(runs[0], n), old.blockBytes), n%kernel.Lanes)
 		x.noteLength(c, kept, r)
 		kept++
 	}

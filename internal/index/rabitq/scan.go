@@ -17,13 +17,12 @@ type scanner struct {
 	thorough bool
 	blocks   []*byte // see listBlocks
 
-	// These are for the cell being scanned. The table is local or one of shared.
+	// These are for the cell being scanned. The table is local or shared.
 	table    *lookupTable
 	estimate kernel.Estimate
 
-	local      lookupTable
-	shared     [2]sharedTable
-	lastShared int // which of them was used last
+	local, shared lookupTable
+	sharedFor     *float32 // the rotated query of which shared is the table
 
 	pending pending
 	// Rows that have been chosen for reranking wait here while their records arrive.

@@ -127,7 +127,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
 	s.codes = s.codes[:0]
 	s.listScan.reset()
-	s.scanner.shared[0].axes, s.scanner.shared[1].axes = nil, nil
+	s.scanner.sharedFor = nil
 	s.hash, s.fingerprint = vector.Digest{}, 0
 	s.best.shrink()
 	s.best.reset(k, infinity)

@@ -58,18 +58,16 @@ func RoundScale(norm float32) float32 {
 	return math.Float32frombits((math.Float32bits(norm) + 1<<15) &^ (1<<16 - 1))
 }
 
-// AddSigns takes one step of a successive approximation of v by sum. For each of the weights it sets
-// rest to v less sum, and then moves sum that far towards v.
-func AddSigns(sum, rest, v, weights []float32) {
-	sum, rest, v = sum[:len(weights)], rest[:len(weights)], v[:len(weights)]
+// SignDot returns the inner product of the signs of some whole lanes with v.
+func SignDot(signs, v []float32) (sum float32) {
+	v = v[:len(signs)]
 	if isa >= avx2 {
-		addSignsAVX2(sum, rest, v, weights)
-		return
+		return signDotAVX2(signs, v)
 	}
-	for i, weight := range weights {
-		rest[i] = v[i] - sum[i]
-		sum[i] += math.Float32frombits(math.Float32bits(weight) | math.Float32bits(rest[i])&(1<<31))
+	for i, sign := range signs {
+		sum += math.Float32frombits(math.Float32bits(v[i]) ^ math.Float32bits(sign)&(1<<31))
 	}
+	return sum
 }
 
 // CopyLane copies one vector from a lane of one block to a lane of another.

@@ -129,7 +129,7 @@ func mixAVX2(dst []float32, src []float32, weights []float32)
 func signsAVX2(column []byte, v []float32, stride int)
 
 //go:noescape
-func addSignsAVX2(sum []float32, rest []float32, v []float32, weights []float32)
+func signDotAVX2(signs []float32, v []float32) float32
 
 //go:noescape
 func int8DotAVX2(a []int8, b []int8) float32

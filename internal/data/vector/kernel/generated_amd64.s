@@ -2991,55 +2991,42 @@ eight_test:
 	VZEROUPPER
 	RET
 
-// func addSignsAVX2(sum []float32, rest []float32, v []float32, weights []float32)
-// Requires: AVX, AVX2
-TEXT ·addSignsAVX2(SB), NOSPLIT, $0-96
-	MOVQ         sum_base+0(FP), AX
-	MOVQ         rest_base+24(FP), CX
-	MOVQ         v_base+48(FP), DX
-	MOVQ         weights_base+72(FP), BX
-	MOVQ         weights_len+80(FP), SI
-	XORQ         DI, DI
-	MOVL         $0x80000000, R8
-	VMOVD        R8, X0
+// func signDotAVX2(signs []float32, v []float32) float32
+// Requires: AVX, AVX2, SSE
+TEXT ·signDotAVX2(SB), NOSPLIT, $0-52
+	MOVQ         signs_base+0(FP), AX
+	MOVQ         v_base+24(FP), CX
+	MOVQ         signs_len+8(FP), DX
+	XORQ         BX, BX
+	MOVL         $0x80000000, SI
+	VMOVD        SI, X0
 	VBROADCASTSS X0, Y0
-	LEAQ         -8(SI), R8
+	VXORPS       Y1, Y1, Y1
+	VXORPS       Y2, Y2, Y2
+	LEAQ         -16(DX), DX
 	JMP          whole_test
 
 whole:
-	VMOVUPS (DX)(DI*4), Y1
-	VMOVUPS (AX)(DI*4), Y2
-	VMOVUPS (BX)(DI*4), Y3
-	VSUBPS  Y2, Y1, Y1
-	VMOVUPS Y1, (CX)(DI*4)
-	VANDPS  Y0, Y1, Y1
-	VORPS   Y3, Y1, Y1
-	VADDPS  Y1, Y2, Y2
-	VMOVUPS Y2, (AX)(DI*4)
-	ADDQ    $0x00000008, DI
+	VANDPS (AX)(BX*4), Y0, Y3
+	VXORPS (CX)(BX*4), Y3, Y3
+	VADDPS Y3, Y1, Y1
+	VANDPS 32(AX)(BX*4), Y0, Y3
+	VXORPS 32(CX)(BX*4), Y3, Y3
+	VADDPS Y3, Y2, Y2
+	ADDQ   $0x00000010, BX
 
 whole_test:
-	CMPQ DI, R8
-	JLE  whole
-	LEAQ -1(SI), SI
-	JMP  tail_test
-
-tail:
-	VMOVSS (DX)(DI*4), X4
-	VMOVSS (AX)(DI*4), X5
-	VMOVSS (BX)(DI*4), X6
-	VSUBPS Y5, Y4, Y4
-	VMOVSS X4, (CX)(DI*4)
-	VANDPS Y0, Y4, Y4
-	VORPS  Y6, Y4, Y4
-	VADDPS Y4, Y5, Y5
-	VMOVSS X5, (AX)(DI*4)
-	ADDQ   $0x00000001, DI
-
-tail_test:
-	CMPQ DI, SI
-	JLE  tail
+	CMPQ         BX, DX
+	JLE          whole
+	VADDPS       Y2, Y1, Y1
+	VEXTRACTF128 $0x01, Y1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0x4e, X1, X0
+	VADDPS       X0, X1, X1
+	VPERMILPS    $0xb1, X1, X0
+	VADDPS       X0, X1, X1
 	VZEROUPPER
+	MOVSS        X1, ret+48(FP)
 	RET
 
 // func int8DotAVX2(a []int8, b []int8) float32

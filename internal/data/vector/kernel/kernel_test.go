@@ -361,16 +361,13 @@ func TestIntegerProducts(t *testing.T) {
 	})
 }
 
-func TestAddSigns(t *testing.T) {
-	agree(t, anyWidths, func(r *rand.Rand, n int) (got, want []float32) {
-		sum, rest, v, weights := normals(r, n+1), make([]float32, n+1), normals(r, n), make([]float32, n)
-		wantSum, wantRest := slices.Clone(sum), slices.Clone(rest)
+func TestSignDot(t *testing.T) {
+	agree(t, laneWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		signs, v, sum := normals(r, n), normals(r, n), 0.0
 		for i := range n {
-			weights[i], wantRest[i] = r.Float32(), v[i]-sum[i]
-			wantSum[i] += float32(math.Copysign(float64(weights[i]), float64(wantRest[i])))
+			sum += math.Copysign(1, float64(signs[i])) * float64(v[i])
 		}
-		AddSigns(sum, rest, v, weights)
-		return append(sum, rest...), append(wantSum, wantRest...)
+		return []float32{SignDot(signs, v)}, []float32{float32(sum)}
 	})
 }
 
