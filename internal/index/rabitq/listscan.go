@@ -16,6 +16,8 @@ const (
 	listBatchBlocks = 384
 	// listRerankBatch is how many rows are fetched together, so that their cache misses overlap.
 	listRerankBatch = 16
+	// listSigmas is above plainSigmas, since more cells cannot make up for a loss in a region that is searched whole.
+	listSigmas = 2.2
 
 	allLanes = 1<<kernel.Lanes - 1
 )
@@ -104,7 +106,7 @@ func (s *Searcher) scanLists() {
 
 // aimAt prepares to scan the signs of residuals from a centroid in a source's index.
 func (s *Searcher) aimAt(source int, centroid []float32) {
-	sigmas := float32(plainSigmas)
+	sigmas := float32(listSigmas)
 	if s.scanner.thorough {
 		sigmas = thoroughSigmas
 	}

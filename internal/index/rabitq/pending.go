@@ -12,9 +12,9 @@ const (
 	minPending = 384
 	// maxPending bounds the pending rows when the limit rules few out, as among near-duplicates.
 	maxPending = 8192
-	// maxUnsettledBytes is how much is scanned before every pending row is reranked. A rerank
-	// reads the row's centroid and block again, and those should still be in the second-level cache.
-	maxUnsettledBytes = 512 << 10
+	// maxUnsettledBytes is how much is scanned before every pending row is reranked. It is more than an
+	// ordinary search scans, since the rows that wait until the end meet the tightest limit.
+	maxUnsettledBytes = 4 << 20
 	// rerankChunk is how many records are fetched together, so that their cache misses overlap.
 	rerankChunk = 32
 )

@@ -24,8 +24,9 @@ const (
 	localShare = 1.0 / 8
 	// tableMargin widens the allowance for that rounding, since it also affects a query that equals a row.
 	tableMargin = 1.5
-	// A search allows for so many standard errors. The ordinary figure loses about 0.08% of the neighbours.
-	plainSigmas, thoroughSigmas = 2.2, 3.5
+	// A search allows for so many standard errors. The ordinary figure loses about 0.15% of the neighbours.
+	// See journal/search/fewer-reranks.md.
+	plainSigmas, thoroughSigmas = 1.9, 3.5
 	// signCosine is the cosine of the angle between a Gaussian vector and its signs.
 	signCosine = 0.7979
 	// leastCaptured bounds the scale of a residual of which the code captures nothing. The error allowed
