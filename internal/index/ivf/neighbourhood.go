@@ -54,7 +54,8 @@ func (v *Neighbourhood) Reset(t *Table, point []float32) {
 	}
 }
 
-// Distance returns the squared distance from a placed vector to the nearest cell of the table.
+// Distance returns the squared distance from a placed vector to the nearest cell of the table. It may return that
+// to another nearby cell, but only if both lie on the same side of the distance to the neighbourhood's point.
 func (v *Neighbourhood) Distance(placed []float32) float32 {
 	if len(v.cells) == 0 { // all were too far for a float32
 		return infinity
@@ -66,11 +67,19 @@ func (v *Neighbourhood) Distance(placed []float32) float32 {
 	v.centroids.distances(v.distance, &v.from)
 	cell := v.cells[argMin(v.distance, v.chosen)]
 	nearest := v.table.regions[cell.Region].squareTo(v.rotated, cell.Cell)
-	if v.from.Exact <= neighbourhoodShare*v.edge {
+	if v.from.Exact <= neighbourhoodShare*v.edge || nearest < neighbourhoodShare*v.from.Exact {
 		return nearest
 	}
 	d := v.table.beginSearch(nil)
 	defer d.end()
 	copy(d.query, v.rotated)
-	return min(nearest, d.squareTo(d.nearestCell()))
+	d.scoreRegions(nil)
+	d.open(v.table.assignRegions())
+	d.hideRepeats()
+	if kernel.CountBelow(d.bounds, v.from.Exact) > assignReranks {
+		d.rerank(kernel.Cutoff(d.bounds, assignReranks, assignReranks/4))
+	}
+	d.rerank(min(v.from.Exact, kernel.Min(d.scores)))
+	d.restoreRepeats()
+	return min(nearest, kernel.Min(d.scores))
 }
