@@ -10,10 +10,7 @@ import (
 // The signs' estimate of an inner product u·r then errs by the tangent of that
 // angle times |u||r|/sqrt(width). This is RaBitQ (Gao and Long, SIGMOD 2024),
 // but with the expected angle in place of one stored for each vector.
-const (
-	signCosine  = 0.7979
-	signTangent = 0.7555
-)
+const signCosine = 0.7979
 
 // CodeWidth returns the length to which vectors are padded to be rotated and
 // encoded. Below 64 bits, signs rule out too little to be worth scanning.
@@ -25,10 +22,10 @@ func Breadth(dim int) int { return max(1, dim/128) }
 // SignScanner bounds the distances from a query to blocks of residuals from one centroid. Of each
 // it knows only the signs, the norm, and one other number, the bias.
 type SignScanner struct {
-	code     []int8
-	sum      float32 // of code
-	tables   []byte
-	estimate kernel.Estimate
+	code      []int8
+	sum, step float32 // of code
+	tables    []byte
+	estimate  kernel.Estimate
 }
 
 // AimL2 prepares for residuals r from a centroid c whose bias is |r|², by
@@ -37,8 +34,29 @@ type SignScanner struct {
 //
 // Each bound lies sigmas standard errors below the estimate.
 func (s *SignScanner) AimL2(query, centroid []float32, sigmas float32) {
-	s.estimate.Base = s.aim(query, centroid, 1, 2, sigmas)
-	s.estimate.BiasWeight = 1 - 1.0/256 // less the rounding of the bias
+	s.SetL2(s.Tabulate(query, centroid, 1), len(query), sigmas)
+}
+
+// Tabulate makes the tables of u = query - along*centroid, and returns |u|².
+// The blocks must have a sign for each of those coordinates.
+func (s *SignScanner) Tabulate(query, centroid []float32, along float32) float32 {
+	s.code, s.tables = Resize(s.code, len(query)), Resize(s.tables, kernel.TableBytes(len(query)))
+	u := kernel.EncodeSum(s.code, query, centroid, -along, kernel.TablePeak)
+	kernel.BuildTables(s.tables, s.code)
+	s.sum, s.step = u.Sum, u.Step
+	return u.Exact
+}
+
+// SetL2 is the rest of AimL2, for a query at a squared distance from the centroid. The
+// tables may cover only the first coordinates of vectors that have some width.
+func (s *SignScanner) SetL2(square float32, width int, sigmas float32) {
+	s.setProduct(2, square, width, sigmas)
+	s.estimate.Base, s.estimate.BiasWeight = square, 1-1.0/256 // less the rounding of the bias
+}
+
+// SignWeight returns what each of so many signs stands for, in a vector of some width and of unit length.
+func SignWeight(signs, width int) float32 {
+	return sqrt(float32(width)) / (signCosine * float32(signs))
 }
 
 // AimIP is like AimL2, for residuals whose bias is c·r, by
@@ -47,19 +65,15 @@ func (s *SignScanner) AimL2(query, centroid []float32, sigmas float32) {
 func (s *SignScanner) AimIP(query, centroid []float32, sigmas float32) {
 	dot := Dot(query, centroid)
 	along := dot / max(Dot(centroid, centroid), 1e-30)
-	s.aim(query, centroid, along, 1, sigmas)
+	s.setProduct(1, s.Tabulate(query, centroid, along), len(query), sigmas)
 	s.estimate.Base, s.estimate.BiasWeight = -dot, -along
 }
 
-// aim sets up the estimate of -weight u·r, and returns |u|².
-func (s *SignScanner) aim(query, centroid []float32, along, weight, sigmas float32) float32 {
-	s.code, s.tables = Resize(s.code, len(query)), Resize(s.tables, kernel.TableBytes(len(query)))
-	u := kernel.EncodeSum(s.code, query, centroid, -along, kernel.TablePeak)
-	kernel.BuildTables(s.tables, s.code)
-	weight /= sqrt(float32(len(query)))
-	s.sum, s.estimate.Slope = u.Sum, -weight*u.Step*(1/signCosine)
-	s.estimate.Intercept = -weight * sigmas * signTangent * sqrt(u.Exact)
-	return u.Exact
+// setProduct sets up the estimate of -weight u·r, given |u|².
+func (s *SignScanner) setProduct(weight, square float32, width int, sigmas float32) {
+	signs := len(s.code)
+	s.estimate.Slope = -weight * s.step * SignWeight(signs, width)
+	s.estimate.Intercept = -weight * sigmas * sqrt(square*(1/(signCosine*signCosine*float32(signs))-1/float32(width)))
 }
 
 func sqrt(x float32) float32 {

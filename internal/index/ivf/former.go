@@ -143,7 +143,7 @@ func (d *searchState) findFormerCells(near Probe, witnesses []Probe, unit, margi
 	// Each turn takes the regions for which one step is the earliest that they do not know of.
 	known := uint32(0)
 	for _, m := range slices.Backward(moves) {
-		if bound := root(square) + m.Length; !(bound*bound > square+margin) {
+		if bound := root(square) + m.Length; !(bound*bound > square+(1-marginalShare)*margin) {
 			return
 		}
 		d.passed = vector.Resize(d.passed, len(t.ages))
@@ -190,7 +190,7 @@ func (d *searchState) searchFormerRegions(square, moved, margin float32) {
 		unserved := regions[:0]
 		for _, r := range regions {
 			o := d.outlookFor(&t.ages[r])
-			if !(d.serves && o.bound <= square+margin && o.likely <= square+servedShare*margin) {
+			if !(d.serves && o.bound <= square+(1-marginalShare)*margin && o.likely <= square+servedShare*margin) {
 				o.bound *= 1 + boundSlack
 				d.outlooks[r], unserved = o, append(unserved, r)
 			} else if counts(o.likely) {

@@ -19,6 +19,10 @@ type RegionCentroids struct {
 	cells  int
 	origin []float32 // the middle of the centroids, rotated
 
+	// shared says that the biases in blocks include twice the product of the origin with the decoded signs.
+	// One table of the query then serves every such region. The others need a table of its offset from their origin.
+	shared bool
+
 	blocks  []byte
 	codes   []int8
 	steps   []float32
@@ -42,7 +46,7 @@ func NewRegionCentroids(dim int, centroids []float32) *RegionCentroids {
 
 func encodeCentroids(points matrix, rotate func(v, scratch []float32)) *RegionCentroids {
 	n, dim, width := points.len(), points.width, vector.CodeWidth(points.width)
-	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(width)
+	lanes, blockBytes := kernel.WholeLanes(n), kernel.BlockBytes(scannedSigns(width))
 	// A query reads a little of each part, and one allocation puts them on the fewest pages.
 	memory := make([]float32, width+2*lanes+(lanes/kernel.Lanes*blockBytes+n*width)/4)
 	p := &RegionCentroids{cells: n}
@@ -56,16 +60,22 @@ func encodeCentroids(points matrix, rotate func(v, scratch []float32)) *RegionCe
 	}
 	residual, scratch := make([]float32, width), make([]float32, width)
 	vector.Middle(p.origin[:dim], n, points.row)
+	middle, signs := slices.Clone(p.origin), residual[:scannedSigns(width)]
+	p.shared = canShareTable(points, middle[:dim])
+	rotate(p.origin, scratch)
 	for c := range n {
 		clear(residual)
-		kernel.AddScaled(residual, points.row(c), p.origin, -1)
+		kernel.AddScaled(residual, points.row(c), middle, -1)
 		rotate(residual, scratch)
 		code := kernel.Encode(p.code(c), residual, kernel.BytePeak)
 		norm := float32(math.Sqrt(float64(code.Exact)))
-		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, residual, code.Exact, norm)
+		bias := code.Exact
+		if p.shared {
+			bias += 2 * norm * vector.SignWeight(len(signs), width) * kernel.SignDot(signs, p.origin)
+		}
+		kernel.SetBlock(p.blocks[c/kernel.Lanes*blockBytes:], c%kernel.Lanes, signs, bias, norm)
 		p.steps[c], p.squares[c] = code.Step, kernel.Dot(points.row(c), points.row(c))
 	}
-	rotate(p.origin, scratch)
 	if p.needsFloats() {
 		p.exact = make([]float32, n*width)
 		for c := range n {
@@ -74,6 +84,28 @@ func encodeCentroids(points matrix, rotate func(v, scratch []float32)) *RegionCe
 		}
 	}
 	return p
+}
+
+// scannedSigns returns how many of a centroid's signs a search scans. From a width of 512,
+// half of them say as much as all do at 128. See journal/search/cheaper-routing.md.
+func scannedSigns(width int) int {
+	if width >= 512 {
+		return width / 2 &^ 31
+	}
+	return width
+}
+
+// canShareTable reports whether a region's middle is so near zero, compared with the distance to most of its
+// centroids, that rounding the query itself adds little to the error of their signs.
+func canShareTable(points matrix, middle []float32) bool {
+	const maxOffset = 3
+	square, far := kernel.Dot(middle, middle), 0
+	for c := range points.len() {
+		if maxOffset*maxOffset*kernel.SquaredL2(points.row(c), middle) > square {
+			far++
+		}
+	}
+	return 8*far >= 7*points.len()
 }
 
 // needsFloatsWithin is a multiple of the squared rounding error of a centroid's bytes.

@@ -28,8 +28,7 @@ func (d *searchState) scan(chosen []uint32) {
 		}
 		p := regions[r]
 		out := d.bounds[kernel.Lanes*block:][:len(p.squares)]
-		d.signs.AimL2(d.query, p.origin, routeSigmas)
-		d.signs.Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block:])
+		d.aim(p).Scan(out, d.blocks[block:][:len(out)/kernel.Lanes], ahead[block:])
 		if d.byProduct {
 			kernel.AddScaled(out, out, p.squares, -1)
 		}
@@ -38,10 +37,25 @@ func (d *searchState) scan(chosen []uint32) {
 	}
 }
 
+// aim returns a scanner that is ready for a region's blocks.
+func (d *searchState) aim(p *RegionCentroids) *vector.SignScanner {
+	scanner, scanned := &d.sharedSigns, d.query[:scannedSigns(len(d.query))]
+	switch {
+	case !p.shared:
+		scanner = &d.signs
+		scanner.Tabulate(scanned, p.origin, 1)
+	case !d.tabulated:
+		scanner.Tabulate(scanned, p.origin, 0)
+		d.tabulated = true
+	}
+	scanner.SetL2(kernel.SquaredL2(d.query, p.origin), len(d.query), routeSigmas)
+	return scanner
+}
+
 // list opens regions, and makes room for their bounds. For each of the search's
 // blocks it returns the one to prefetch while that is scanned.
 func (d *searchState) list(chosen []uint32) (ahead []*byte) {
-	regions, size, at := d.table.regions, kernel.BlockBytes(len(d.query)), len(d.blocks)
+	regions, size, at := d.table.regions, kernel.BlockBytes(scannedSigns(len(d.query))), len(d.blocks)
 	// This loop never branches on a region, so all of them come from memory at once.
 	lanes := len(d.bounds)
 	for _, r := range chosen {
@@ -50,9 +64,9 @@ func (d *searchState) list(chosen []uint32) (ahead []*byte) {
 	end := lanes / kernel.Lanes
 	blocks, firsts := extend(d.blocks, end+fetchAhead), extend(d.firsts, end)
 	for _, r := range chosen {
-		p := regions[r]
-		for b := range len(p.squares) / kernel.Lanes {
-			blocks[at], firsts[at] = &p.blocks[b*size], place{r, uint32(b * kernel.Lanes)}
+		own := regions[r].blocks
+		for b := range len(regions[r].squares) / kernel.Lanes {
+			blocks[at], firsts[at] = &own[b*size], place{r, uint32(b * kernel.Lanes)}
 			at++
 		}
 	}

@@ -24,6 +24,9 @@ const (
 	// A bound lies one standard error below its estimate. More gains nothing,
 	// since the cells that it would save are the farthest, which matter least.
 	routeSigmas = 1
+	// A cell whose bound lies in the last marginalShare of a route's range is not worth scoring.
+	// See journal/search/cheaper-routing.md.
+	marginalShare = 0.1
 	// tieSigmas spans the least and the greatest of a few hundred rounding errors.
 	tieSigmas = 6
 	// Up to maxTied cells within tieRatio of the least squared distance are always probed.
@@ -74,11 +77,12 @@ type searchState struct {
 	passed    []bool      // by position, the regions that one turn leaves out
 	outlooks  []outlook   // by position, of the regions opened
 
-	from          offset
-	signs         vector.SignScanner
-	scratch       []float32
-	coded         []kernel.Coded
-	chosen, order []uint32
+	from               offset
+	signs, sharedSigns vector.SignScanner // see RegionCentroids.shared
+	tabulated          bool               // sharedSigns has the tables of query
+	scratch            []float32
+	coded              []kernel.Coded
+	chosen, order      []uint32
 }
 
 var searchStates = sync.Pool{New: func() any { return new(searchState) }}
@@ -155,7 +159,12 @@ func (d *searchState) gather(n int) (limit float32) {
 	} else {
 		d.rerank(d.spread(n, regions))
 	}
-	if limit = d.limit(n); d.rerank(limit) {
+	limit = d.limit(n)
+	reach := limit
+	if !d.byProduct && limit < infinity {
+		reach = max(limit-marginalShare*(limit-kernel.Min(d.scores)), d.tieRadius())
+	}
+	if d.rerank(reach) {
 		limit = d.limit(n)
 	}
 	return limit
@@ -217,7 +226,7 @@ func (d *searchState) turnToProducts() {
 // scoreRegions starts afresh, with no region opened. Those whose positions are set in skip never will be.
 func (d *searchState) scoreRegions(skip []bool) {
 	t := d.table
-	d.skip = skip
+	d.skip, d.tabulated = skip, false
 	d.blocks, d.firsts, d.bounds, d.found, d.scores = d.blocks[:0], d.firsts[:0], d.bounds[:0], d.found[:0], d.scores[:0]
 	if t.above != nil {
 		d.enterLevel()
