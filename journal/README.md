@@ -70,6 +70,9 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Short codes on principal axes, and one table for a query](search/principal-axes.md)
 - [Second cells, batched routing and cheaper samples: measured, not built](search/next-steps-for-search.md)
 - [What probing lineages costs](search/cost-of-lineages.md)
+- [Cheaper recall samples](search/cheaper-samples.md)
+- [Fewer reranks](search/fewer-reranks.md)
+- [Cheaper routing and tagging](search/cheaper-routing.md)
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
 - [Zones: surviving the loss of a rack](cluster/zones.md)

@@ -19,7 +19,7 @@ The error has a floor. A cell's bounds also widen as the axes capture less of it
 
 ## Tests
 
-`TestAxesLearntFromCopiesStillServeOtherRows`, in internal/index/rabitq.
+Its test was deleted with the trainer of axes.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Second cells, batched routing and cheaper samples: measured, not built
+# Second cells, batched routing and cheaper samples: measured, not built (superseded in part by [cheaper samples](cheaper-samples.md) and [cheaper routing](cheaper-routing.md))
 
 These follow [the principal axes](principal-axes.md). The shares are of all processor time, in one profile, with those axes, of 1.5M × 128 at 3,000 queries a second with deletes equal to inserts, which cost 760 µs a query.
 

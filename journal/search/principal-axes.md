@@ -1,7 +1,9 @@
 # Short codes on principal axes, and one table for a query
 
 **One table for a query is in use. The principal axes are not:** they lost recall on some data ([bug 299](../bugs/bug-299-principal-axes-lose-recall.md)).
-Query nodes scan plain signs, which are the untrained case of the same code. `searchbench -axes` still trains axes, and commit 01d786c shows how a query node trained and adopted them.
+Query nodes scan plain signs. The trainer has been deleted: commit 91741766 has it, and commit 01d786c shows how a query node trained and adopted axes.
+Only a bound that allows for the worst of the weak axes is safe. By calculation that needs the axes that hold 95% of the variance, which leaves no gain at 128 dimensions or on text.
+A search could instead widen its bounds when the rows that it finds break theirs, but it would not notice a lone neighbour that it had lost.
 
 ## The problem
 
