@@ -46,6 +46,11 @@ func (c *call) init(parent context.Context, timeout time.Duration, b *admission.
 	} else {
 		c.Context, c.cancel = context.WithTimeout(parent, timeout)
 	}
+	c.drawOn(b)
+}
+
+// drawOn gives c its budgets.
+func (c *call) drawOn(b *admission.Budgets) {
 	c.budgets = b
 	c.result.Use(&b.Results)
 }

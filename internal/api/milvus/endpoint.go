@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -20,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/rpcserver"
 )
 
 // maxRequest is Milvus's default, to which tools size their batches.
@@ -39,25 +39,24 @@ type endpoint struct {
 	latency prometheus.Observer
 }
 
-func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
-	start, ctx := time.Now(), stream.Context()
-	c := ctx.Value(grpcCallKey{}).(*grpcCall)
-	c.opened = start
-	c.reply.meter.charge(&c.handler) // until fail, or until send has finished with the reply
-	defer c.end()
+func (e *endpoint) serve(stream *rpcserver.Stream) {
+	c := e.server.beginCall(stream)
+	defer c.release() // Until then the call may be evicted.
+	start, ctx := c.opened, &c.call
 	var request []byte
 	var reply proto.Message
 	err := e.server.authorize(ctx, e.need)
 	stranger := errors.Is(err, auth.ErrStranger)
 	if !stranger {
-		c.reply.conn.Authenticated()
+		stream.Conn().Authenticated()
 	}
 	if err == nil {
 		request, reply, err = e.answer(ctx, c, start)
 	}
 	if resend := resendStatus(err); resend != nil {
 		e.server.countFailure(e.name, failure.Unknown)
-		return c.fail(stream, resend)
+		stream.Fail(resend)
+		return
 	}
 	if err != nil {
 		if e.changes && e.bulky {
@@ -68,9 +67,10 @@ func (e *endpoint) serve(_ any, stream grpc.ServerStream) error {
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
 	e.latency.Observe(time.Since(start).Seconds())
 	if thrown := e.pageStatus(ctx, request, err); thrown != nil {
-		return c.fail(stream, thrown)
+		stream.Fail(thrown)
+		return
 	}
-	return c.send(stream, reply, stranger)
+	c.send(reply, stranger)
 }
 
 // resendStatus returns the gRPC status of a challenge that is sent as one, and nil for any other error.
@@ -88,7 +88,7 @@ func resendStatus(err error) error {
 func (e *endpoint) answer(ctx context.Context, c *grpcCall, now time.Time) (request []byte, reply proto.Message, err error) {
 	defer e.server.panics.Recover("", e.name, &err) // gRPC would let it end the process.
 	caller := c.request.Caller
-	request, err = e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(ctx, e.budget, e.maxBody()) })
+	request, err = e.server.limiter.Admit(e.kind, caller, now, func() ([]byte, error) { return c.receiveMessage(e.budget, e.maxBody()) })
 	if err != nil {
 		return request, nil, err
 	}

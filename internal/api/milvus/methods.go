@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/rpcserver"
 )
 
 const serviceName = "milvus.proto.milvus.MilvusService"
@@ -159,13 +159,10 @@ func (h handler) maxBody() int {
 	return 4 * maxDefinition
 }
 
-// service describes every RPC whose reply can carry a Status, supported or not,
+// service returns the handler of gRPC calls. Every RPC whose reply can carry a Status gets one, supported or not,
 // because the Node SDK takes gRPC's UNIMPLEMENTED for an empty success.
-//
-// Each is declared as a client stream, of which one message is read. A unary
-// handler waits for the client to close its side, which Node's retries never do.
-func (s *server) service() *grpc.ServiceDesc {
-	service := &grpc.ServiceDesc{ServiceName: serviceName}
+func (s *server) service() func(*rpcserver.Stream) {
+	endpoints := map[string]*endpoint{}
 	handlers := s.handlers()
 	add := func(name string, reply protoreflect.MessageType) {
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
@@ -175,7 +172,7 @@ func (s *server) service() *grpc.ServiceDesc {
 				return nil, unsupported("%s", name)
 			}}
 		}
-		service.Streams = append(service.Streams, grpc.StreamDesc{StreamName: name, ClientStreams: true, Handler: e.serve})
+		endpoints["/"+serviceName+"/"+name] = e
 	}
 	for _, name := range ownMethods {
 		add(name, new(milvuspb.StringResponse).ProtoReflect().Type())
@@ -189,17 +186,22 @@ func (s *server) service() *grpc.ServiceDesc {
 			add(string(method.Name()), reply)
 		}
 	}
-	return service
+	return func(stream *rpcserver.Stream) {
+		if e := endpoints[stream.Method()]; e != nil {
+			e.serve(stream)
+		} else {
+			stream.Refuse(unknownMethod(stream.Method()))
+		}
+	}
 }
 
 func carriesStatus(reply protoreflect.MessageType) bool {
 	return reply.Descriptor().Name() == "Status" || reply.Descriptor().Fields().ByName("status") != nil
 }
 
-// refuseUnknown answers a call for which no Status can be built, such as one
+// unknownMethod refuses a call for which no Status can be built, such as one
 // from a newer Milvus, with a code that every SDK raises and none retries.
-func refuseUnknown(_ any, stream grpc.ServerStream) error {
-	name, _ := grpc.MethodFromServerStream(stream)
+func unknownMethod(name string) error {
 	code := codes.Unimplemented // on which clients give up their telemetry
 	if strings.Contains(name, serviceName) {
 		code = codes.InvalidArgument

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -93,19 +91,5 @@ func TestNoFailureOfANodePageLooksLikeTheEnd(t *testing.T) {
 	}
 	if err := e.pageStatus(node, marshal(pageOf("items", "price > 7")), admission.ErrSaturated); err != nil {
 		t.Errorf("an ordinary query that met an overload got %v", err)
-	}
-}
-
-// headersOnly is a stream on which nothing but headers is sent.
-type headersOnly struct{ grpc.ServerStream }
-
-func (headersOnly) SendHeader(metadata.MD) error { return nil }
-
-func TestACallThatEndsWithAGRPCStatusIsDischarged(t *testing.T) {
-	c := &grpcCall{}
-	c.reply.meter = newMeteredConn(nil, new(atomic.Int64), &throttledConns{})
-	c.reply.meter.charge(&c.handler)
-	if c.fail(headersOnly{}, errResend) != errResend || c.reply.meter.charged != 0 {
-		t.Errorf("%d calls are still charged", c.reply.meter.charged)
 	}
 }

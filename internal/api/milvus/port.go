@@ -6,12 +6,8 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
-
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 	"github.com/parcelbright/tidewater/internal/net/socket"
@@ -25,21 +21,17 @@ const handshakeTimeout = 20 * time.Second
 //
 // gRPC accepts the bare socket, or the TLS connection, as if it were alone.
 type port struct {
-	credentials.TransportCredentials // for the methods that only clients use
-
 	listener  *connlimit.Listener
 	tls       *tls.Config // or nil
 	rpc, rest *protocolListener
 	readPause func() time.Duration // see Config
-	uncharged atomic.Int64         // streams, on all gRPC connections; see meteredConn
-	throttled throttledConns
 
 	open context.Context
 	shut context.CancelFunc
 }
 
 func newPort(ctx context.Context, listener *connlimit.Listener, config *tls.Config) *port {
-	p := &port{TransportCredentials: insecure.NewCredentials(), listener: listener, tls: config}
+	p := &port{listener: listener, tls: config}
 	p.rpc, p.rest = &protocolListener{p, make(chan accepted)}, &protocolListener{p, make(chan accepted)}
 	p.open, p.shut = context.WithCancel(ctx)
 	if config != nil {
@@ -81,26 +73,14 @@ func (p *port) dispatch(socket net.Conn) {
 	}
 }
 
-// connInfo is how a gRPC call finds its connection.
-type connInfo struct {
-	conn  *connlimit.Conn
-	meter *meteredConn
-}
-
-// AuthType implements credentials.AuthInfo.
-func (connInfo) AuthType() string { return "token" }
-
-// ServerHandshake implements credentials.TransportCredentials. Any TLS handshake is already done.
-func (p *port) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	info := connInfo{conn: p.listener.Find(conn)}
+// prepare is for rpcserver.Config. Any TLS handshake is already done.
+func (p *port) prepare(conn net.Conn) (net.Conn, *connlimit.Conn) {
+	record := p.listener.Find(conn)
 	conn = socket.Direct(conn)
 	if p.tls == nil && p.readPause != nil { // TLS returns one record at a time, so a small read proves nothing.
 		conn = socket.Paced(conn, p.readPause)
 	}
-	info.meter = newMeteredConn(conn, &p.uncharged, &p.throttled)
-	info.meter.limited = info.conn
-	info.conn.NoteIdle()
-	return info.meter, info, nil
+	return conn, record
 }
 
 func (p *port) Identify(socket net.Conn) (conn net.Conn, http2 bool, err error) {

@@ -90,9 +90,9 @@ func TestGRPCGetsTheBareSocket(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	conn, _, err := shared.ServerHandshake(socket)
+	conn, _ := shared.prepare(socket)
 	_, bare := socket.(*net.TCPConn)
-	if text, _ := io.ReadAll(conn); err != nil || !bare || string(text) != "PRI *" {
+	if text, err := io.ReadAll(conn); err != nil || !bare || string(text) != "PRI *" {
 		t.Errorf("gRPC got a %T that holds %q: %v", socket, text, err)
 	}
 }

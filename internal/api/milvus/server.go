@@ -14,9 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -28,6 +25,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
+	"github.com/parcelbright/tidewater/internal/net/rpcserver"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -157,39 +155,11 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	defer rest.Wait()
 	defer shared.shut()
 
-	rpc := grpc.NewServer(
-		grpc.Creds(shared),
-		// Stock clients ping idle connections every 5 or 10 s, which gRPC's default
-		// policy punishes. Our own pings free what a vanished client holds.
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-		// Windows that adapt cost a ping and its answer for nearly every call.
-		// A stream can buffer its window without being asked, so that is small. Reading
-		// a longer piece of a request widens it.
-		grpc.StaticStreamWindowSize(64<<10),
-		grpc.StaticConnWindowSize(16<<20),
-		// A worker keeps its grown stack. Most calls wait on other nodes, so there
-		// are many more workers than cores; past them, calls get new goroutines.
-		grpc.NumStreamWorkers(128),
-		grpc.MaxHeaderListSize(16<<10),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.InTapHandle(s.beginCall),
-		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2("proto")}),
-		grpc.UnknownServiceHandler(refuseUnknown),
-		grpc.WaitForHandlers(true),
-	)
-	rpc.RegisterService(s.service(), nil)
-
-	served := make(chan error, 1)
-	go func() { served <- rpc.Serve(shared.rpc) }()
-	select {
-	case err := <-served:
-		rpc.Stop()
-		return err
-	case <-ctx.Done():
-		defer time.AfterFunc(drainTime, rpc.Stop).Stop()
-		rpc.GracefulStop()
-		<-served
-		return nil
-	}
+	return rpcserver.New(rpcserver.Config{
+		Handle:      s.service(),
+		Identify:    func(call context.Context) (int, bool) { return s.guard.Identify(tokenOf(call)) },
+		Prepare:     shared.prepare,
+		MaxCallTime: maxCallTime,
+		DrainTime:   drainTime,
+	}).Serve(ctx, shared.rpc)
 }

@@ -1,8 +1,10 @@
-package milvus
+package rpcserver
 
 import (
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 // A client can keep its connection's reader busy with frames that no budget or limiter ever sees:
@@ -18,6 +20,8 @@ const (
 	// A header can be one byte on the wire, and takes long to decode. Those beyond freeHeaders, which
 	// is several times what any stock client sends, cost a unit for each unitHeaders.
 	freeHeaders, unitHeaders = 64, 2
+	// Settings that widen the window of every stream cost a unit for each unitStreams.
+	unitStreams = 32
 	// replyUnits is what each frame of a reply pays off. It covers the short frames that come with a call.
 	replyUnits = 8
 	// A frame of a request is free from this length, if its connection has shown a token.
@@ -55,7 +59,7 @@ type frameDebt struct {
 
 // pause returns how long to wait before reading on. It reads the clock only if the debt is over the allowance.
 // The caller holds mu.
-func (c *meteredConn) pause(now func() time.Time) time.Duration {
+func (c *conn) pause(now func() time.Time) time.Duration {
 	d, allowance := &c.debt, c.allowance()
 	if d.units <= allowance {
 		return 0
@@ -70,7 +74,7 @@ func (c *meteredConn) pause(now func() time.Time) time.Duration {
 }
 
 // sleep waits for a pause to end, or for a change that may have paid the debt.
-func (c *meteredConn) sleep(pause time.Duration) {
+func (c *conn) sleep(pause time.Duration) {
 	waiting := c.waiting()
 	waiting.Add(1)
 	defer waiting.Add(-1)
@@ -81,16 +85,16 @@ func (c *meteredConn) sleep(pause time.Duration) {
 }
 
 // waiting returns the count of throttled connections with which this one shares a rate.
-func (c *meteredConn) waiting() *atomic.Int64 {
-	if c.authenticated.Load() {
-		return &c.throttled.authenticated
+func (c *conn) waiting() *atomic.Int64 {
+	if c.authenticated {
+		return &c.server.throttled.authenticated
 	}
-	return &c.throttled.anonymous
+	return &c.server.throttled.anonymous
 }
 
 // allowance returns how much the connection may owe and still be read.
-func (c *meteredConn) allowance() int {
-	if c.authenticated.Load() {
+func (c *conn) allowance() int {
+	if c.authenticated {
 		return c.debt.tokenShare
 	}
 	return strangerAllowance
@@ -98,9 +102,9 @@ func (c *meteredConn) allowance() int {
 
 // updateAllowance keeps the allowances of many connections from adding up to a flood. Debt beyond a lowered
 // allowance is forgiven, so that no pause is long, and it is raised only once nothing is owed. The caller holds mu.
-func (c *meteredConn) updateAllowance() {
+func (c *conn) updateAllowance() {
 	d := &c.debt
-	share := max(leastTokenAllowance, tokenAllowance/int(1+c.throttled.authenticated.Load()))
+	share := max(leastTokenAllowance, tokenAllowance/int(1+c.server.throttled.authenticated.Load()))
 	if c.backedUp() {
 		share = leastTokenAllowance
 	}
@@ -109,43 +113,27 @@ func (c *meteredConn) updateAllowance() {
 	}
 }
 
-// cost returns what a frame from the client adds to the debt. The caller holds mu.
-func (c *meteredConn) cost(f frameHeader) int {
-	if f.kind == frameHeaders {
-		return callUnits
-	}
-	if f.kind == frameData && f.size >= freeDataBytes && c.authenticated.Load() {
-		return 0
-	}
-	if f.kind == frameReset {
-		if _, open := c.open[f.stream]; open {
-			return 0 // An honest client may cancel thousands of calls at once.
-		}
-	}
-	return 1 + f.size/unitBytes
-}
-
-// noteHeaders adds to the debt for a call's headers, once they have been decoded.
-func (c *meteredConn) noteHeaders(headers map[string][]string) {
-	n := 0
-	for _, values := range headers {
-		n += len(values)
-	}
-	if n > freeHeaders {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.debt.units += (n - freeHeaders) / unitHeaders
+// addDebt charges the connection for a frame from the client. The caller holds mu.
+func (c *conn) addDebt(f http2.FrameHeader) {
+	c.updateAllowance()
+	switch {
+	case f.Type == http2.FrameHeaders:
+		c.debt.units += callUnits
+	case f.Type == http2.FrameData && f.Length >= freeDataBytes && c.authenticated:
+	case f.Type == http2.FrameRSTStream && c.streams[f.StreamID] != nil: // An honest client may cancel thousands of calls at once.
+	default:
+		c.debt.units += 1 + int(f.Length)/unitBytes
 	}
 }
 
 // backedUp reports whether the connection is one of those that have too many unsent replies between them. The caller holds mu.
-func (c *meteredConn) backedUp() bool {
-	return c.backlog > 0 && c.throttled.backlog.Load() >= maxBacklog
+func (c *conn) backedUp() bool {
+	return c.backlog > 0 && c.server.throttled.backlog.Load() >= maxBacklog
 }
 
 // payForCall takes a call that has reached its handler off the debt. If the client is not reading
 // its replies, that is put off until it does. The caller holds mu.
-func (c *meteredConn) payForCall() {
+func (c *conn) payForCall() {
 	if c.backedUp() {
 		c.debt.deferredCalls++
 	} else {
@@ -154,7 +142,7 @@ func (c *meteredConn) payForCall() {
 }
 
 // payForReplyFrame lowers the debt for a frame of a reply that has been written. The caller holds mu.
-func (c *meteredConn) payForReplyFrame() {
+func (c *conn) payForReplyFrame() {
 	c.repay(replyUnits)
 	if c.debt.deferredCalls > 0 {
 		c.debt.deferredCalls--
@@ -163,8 +151,8 @@ func (c *meteredConn) payForReplyFrame() {
 }
 
 // repay lowers the debt for work that was done for a token. The caller holds mu.
-func (c *meteredConn) repay(units int) {
-	if c.authenticated.Load() {
+func (c *conn) repay(units int) {
+	if c.authenticated {
 		c.debt.units = max(0, c.debt.units-units)
 	}
 }
