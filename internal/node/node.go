@@ -237,6 +237,7 @@ func (n *node) connect(ctx context.Context, saved *identity) (*blob.Bound, *tran
 	if config.Listener, err = n.listen(peerPort); err != nil {
 		return nil, nil, err
 	}
+	config.Pressure = new(cpu.PressureGauge).Sample
 	network, err := transport.Listen(config)
 	return bound, network, err
 }

@@ -123,6 +123,7 @@ func (f *Follower) do(event func(*Machine, time.Duration)) {
 	defer f.recoverPanic()
 	failpoint.Panic("gateway/logs", f.name)
 	event(f.machine, f.now())
+	f.machine.pacer.SetSlack(f.hub.net.Slack())
 	now := f.now() // Later than the event, so that a probe can serve its query.
 	if wake := f.machine.Step(now); wake < f.wake {
 		f.wake = wake

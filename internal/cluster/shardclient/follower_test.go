@@ -18,6 +18,7 @@ func TestARecheckIsGuardedOnlyFromTheEndOfItsRace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		collection := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
 		f := &Follower{
+			hub:    &Hub{net: &transport.Network{}},
 			origin: time.Now().Add(-time.Nanosecond), wake: never, timer: time.AfterFunc(never, func() {}),
 			machine: NewMachine(collection, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {}),
 		}

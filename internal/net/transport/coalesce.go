@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// flushEvery is how often a busy node sends its calls and replies. journal/cluster/batching.md has the measurements.
+	// flushEvery is how often a busy node sends its calls and replies under full pressure. journal/cluster/batching.md has the measurements.
 	flushEvery = 4 * time.Millisecond
-	// A node is busy for one pulse tick if, in the last, busyFrames calls or replies were queued behind
+	// A node is busy for one pulse tick if processors are scarce and, in the last, busyFrames calls or replies were queued behind
 	// another on their connection. A lone caller in a loop never causes that, however fast it goes.
 	busyFrames = 50
 	// unshareFor is how long after a large reply a node calls only on its own connections. It outlasts
@@ -58,10 +58,10 @@ func (co *coalescer) hold(c *conn, follows bool) bool {
 }
 
 // tick is called at every pulse tick.
-func (co *coalescer) tick() { co.busy.Store(co.shared.Swap(0) >= busyFrames) }
+func (co *coalescer) tick(scarce bool) { co.busy.Store(co.shared.Swap(0) >= busyFrames && scarce) }
 
-// run flushes the held connections until ctx ends, at whole multiples of flushEvery since origin.
-func (co *coalescer) run(ctx context.Context, origin time.Time) {
+// run flushes the held connections until ctx ends.
+func (co *coalescer) run(ctx context.Context, untilFlush func() time.Duration) {
 	var due []*conn
 	for {
 		select {
@@ -69,7 +69,7 @@ func (co *coalescer) run(ctx context.Context, origin time.Time) {
 		case <-ctx.Done():
 			return
 		}
-		time.Sleep(flushEvery - time.Since(origin)%flushEvery)
+		time.Sleep(untilFlush())
 		co.mu.Lock()
 		due, co.held = co.held, due[:0]
 		co.mu.Unlock()
@@ -86,7 +86,22 @@ func (n *Network) IntakePause() time.Duration {
 	if !n.coalescer.busy.Load() {
 		return 0
 	}
-	return flushEvery - (time.Since(n.started)+flushEvery/2)%flushEvery
+	period := n.flushPeriod()
+	return untilMultiple(n.elapsed()+period/2, period)
+}
+
+// flushPeriod is flushEvery scaled by the pressure. Go's timers keep only whole milliseconds.
+func (n *Network) flushPeriod() time.Duration {
+	return time.Duration(float64(flushEvery) * (1 - n.Slack())).Round(time.Millisecond)
+}
+
+func (n *Network) untilFlush() time.Duration { return untilMultiple(n.elapsed(), n.flushPeriod()) }
+
+func untilMultiple(now, period time.Duration) time.Duration {
+	if period == 0 {
+		return 0
+	}
+	return period - now%period
 }
 
 // connForCall returns the connection on which to start a call. Nodes that run every role call

@@ -40,7 +40,7 @@ func TestOnlyABusyNodeHoldsCallsBack(t *testing.T) {
 		}
 		c.takeQueue(nil)
 	}
-	c.network.coalescer.tick()
+	c.network.coalescer.tick(true)
 	if !wakesWriter(call) {
 		t.Fatal("a lone caller made the node busy")
 	}
@@ -49,7 +49,7 @@ func TestOnlyABusyNodeHoldsCallsBack(t *testing.T) {
 		wakesWriter(call)
 	}
 	c.takeQueue(nil)
-	c.network.coalescer.tick()
+	c.network.coalescer.tick(true)
 	for range 2 {
 		if wakesWriter(call) {
 			t.Error("a busy node sent a call at once")
@@ -64,7 +64,7 @@ func TestOnlyABusyNodeHoldsCallsBack(t *testing.T) {
 	}
 
 	c.takeQueue(nil)
-	c.network.coalescer.tick()
+	c.network.coalescer.tick(true)
 	if !wakesWriter(call) {
 		t.Error("the node stayed busy after its calls had thinned out")
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// linger is the least time between two small writes. An idle connection
+	// linger is the least time between two small writes, while processors are scarce. An idle connection
 	// sends at once; a busy one pays for a system call and two wake-ups per
 	// batch, not per message. journal/cluster/transport.md has the measurements.
 	linger = time.Millisecond
@@ -58,12 +58,13 @@ type conn struct {
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
-	wanted  atomic.Bool  // a frame was refused since the last dial
-	failing atomic.Bool  // dials have failed for unreachableAfter
-	heard   atomic.Bool  // bytes were read since the last pulse tick
-	serving atomic.Int32 // calls that are in Serve handlers
-	gap     atomic.Int64 // see Space
-	pulse   pulse        // belongs to watchAll
+	wanted    atomic.Bool  // a frame was refused since the last dial
+	failing   atomic.Bool  // dials have failed for unreachableAfter
+	heard     atomic.Bool  // bytes were read since the last pulse tick
+	requested atomic.Bool  // a call or a message arrived since the last pulse tick
+	serving   atomic.Int32 // calls that are in Serve handlers
+	gap       atomic.Int64 // see Space
+	pulse     pulse        // belongs to watchAll
 
 	cancellations cancellations // of the peer's calls
 
@@ -209,11 +210,7 @@ func (c *conn) writeAll(w io.Writer) error {
 			continue
 		}
 		frames, now := seal(batch), time.Now()
-		pause := linger
-		if !c.network.coalescer.busy.Load() {
-			pause *= time.Duration(min(1+frames/2, maxLingers))
-		}
-		nextWrite = now.Add(max(pause, spacing.wrote(now, time.Duration(c.gap.Load()))))
+		nextWrite = now.Add(max(c.network.lingerAfter(frames), spacing.wrote(now, time.Duration(c.gap.Load()))))
 		if _, err := w.Write(batch); err != nil {
 			return err
 		}
@@ -225,6 +222,17 @@ func (c *conn) writeAll(w io.Writer) error {
 			batch = nil
 		}
 	}
+}
+
+// lingerAfter returns how long a connection waits after a small write of so many frames.
+func (n *Network) lingerAfter(frames int) time.Duration {
+	switch {
+	case n.flushPeriod() == 0:
+		return 0
+	case n.coalescer.busy.Load():
+		return linger
+	}
+	return linger * time.Duration(min(1+frames/2, maxLingers))
 }
 
 func (c *conn) readAll(r io.Reader) error {
@@ -245,13 +253,17 @@ func (c *conn) readAll(r io.Reader) error {
 func (c *conn) dispatch(f frame) error {
 	switch f.verb {
 	case verbRequest:
+		c.requested.Store(true)
 		c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
 	case verbLetter, verbScout, verbReceipt:
+		c.requested.Store(true)
 		return c.steered(f)
 	case verbReply, verbFail, verbPong:
 		c.finish(f)
 	case verbCancel:
 		c.cancellations.cancel(f.call)
+	case verbPressure:
+		c.network.pressure.hear(f.call)
 	case verbPing:
 		c.enqueue(frame{verb: verbPong, call: f.call}, nil)
 	default:

@@ -19,10 +19,11 @@ const (
 	verbPing // a call if it is timed, and otherwise its number is 0
 	verbPong
 	verbHello
-	verbLetter  // a steered message, whose number is call
-	verbScout   // asks for a receipt by the path that it came by; call is when it left
-	verbReceipt // call is the scout's, or 0
-	verbCancel  // the caller no longer wants the reply to call
+	verbLetter   // a steered message, whose number is call
+	verbScout    // asks for a receipt by the path that it came by; call is when it left
+	verbReceipt  // call is the scout's, or 0
+	verbCancel   // the caller no longer wants the reply to call
+	verbPressure // call is how scarce the sender's processor time is, up to fullPressure
 )
 
 // frame is what travels. On the wire, little-endian:

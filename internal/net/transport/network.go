@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
@@ -47,6 +48,8 @@ type Config struct {
 	TLS      *tls.Config // for both ends of every connection
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Pressure is asked a few times a second how scarce processor time is, from 0 to 1. Without it, the node batches as if at 1.
+	Pressure func() float64
 }
 
 // Network is one node's end of all its connections. A node may send to itself.
@@ -63,6 +66,7 @@ type Network struct {
 	handlers  [256]atomic.Pointer[func(Request)]
 	urgency   urgency
 	coalescer coalescer
+	pressure  pressure
 	started   time.Time
 	relays    atomic.Pointer[func() []Addr]
 	partners  sync.Map // of Addr to *partner, for good
@@ -103,12 +107,16 @@ func Listen(cfg Config) (_ *Network, err error) {
 		outbound: map[route]*conn{}, inbound: map[route]*conn{}, gaps: map[route]time.Duration{},
 		links: map[Addr]*watchedLink{}, coalescer: coalescer{wake: wait.NewSignal()},
 	}
+	n.pressure.sample = cfg.Pressure
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidewater_processor_pressure", Help: "How scarce processor time is here or at a node that this one calls, from 0 to 1. Batching delays grow with it.",
+	}, func() float64 { return 1 - n.Slack() })
 	n.versions.Store(new(cmp.Or(cfg.Versions, compat.Supported())))
 	n.SetRelays(func() []Addr { return nil })
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.running.Go(n.acceptAll)
 	n.running.Go(n.watchAll)
-	n.running.Go(func() { n.coalescer.run(n.ctx, n.started) })
+	n.running.Go(func() { n.coalescer.run(n.ctx, n.untilFlush) })
 	return n, nil
 }
 
@@ -309,12 +317,14 @@ func (n *Network) watchAll() {
 		case <-ticks.C:
 		}
 		n.urgency.tick()
-		n.coalescer.tick()
+		own := n.pressure.tick()
+		n.coalescer.tick(n.flushPeriod() > 0)
 		n.mu.RLock()
 		conns = slices.AppendSeq(slices.AppendSeq(conns[:0], maps.Values(n.outbound)), maps.Values(n.inbound))
 		n.mu.RUnlock()
 		for _, c := range conns {
 			c.checkPulse()
+			c.reportPressure(own)
 		}
 		clear(conns)
 	}

@@ -219,7 +219,8 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 	lookUp, stopLookups := r.serveLookups(ctx)
 	defer stopLookups()
 	replica := shard.New(shard.Config{
-		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
+		Slack: r.server.Net.Slack,
+		ID:    r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx),
 	}, r.now())

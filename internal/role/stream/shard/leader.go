@@ -172,7 +172,11 @@ func (l *leader) hasWork() bool {
 // proposed after a probe arrived proves the lead just as a ReadIndex does, so
 // under load barriers cost the replicas no messages.
 func (l *leader) round(now Now) {
-	if l.findLate(now); !l.hasWork() || !l.pacer.Take(now.Elapsed, l.batchable()) {
+	l.findLate(now)
+	if l.Slack != nil {
+		l.pacer.SetSlack(l.Slack())
+	}
+	if !l.hasWork() || !l.pacer.Take(now.Elapsed, l.batchable()) {
 		return
 	}
 	probes := l.takeProbes()

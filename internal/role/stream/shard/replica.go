@@ -57,6 +57,8 @@ type Config struct {
 	LookUp func(q lastwrite.Query, done func(lastwrite.Answer))
 	// InheritsBans says that the ledger may have bans from an earlier collection of the same name.
 	InheritsBans bool
+	// Slack is for protocol.Pacer.SetSlack. It is optional. Without it, processor time is taken to be scarce.
+	Slack func() float64
 	// LoadBans is optional. Without it, the ledger is taken to be empty.
 	LoadBans LoadBans
 }
