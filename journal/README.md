@@ -90,6 +90,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Forgetting the catalog's past](cluster/catalog-archive.md)
 - [Fields and types that can be added](api/field-ids.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
+- [Waiting only when processors are scarce](cluster/waiting-under-pressure.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)
 - [Queries a core, in a steady state](performance/steady-state.md)
 - [Every role on every machine, and the cost of a query](cluster/shared-machines.md)
@@ -110,6 +111,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Importing files as they are saved](api/import-of-saved-files.md)
 - [Bans and compare-and-set, as clients see them](api/bans-api.md)
 - [REST on the gRPC port, and what stock clients found](api/rest-and-clients.md)
+- [A gRPC server of our own](api/own-grpc-server.md)
 - [Costly reads: cancellation, a meter and classes](api/costly-reads.md)
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)

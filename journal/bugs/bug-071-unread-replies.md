@@ -16,7 +16,7 @@ a handler. Header compression made each 15-byte call hold kilobytes. An empty `S
 
 ## Fix
 
-The gateway [follows the HTTP/2 frames](../../internal/api/milvus/backpressure.go) of each connection, so it knows how many streams are
+The gateway [follows the HTTP/2 frames](../../internal/net/rpcserver/backpressure.go) of each connection, so it knows how many streams are
 open and how many of those are charged. It gives gRPC no further call while a connection has too many that are not: one open
 stream for a connection that has shown no token, and 256 uncharged ones otherwise. Once all connections together have 2,048,
 each is held to one. A connection that stays at its limit for 20 s is closed.

@@ -17,7 +17,7 @@ goroutine busy, and the gateway's own work took turns with all of them.
 
 ## Fix
 
-Each HTTP/2 frame adds to its connection's [debt](../../internal/api/milvus/throttle.go), and calls that are served for a token pay that off.
+Each HTTP/2 frame adds to its connection's [debt](../../internal/net/rpcserver/throttle.go), and calls that are served for a token pay that off.
 Any other debt drains at a rate that the connections share, and a connection is not read while it owes too much. Strangers and
 tokens have separate rates. On the REST and status ports, a connection that [stays anonymous](../../internal/net/connlimit/connlimit.go)
 after two requests waits its turn for each further one.

@@ -17,8 +17,8 @@ A call with 400 headers cost the gateway about 300 µs, and its sender no more d
 
 ## Fix
 
-- A handler that no budget counts, because it is not yet admitted or was refused or evicted, [counts as an uncharged stream](../../internal/api/milvus/backpressure.go), even if its own was reset.
-- A call that is reset before its request has been read goes back on its connection's [debt](../../internal/api/milvus/throttle.go). Any number at once cause only one short pause, so an honest client that
+- A handler that no budget counts, because it is not yet admitted or was refused or evicted, [counts as an uncharged stream](../../internal/net/rpcserver/backpressure.go), even if its own was reset.
+- A call that is reset before its request has been read goes back on its connection's [debt](../../internal/net/rpcserver/throttle.go). Any number at once cause only one short pause, so an honest client that
   times out on thousands of searches does not delay its deletes. Headers beyond the first 64 add to the debt too.
 - While 2,048 replies are backed up on a port, the connections that have them pay for new calls only as replies are sent. Small replies have no grace once they take twice their budget.
 - Throttled connections divide one allowance between them.

@@ -26,8 +26,8 @@ A call that has no request now counts as not served, whenever its reset is read.
 
 ## Tests
 
-`test_read_token_that_resets_calls_from_many_connections`, `TestTurnsShortenAsMoreConnectionsAreBusy`, `TestAConnectionIsNotReadBeyondItsTurn`,
-`TestClientsThatWaitForTheirRepliesDoNotShortenTurns` and `TestAConnectionThatWaitsForItsClientNeverUsesUpATurn`.
+`test_read_token_that_resets_calls_from_many_connections`, `TestTurnsShortenAsMoreConnectionsAreBusy`,
+`TestClientsThatWaitForTheirRepliesDoNotShortenTurns` and `TestOnlyAConnectionThatNeverWaitsForItsClientTakesTurns`.
 
 ## Cost
 

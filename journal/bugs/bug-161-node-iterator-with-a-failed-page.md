@@ -29,7 +29,7 @@ Node's search iterator catches even a thrown error, which is [bug 181](bug-181-n
 
 ## Tests
 
-`test_node_iterator_with_a_failed_page`, `TestOnlyANodePageFailsWithAGRPCStatus`, `TestNoFailureOfANodePageLooksLikeTheEnd` and `TestACallThatEndsWithAGRPCStatusIsDischarged`.
+`test_node_iterator_with_a_failed_page`, `TestOnlyANodePageFailsWithAGRPCStatus`, `TestNoFailureOfANodePageLooksLikeTheEnd` and `TestEveryWayOfEndingACallClosesItsStream`.
 In `test/sdk/node.test.js` the stock SDK meets a released collection, a dropped one, and a key that it fails to escape.
 
 ## Cost
