@@ -73,7 +73,7 @@ func (c *collection) aggregation(outputs []string, o options) (*aggregation, err
 
 // column reads a name such as "seller" or "sum(price)", and adds to the facets what it needs.
 func (a *aggregation) column(name string) (read.Column, error) {
-	if i := slices.Index(a.groups, strings.TrimSpace(name)); i >= 0 {
+	if i := slices.Index(a.groups, name); i >= 0 {
 		return read.Column{Function: read.GroupValue, Field: i}, nil
 	}
 	call := aggregateCall.FindStringSubmatch(name)
@@ -105,6 +105,7 @@ func (s *server) aggregate(ctx context.Context, c *collection, q gateway.Query, 
 	if len(outputs) == 0 {
 		outputs = o.groupBy
 	}
+	outputs = convert(outputs, strings.TrimSpace)
 	a, err := c.aggregation(outputs, o)
 	if err != nil {
 		return nil, err

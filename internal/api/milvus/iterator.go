@@ -67,7 +67,7 @@ func (s *server) resumeIterator(c *collection, q *gateway.Query, o *options) (_ 
 		err = invalid("search_iter_last_bound needs search_iter_id, the token of the iterator's first page")
 	}
 	q.Page.Snapshot = it.Snapshot
-	it.Ask(&q.Requests[0])
+	s.pages.Ask(&it, &q.Requests[0])
 	return &it, err
 }
 

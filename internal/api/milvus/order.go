@@ -14,7 +14,7 @@ func (p param) fieldList() (names []string, err error) {
 		return nil, invalid("%s is over %d bytes long", p.key, maxParams)
 	}
 	if json.Unmarshal([]byte(p.value), &names) != nil {
-		names = splitOutsideQuotes(p.value, ',')
+		names = splitItems(p.value, ',')
 	}
 	if len(names) > read.MaxFields {
 		return nil, invalid("%s names %d fields, over the limit of %d", p.key, len(names), read.MaxFields)
@@ -22,13 +22,17 @@ func (p param) fieldList() (names []string, err error) {
 	return names, nil
 }
 
-// splitOutsideQuotes splits and trims text, in which the names of JSON members may hold the separator.
-func splitOutsideQuotes(text string, separator byte) (items []string) {
+// splitItems splits and trims text, in which the names of JSON members and the arguments of functions may hold the separator.
+func splitItems(text string, separator byte) (items []string) {
 	var quote byte
-	start := 0
+	start, depth := 0, 0
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
-		case quote == 0 && c == separator:
+		case quote == 0 && c == '(':
+			depth++
+		case quote == 0 && c == ')':
+			depth--
+		case quote == 0 && depth == 0 && c == separator:
 			items, start = append(items, strings.TrimSpace(text[start:i])), i+1
 		case quote == 0 && (c == '"' || c == '\''):
 			quote = c
@@ -44,7 +48,7 @@ func splitOutsideQuotes(text string, separator byte) (items []string) {
 // parseSortItem reads "price", "price:desc" or "price:desc:nulls_last". As in SQL, a null
 // is greater than any value unless the item says otherwise.
 func parseSortItem(item string) (name string, d read.Direction, err error) {
-	words := splitOutsideQuotes(item, ':')
+	words := splitItems(item, ':')
 	if len(words) > 1 {
 		switch strings.ToLower(words[1]) {
 		case "", "asc", "ascending":

@@ -4,40 +4,88 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"math"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// shallowRows is how far into a large collection an iterator goes by approximate searches. Each
-// finds all the earlier pages' rows again, so beyond this an exact search from the cursor is cheaper.
-const shallowRows = 1024
+const (
+	// shallowRows is how far into a large collection an iterator goes by approximate searches. Each
+	// finds all the earlier pages' rows again, so beyond this an exact search from the cursor is cheaper.
+	shallowRows = 1024
+	// An exact search bounds every row, however few it returns. So it also lists the keys of the
+	// next pages: aheadGrowth times as many as the client has read, up to about aheadBytes.
+	aheadGrowth = 8
+	aheadBytes  = 1 << 20
+)
 
 // iteratorPage returns the rows after the request's cursor, at their exact distances.
-func (s *Searcher) iteratorPage(ctx context.Context, q read.Request, position int) ([]read.Hit, error) {
+// Beyond the request's limit it may list the next rows too, without their fields.
+func (s *Searcher) iteratorPage(ctx context.Context, q read.Request, page *read.Page) ([]read.Hit, error) {
 	exact := q
 	exact.Exact = true
 	if q.After != nil && q.Floor.Admits(q.After.Floor().Distance) {
 		exact.Floor = q.After.Floor()
 	}
-	if q.Exact || s.Small || position < 0 || position+q.Limit > shallowRows {
-		return s.hits(ctx, exact, s.Recall)
+	var hits []read.Hit
+	var err error
+	switch {
+	case len(page.Ahead) > 0:
+		hits, err = s.among(ctx, exact, page.Ahead)
+	case !q.Exact && !s.Small && page.Position >= 0 && page.Position+q.Limit <= shallowRows:
+		hits, err = s.shallowPage(ctx, q, exact, page.Position)
+	case page.Position > 0 && q.After != nil:
+		hits, err = s.readAhead(ctx, exact, page.Position)
 	}
-	q.Collector, q.Projection = read.Collector{Limit: position + q.Limit}.FirstAsk(), read.Projection{}
-	candidates, err := s.hits(ctx, q, max(s.Recall, thoroughRecall))
-	if err != nil || len(candidates) == 0 {
-		return nil, err
-	}
-	rescore := exact
-	rescore.Filter = s.among(candidates)
-	hits, err := s.hits(ctx, rescore, s.Recall)
-	if err != nil || len(hits) == exact.Limit {
+	if err != nil || len(hits) >= q.Limit {
 		return hits, err
 	}
-	return s.hits(ctx, exact, s.Recall) // Only an exact search may say that no rows are left.
+	return s.hits(ctx, exact, s.Recall) // Only this may say that no rows are left.
+}
+
+// among answers a request from the rows with some keys.
+func (s *Searcher) among(ctx context.Context, q read.Request, keys []schema.Key) ([]read.Hit, error) {
+	q.Filter = q.Filter.Among(s.Schema, slices.SortedFunc(slices.Values(keys), schema.Key.Compare))
+	return s.hits(ctx, q, s.Recall)
+}
+
+// shallowPage finds the rows up to a page's end approximately, and answers an exact request from those.
+func (s *Searcher) shallowPage(ctx context.Context, q, exact read.Request, position int) ([]read.Hit, error) {
+	q.Collector, q.Projection = read.Collector{Limit: position + q.Limit}.FirstAsk(), read.Projection{}
+	candidates, err := s.hits(ctx, q, max(s.Recall, thoroughRecall))
+	if err != nil || len(candidates) < exact.Limit {
+		return nil, err
+	}
+	return s.among(ctx, exact, keysOf(candidates))
+}
+
+// readAhead returns a full page and the rows after it, or nothing.
+func (s *Searcher) readAhead(ctx context.Context, exact read.Request, position int) ([]read.Hit, error) {
+	wide := exact
+	wide.Limit, wide.Projection = min(aheadGrowth*position, aheadBytes/(16+len(exact.After.Key.Str)), read.MaxLimit), read.Projection{}
+	if wide.Limit < 2*exact.Limit {
+		return nil, nil
+	}
+	ahead, err := s.hits(ctx, wide, s.Recall)
+	switch {
+	case errors.Is(err, failure.TooLarge): // Later keys are far longer than the cursor's.
+		return nil, nil
+	case err != nil || len(ahead) < exact.Limit:
+		return nil, err
+	case exact.Projection == wide.Projection:
+		return ahead, nil
+	}
+	hits, err := s.among(ctx, exact, keysOf(ahead[:exact.Limit]))
+	if len(hits) < exact.Limit {
+		return nil, err
+	}
+	return append(hits, ahead[exact.Limit:]...), nil
 }
 
 // Iterator is where a search iterator stands. Clients carry it as a token.
@@ -102,13 +150,20 @@ func (it *Iterator) Decode(r *codec.Reader) {
 
 // Ask turns a search for one page of rows into that for the iterator's next page. It asks
 // for one row more, which shows whether the page ends in a tie.
-func (it *Iterator) Ask(q *read.Request) {
+func (m *Memory) Ask(it *Iterator, q *read.Request) {
 	page := read.Page{Iterator: true, Position: it.Position}
 	if q.Page != nil {
 		page.Like = q.Page.Like
 	}
 	q.Page, q.After = &page, it.Cursor
 	q.Limit++
+	if it.Cursor == nil {
+		return
+	}
+	ahead := m.getKeys(aheadKey(it.ID))
+	if i := slices.Index(ahead, it.Cursor.Key) + 1; i > 0 && len(ahead)-i >= q.Limit {
+		page.Ahead = ahead[i:min(len(ahead), i+q.FirstAsk().Limit)]
+	}
 }
 
 // Resume returns the iterator of a token, moved on to a later page's bound if that is set.
@@ -134,6 +189,9 @@ func (m *Memory) Advance(it *Iterator, hits []read.Hit, size int) []read.Hit {
 	if len(page) == 0 {
 		return nil
 	}
+	if len(hits) > size+1 {
+		m.putKeys(aheadKey(it.ID), keysOf(hits))
+	}
 	it.Cursor = it.Cursor.Advance(page)
 	if it.Position >= 0 {
 		it.Position += len(page)
@@ -151,6 +209,8 @@ func (m *Memory) Advance(it *Iterator, hits []read.Hit, size int) []read.Hit {
 	m.put(boundKey(it.ID, it.Bound), []byte(it.Token()))
 	return page
 }
+
+func aheadKey(id uint64) memoryKey { return boundKey(id, float32(math.NaN())) }
 
 func boundKey(id uint64, bound float32) (key memoryKey) {
 	binary.LittleEndian.PutUint64(key[:], id)

@@ -48,6 +48,27 @@ func (m *Memory) put(key memoryKey, value []byte) {
 	m.newer[key] = value
 }
 
+func (m *Memory) getKeys(key memoryKey) []schema.Key {
+	encoded, _ := m.get(key)
+	if encoded == nil {
+		return nil
+	}
+	return schema.DecodeKeys(codec.NewReader(encoded))
+}
+
+// putKeys remembers some keys, or none if they are too long.
+func (m *Memory) putKeys(key memoryKey, keys []schema.Key) {
+	size := 0
+	for _, key := range keys {
+		size += len(key.Str)
+	}
+	var w codec.Writer
+	if size <= generationBytes/4 {
+		schema.EncodeKeys(&w, keys)
+	}
+	m.put(key, w.Buf)
+}
+
 func (m *Memory) expire() {
 	age := time.Since(m.began)
 	if age > 2*generationTime {
@@ -67,21 +88,13 @@ func (m *Memory) RetainedPage(name []byte, q *read.Request, hits []read.Hit, off
 		query = codec.Marshal(q.Page.Like)
 	}
 	key := sha256.Sum256(slices.Concat(name, query))
-	var shown []schema.Key
-	if encoded, known := m.get(key); known && offset > 0 {
-		shown = schema.DecodeKeys(codec.NewReader(encoded))
-		shown = shown[:min(len(shown), offset)]
-	}
+	shown := m.getKeys(key)
+	shown = shown[:min(len(shown), offset)]
 	hits = without(hits, shown)
 	unseen := offset - len(shown) // rows of pages that were not asked for here
 	page := hits[min(unseen, len(hits)):min(unseen+size, len(hits))]
 	if unseen == 0 {
-		var w codec.Writer
-		schema.EncodeKeys(&w, append(shown, keysOf(page)...))
-		if len(w.Buf) > generationBytes {
-			w.Buf = []byte{0} // no keys
-		}
-		m.put(key, w.Buf)
+		m.putKeys(key, append(shown, keysOf(page)...))
 	}
 	return page
 }

@@ -41,7 +41,7 @@ func (s *Searcher) Search(ctx context.Context, q read.Request) (hits []read.Hit,
 	case page.Group != nil:
 		return s.grouped(ctx, q, page.Group)
 	case page.Iterator:
-		return s.iteratorPage(ctx, q, page.Position)
+		return s.iteratorPage(ctx, q, page)
 	case page.Size > 0 && q.Approximate():
 		return s.laterPage(ctx, q, page.Size)
 	}
@@ -51,13 +51,6 @@ func (s *Searcher) Search(ctx context.Context, q read.Request) (hits []read.Hit,
 func (s *Searcher) hits(ctx context.Context, q read.Request, recall float32) ([]read.Hit, error) {
 	result, err := s.Read(ctx, q, recall)
 	return result.Hits, err
-}
-
-// among returns a filter for the rows of some hits.
-func (s *Searcher) among(hits []read.Hit) *filter.Expr {
-	keys := keysOf(hits)
-	slices.SortFunc(keys, schema.Key.Compare)
-	return (*filter.Expr)(nil).Among(s.Schema, keys)
 }
 
 func (s *Searcher) vectorOf(ctx context.Context, key schema.Key, scope *filter.Expr) ([]float32, error) {

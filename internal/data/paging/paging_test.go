@@ -19,6 +19,7 @@ var listings = &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64},
 type shop struct {
 	seller    func(key int64) int64 // 0 for null
 	reads     int
+	gone      func(key int64) bool
 	takesDown bool // row 0 is deleted after the first read
 }
 
@@ -27,7 +28,7 @@ func (s *shop) read(_ context.Context, q read.Request, recall float32) (read.Res
 	var p read.Partial
 	p.Reset(q.Collector)
 	for key := range int64(3000) {
-		if s.takesDown && key == 0 && s.reads > 1 {
+		if s.takesDown && key == 0 && s.reads > 1 || s.gone != nil && s.gone(key) {
 			continue
 		}
 		hit := read.Hit{Row: schema.Row{Key: schema.Key{Int: key}}, Distance: float32(key / 10), Fingerprint: vector.Fingerprint(1 + key/10)}
@@ -90,7 +91,7 @@ func nextPage(t *testing.T, m *Memory, first, last Iterator, size int) ([]read.H
 		return nil, it, err
 	}
 	q := read.Nearest(vector.L2, nil, size)
-	it.Ask(&q)
+	m.Ask(&it, &q)
 	page := m.Advance(&it, new(shop).search(t, q), size)
 	return page, it, nil
 }
@@ -112,6 +113,36 @@ func TestAnIteratorGoesOnFromABoundAlone(t *testing.T) {
 		keys := keysOf(shown)
 		if err != c.want || err == nil && len(keys) != 3000 || !slices.IsSortedFunc(keys, schema.Key.Compare) || len(slices.Compact(keys)) != len(shown) {
 			t.Errorf("%+v gave %d rows and %v", c, len(shown), err)
+		}
+	}
+}
+
+func TestRowsThatWereReadAheadAreNotShownAfterTheirTakedown(t *testing.T) {
+	for _, every := range []int64{2, 50} { // more than the spare keys make up for, and fewer
+		var m Memory
+		var it Iterator
+		s, want, usedAhead := new(shop), int64(0), false
+		for i := range 12 {
+			q := read.Nearest(vector.L2, nil, 25)
+			q.Exact, q.WantAttrs = true, true
+			m.Ask(&it, &q)
+			usedAhead = usedAhead || len(q.Page.Ahead) > 0
+			page := m.Advance(&it, s.search(t, q), 25)
+			for _, hit := range page {
+				if s.gone != nil && s.gone(want) {
+					want++
+				}
+				if hit.Key.Int != want {
+					t.Fatalf("page %d has row %v in place of %d", i, hit.Key, want)
+				}
+				want++
+			}
+			if i == 1 {
+				s.gone = func(key int64) bool { return key%every == 0 }
+			}
+		}
+		if !usedAhead || it.Position != 12*25 {
+			t.Errorf("the iterator returned %d rows, and read ahead: %t", it.Position, usedAhead)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type Page struct {
 	Iterator bool
 	// Position is how many rows an iterator has returned, or -1 if that is not known.
 	Position int
+	// Ahead has the keys of the iterator's next rows, if an earlier page found them.
+	Ahead []schema.Key
 }
 
 // Grouping keeps the best few rows for each value of a field. Null is a value like any other.
@@ -84,6 +86,7 @@ func (p *Page) encode(w *codec.Writer) {
 	w.Uint(uint64(p.Size))
 	w.Bool(p.Iterator)
 	w.Int(int64(p.Position))
+	schema.EncodeKeys(w, p.Ahead)
 	p.Scope.Encode(w)
 	w.Bool(p.Like != nil)
 	if p.Like != nil {
@@ -98,7 +101,7 @@ func (p *Page) encode(w *codec.Writer) {
 }
 
 func decodePage(r *codec.Reader) *Page {
-	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int()), Scope: filter.Decode(r)}
+	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int()), Ahead: schema.DecodeKeys(r), Scope: filter.Decode(r)}
 	if r.Bool() {
 		p.Like = new(schema.Key)
 		p.Like.Decode(r)

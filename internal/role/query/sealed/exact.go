@@ -161,7 +161,10 @@ func (r *Reader) scoreFinalists() error {
 	rest := e.finalists
 	e.finalists = e.finalists[:0]
 	slices.SortFunc(rest, func(a, b finalist) int {
-		return cmp.Or(cmp.Compare(a.lower, b.lower), r.sources[a.source].columns.key(a.row).Compare(r.sources[b.source].columns.key(b.row)))
+		if c := cmp.Compare(a.lower, b.lower); c != 0 {
+			return c // without reading the keys
+		}
+		return r.sources[a.source].columns.key(a.row).Compare(r.sources[b.source].columns.key(b.row))
 	})
 	for size := k + minBatch; ; size *= 2 {
 		rest = slices.DeleteFunc(rest, func(f finalist) bool { return e.rulesOut(r.sources[f.source], f.row, f.lower) })
