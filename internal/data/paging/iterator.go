@@ -23,6 +23,8 @@ const (
 	// next pages: aheadGrowth times as many as the client has read, up to about aheadBytes.
 	aheadGrowth = 8
 	aheadBytes  = 1 << 20
+	// fewestGaps between rows give a usable estimate of their spacing.
+	fewestGaps = 5
 )
 
 // iteratorPage returns the rows after the request's cursor, at their exact distances.
@@ -41,7 +43,7 @@ func (s *Searcher) iteratorPage(ctx context.Context, q read.Request, page *read.
 	case !q.Exact && !s.Small && page.Position >= 0 && page.Position+q.Limit <= shallowRows:
 		hits, err = s.shallowPage(ctx, q, exact, page.Position)
 	case page.Position > 0 && q.After != nil:
-		hits, err = s.readAhead(ctx, exact, page.Position)
+		hits, err = s.readAhead(ctx, exact, page)
 	}
 	if err != nil || len(hits) >= q.Limit {
 		return hits, err
@@ -66,13 +68,21 @@ func (s *Searcher) shallowPage(ctx context.Context, q, exact read.Request, posit
 }
 
 // readAhead returns a full page and the rows after it, or nothing.
-func (s *Searcher) readAhead(ctx context.Context, exact read.Request, position int) ([]read.Hit, error) {
+func (s *Searcher) readAhead(ctx context.Context, exact read.Request, page *read.Page) ([]read.Hit, error) {
 	wide := exact
-	wide.Limit, wide.Projection = min(aheadGrowth*position, aheadBytes/(16+len(exact.After.Key.Str)), read.MaxLimit), read.Projection{}
+	wide.Limit, wide.Projection = min(aheadGrowth*page.Position, aheadBytes/(16+len(exact.After.Key.Str)), read.MaxLimit), read.Projection{}
 	if wide.Limit < 2*exact.Limit {
 		return nil, nil
 	}
+	if page.Spacing > 0 {
+		// Without a bound, every node would score a whole limit of rows. This one supposes that the number of rows
+		// grows exponentially with the distance. If that is wrong, the list is only shorter, or no cheaper.
+		rank := float64(page.Position)
+		span := float64(page.Spacing) * rank * math.Log1p(float64(wide.Limit)/rank)
+		wide.MaxDistance = read.Bound{Set: true, Distance: exact.After.Distance + float32(span)}
+	}
 	ahead, err := s.hits(ctx, wide, s.Recall)
+	ahead = slices.DeleteFunc(ahead, func(hit read.Hit) bool { return wide.MaxDistance.Set && hit.Reach() > wide.MaxDistance.Distance })
 	switch {
 	case errors.Is(err, failure.TooLarge): // Later keys are far longer than the cursor's.
 		return nil, nil
@@ -97,6 +107,7 @@ type Iterator struct {
 	ID       uint64 // random
 	Snapshot hlc.Timestamp
 	Position int          // as in read.Page
+	Spacing  float32      // likewise
 	Cursor   *read.Cursor // nil before the first row
 	Bound    float32
 }
@@ -130,6 +141,7 @@ func (it *Iterator) Encode(w *codec.Writer) {
 	w.Uint64(it.ID)
 	w.Uint64(uint64(it.Snapshot))
 	w.Int(int64(it.Position))
+	w.Float32(it.Spacing)
 	w.Float32(it.Bound)
 	w.Bool(it.Cursor != nil)
 	if it.Cursor != nil {
@@ -139,7 +151,7 @@ func (it *Iterator) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (it *Iterator) Decode(r *codec.Reader) {
-	*it = Iterator{ID: r.Uint64(), Snapshot: hlc.Timestamp(r.Uint64()), Position: int(r.Int()), Bound: r.Float32()}
+	*it = Iterator{ID: r.Uint64(), Snapshot: hlc.Timestamp(r.Uint64()), Position: int(r.Int()), Spacing: r.Float32(), Bound: r.Float32()}
 	if r.Bool() {
 		it.Cursor = read.DecodeCursor(r)
 	}
@@ -151,7 +163,7 @@ func (it *Iterator) Decode(r *codec.Reader) {
 // Ask turns a search for one page of rows into that for the iterator's next page. It asks
 // for one row more, which shows whether the page ends in a tie.
 func (m *Memory) Ask(it *Iterator, q *read.Request) {
-	page := read.Page{Iterator: true, Position: it.Position}
+	page := read.Page{Iterator: true, Position: it.Position, Spacing: it.Spacing}
 	if q.Page != nil {
 		page.Like = q.Page.Like
 	}
@@ -197,6 +209,10 @@ func (m *Memory) Advance(it *Iterator, hits []read.Hit, size int) []read.Hit {
 		it.Position += len(page)
 	}
 	last := &page[len(page)-1]
+	it.Spacing = 0
+	if gaps := len(page) / 2; gaps >= fewestGaps {
+		it.Spacing = (last.Distance - page[len(page)-1-gaps].Distance) / float32(gaps)
+	}
 	switch {
 	case len(hits) == len(page):
 		it.Bound = last.Reach()

@@ -23,6 +23,8 @@ type Page struct {
 	Iterator bool
 	// Position is how many rows an iterator has returned, or -1 if that is not known.
 	Position int
+	// Spacing is the mean gap between the distances of the iterator's latest rows, or zero.
+	Spacing float32
 	// Ahead has the keys of the iterator's next rows, if an earlier page found them.
 	Ahead []schema.Key
 }
@@ -86,6 +88,7 @@ func (p *Page) encode(w *codec.Writer) {
 	w.Uint(uint64(p.Size))
 	w.Bool(p.Iterator)
 	w.Int(int64(p.Position))
+	w.Float32(p.Spacing)
 	schema.EncodeKeys(w, p.Ahead)
 	p.Scope.Encode(w)
 	w.Bool(p.Like != nil)
@@ -101,7 +104,7 @@ func (p *Page) encode(w *codec.Writer) {
 }
 
 func decodePage(r *codec.Reader) *Page {
-	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int()), Ahead: schema.DecodeKeys(r), Scope: filter.Decode(r)}
+	p := &Page{Size: int(r.Uint()), Iterator: r.Bool(), Position: int(r.Int()), Spacing: r.Float32(), Ahead: schema.DecodeKeys(r), Scope: filter.Decode(r)}
 	if r.Bool() {
 		p.Like = new(schema.Key)
 		p.Like.Decode(r)
