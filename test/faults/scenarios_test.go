@@ -45,6 +45,7 @@ func scenarios() []scenario {
 		{name: "fail-at-each-step", play: inTurn(failuresAt()...)},
 	}
 	list = slices.Concat(s3Scenarios(), list, workloadScenarios(), placementScenarios(), zoneScenarios(), slowScenarios(), busyScenarios(), banScenarios(), editScenarios(), statelessScenarios())
+	list = append(list, imageScenarios()...)
 	for i := range 6 {
 		list = append(list, scenario{name: fmt.Sprint("random-", i+1), play: overlapping(10, stops...)})
 	}

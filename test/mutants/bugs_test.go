@@ -86,6 +86,12 @@ var bugs = []bug{
 		{"storage/segment/checkpoint.go", "copy(p.tracks[i].dead, stored[i].Dead())", ""},
 		{"role/coordinator/planner/checkpoint.go", "got == want", "got.ID == want.ID"},
 	}},
+	{6, "a restart believes that an image's rows are live", "query-images", []edit{
+		{"role/query/sealed/restore.go", "if w.skip[position] {", "if false {"},
+		{"role/query/sealed/restore.go", "return r.checked(w.stored)", "return r, nil"},
+	}},
+	{6, "a restored region misses the deletes since its checkpoint", "query-images",
+		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "p.row() >= r.originals.reopenedRows() && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
 		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},

@@ -74,6 +74,8 @@ type Prepared struct {
 	Damaged []string `json:",omitempty"`
 	// Steps counts the base files that the node has loaded, and the deltas applied.
 	Steps uint64
+	// Images has the regions, rising, that the node can load from its own disk, having just restarted.
+	Images []view.RegionID `json:",omitempty"`
 	// LowMemory says that the node's machine has little room for more regions.
 	LowMemory bool
 	// Failure is why the node has lately failed to load a region or apply a delta, if it lacks some of the view.

@@ -116,10 +116,7 @@ func (x *Index) Verify(cell int, e EncodedRow) error {
 // AddEncoded is Add for a row that has been exported from an index with the same centroids.
 func (x *Index) AddEncoded(cell int, row uint32, e EncodedRow) {
 	_, codes := x.Split(e)
-	r, block, lane := x.nextPlace(cell)
-	copy(x.codes(r), codes)
-	r.row = row
-	x.finishAdding(cell, r, block, lane)
+	x.AddCodes(cell, row, codes)
 }
 
 // checksumCodes returns the checksum of the codes that Add would make of x.residual.

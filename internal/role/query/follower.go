@@ -29,14 +29,17 @@ const (
 // follower keeps one collection's regions at the views that matter. Callers state
 // what they want, in this file, and the follower's goroutine makes it so.
 type follower struct {
-	id           catalog.ID
-	name         string
-	dim          int
-	node         cluster.Node
-	log          *slog.Logger
-	metrics      *metrics
-	shelf        *sealed.Shelf
-	parallelism  int
+	id          catalog.ID
+	name        string
+	dim         int
+	node        cluster.Node
+	log         *slog.Logger
+	metrics     *metrics
+	host        *sealed.Host
+	shelf       *sealed.Shelf
+	parallelism int
+	// stopping is closed when the whole node stops, and the regions' files should be kept. It is set before the follower runs.
+	stopping     <-chan struct{}
 	views        views
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
@@ -78,7 +81,7 @@ type preload struct {
 func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m *metrics) *follower {
 	f := &follower{
 		id: c.ID, name: c.Name, dim: c.Schema.Dim, node: node, log: node.Log.With("collection", c.Name), metrics: m,
-		shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
+		host: host, shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
 		views: views{byStamp: map[uint64]*servedView{}}, wake: wait.NewSignal(),
 		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},
 		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),

@@ -38,6 +38,7 @@ type harness struct {
 	rand   *rand.Rand
 	node   cluster.Node
 	server *Server
+	stop   func()
 	def    *catalog.Collection
 	files  int
 	now    *world                         // published
@@ -67,17 +68,32 @@ func start(t *testing.T, seed uint64, key schema.Type, metric vector.Metric) *ha
 }
 
 func startOn(t *testing.T, store blob.Store, seed uint64, key schema.Type, metric vector.Metric) *harness {
+	h := startIn(t, store, t.TempDir(), seed, key, metric)
+	h.run()
+	h.publish(&world{&view.View{Collection: h.def.ID}, map[schema.Key]placedRow{}})
+	return h
+}
+
+// run runs the node until the test ends, or stop is called.
+func (h *harness) run() {
+	ctx, cancel := context.WithCancel(h.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = h.server.Run(ctx) })
+	h.stop = func() { cancel(); running.Wait() }
+	h.Cleanup(h.stop)
+}
+
+// startIn returns a node that is not running yet.
+func startIn(t *testing.T, store blob.Store, dir string, seed uint64, key schema.Type, metric vector.Metric) *harness {
 	h := &harness{T: t, rand: rand.New(rand.NewPCG(seed, 0)), keys: map[string]protocol.RegionKeys{}}
 	network, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	h.must(err)
 	log := slog.New(slog.DiscardHandler)
-	h.node = cluster.Node{Dir: t.TempDir(), Net: network, Store: store, State: cluster.NewState(store, silence{}, log), Log: log}
+	h.node = cluster.Node{Dir: dir, Net: network, Store: store, State: cluster.NewState(store, silence{}, log), Log: log}
 	h.server = New(h.node)
 	// The seeds take turns to keep every vector on disk, some of them, and none.
 	h.server.host.VectorCache = []int64{view.AssuredVectorBytes, 8 << 10, 0}[seed/2%3]
-	var running sync.WaitGroup
-	running.Go(func() { _ = h.server.Run(t.Context()) })
-	t.Cleanup(func() { running.Wait(); network.Close() })
+	t.Cleanup(func() { network.Close() })
 	h.must(h.node.State.Update(t.Context(), func(c *catalog.Catalog) error {
 		if len(c.Collections) > 0 { // another node's store
 			h.def = c.Collections[0]
@@ -89,7 +105,6 @@ func startOn(t *testing.T, store blob.Store, seed uint64, key schema.Type, metri
 		c.Collections = append(c.Collections, h.def)
 		return nil
 	}))
-	h.publish(&world{&view.View{Collection: h.def.ID}, map[schema.Key]placedRow{}})
 	return h
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -36,6 +37,9 @@ func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region)
 	}
 	var batch []view.Region
 	for file, r := range wanted {
+		if f.published.Number == 0 && f.host.HasImage(file) {
+			continue // Only a published view lists the checkpoints, without which an image would lose all but its base.
+		}
 		if have := f.regions[file]; (have == nil || !have.Suits(f.metric)) && !f.loading[file] {
 			f.loading[file], batch = true, append(batch, r)
 		}
@@ -51,9 +55,14 @@ func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region)
 // current, so that the regions already in service never wait for new ones.
 func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric) {
 	defer f.recoverPanic("loading a region")
+	defer f.shelf.Expect(batch)()
 	regions := make([]*sealed.Region, len(batch))
 	var group errgroup.Group
-	group.SetLimit(f.parallelism)
+	limit := f.parallelism
+	if slices.ContainsFunc(batch, func(r view.Region) bool { return f.host.HasImage(r.File) }) {
+		limit = cpu.Cores() + 1 // A node that has just started has no searches to leave cores for.
+	}
+	group.SetLimit(limit)
 	for i := range batch {
 		group.Go(func() (err error) {
 			defer f.recoverPanic("loading a region")
@@ -157,11 +166,14 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 	return r, err
 }
 
-// obtain borrows a region or reads it from the store, whichever is cheaper. One that is
+// obtain restores a region from its image. Failing that, it borrows it or reads it from the store, whichever is cheaper. One that is
 // merely moving is borrowed if the coordinator has named lenders, and can wait for them:
 // were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
 // that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	if r := f.restore(ctx, spec, metric); r != nil {
+		return r, nil
+	}
 	f.mu.Lock()
 	published, moving := f.published, f.preloads[spec.File].moving != 0
 	f.mu.Unlock()
@@ -184,15 +196,22 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 
 // loadFromStore loads a region at its newest checkpoint.
 func (f *follower) loadFromStore(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	current, checkpoints := f.asPublished(spec)
+	return f.shelf.Load(ctx, current, metric, checkpoints...)
+}
+
+// asPublished returns a region with its ID in the newest published view, and that view's checkpoints. If the view lacks it, there are none.
+func (f *follower) asPublished(spec *view.Region) (*view.Region, []view.Checkpoint) {
 	f.mu.Lock()
 	published := f.published
 	f.mu.Unlock()
-	if listed := regionOfFile(published, spec.File); listed != nil {
-		current := *spec
-		current.ID = listed.ID // A compaction's output is preloaded before it has one.
-		return f.shelf.Load(ctx, &current, metric, published.Checkpoints...)
+	listed := regionOfFile(published, spec.File)
+	if listed == nil {
+		return spec, nil
 	}
-	return f.shelf.Load(ctx, spec, metric)
+	current := *spec
+	current.ID = listed.ID // A compaction's output is preloaded before it has one.
+	return &current, published.Checkpoints
 }
 
 // regionOfFile returns the region of v that has a base file, or nil.

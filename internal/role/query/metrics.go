@@ -12,7 +12,7 @@ type metrics struct {
 	waitSeconds, fetches, refused, failures *prometheus.CounterVec
 	loadedRows, loadSeconds, applySeconds   prometheus.Counter
 	borrowed, parcels, evictedViews         prometheus.Counter
-	storeFetches                            prometheus.Counter
+	storeFetches, restoredRows              prometheus.Counter
 	rows, regions, memory, view, keptViews  *prometheus.GaugeVec
 	lackingVectors                          *prometheus.GaugeVec
 }
@@ -37,6 +37,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		refused:        counters("refused_total", "Reads that were not answered.", "reason"),
 		failures:       counters("failures_total", "Failures to load a region, apply a delta, or read the local disk or the store.", "at"),
 		loadedRows:     counters("loaded_rows_total", "Rows loaded from base files.").WithLabelValues(),
+		restoredRows:   counters("restored_rows_total", "Rows loaded from images on the node's own disk, after a restart.").WithLabelValues(),
 		loadSeconds:    counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
 		borrowed:       counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),
 		parcels:        counters("parcels_total", "Deltas got from an index node, and not from the store.").WithLabelValues(),

@@ -46,12 +46,13 @@ type Server struct {
 	// followers is replaced, never changed. It is nil until the first catalog.
 	followers atomic.Pointer[map[catalog.ID]*follower]
 	wake      wait.Signal
-	rejoined  atomic.Bool // see rejoin
+	imageKeep time.Duration // see the constant
+	rejoined  atomic.Bool   // see rejoin
 }
 
 // New returns a query node, whose calls wait or fail until it runs.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal()}
+	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal(), imageKeep: imageKeep}
 	s.reads = newReads(s.follower, s.metrics)
 	s.reads.panics, s.reads.net = node.Panics, node.Net
 	s.reads.queues.Register(node.Metrics)
@@ -65,8 +66,8 @@ func New(node cluster.Node) *Server {
 	return s
 }
 
-// Run serves until ctx ends. It begins by emptying the node's folder: everything
-// there is a cache, so an old or damaged disk is as good as a new one.
+// Run serves until ctx ends. Everything in the node's folder is a cache,
+// so an old or damaged disk is as good as a new one.
 //
 // TIDEWATER_VECTOR_CACHE_MB in the environment sets sealed.Host.VectorCache.
 func (s *Server) Run(ctx context.Context) error {
@@ -80,22 +81,23 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.host.VectorCache = int64(megabytes) << 20
 	}
-	if err := os.RemoveAll(s.node.Dir); err != nil {
-		s.node.Log.Warn("cannot empty the query node's folder", "error", err)
+	if err := s.host.FindImages(); err != nil {
+		s.node.Log.Warn("cannot tidy the query node's folder", "error", err)
 	}
 	var group sync.WaitGroup
 	defer panics.WaitOrExit(&group)
 	group.Go(func() { s.reads.run(ctx) })
 	group.Go(func() { s.rejoin(ctx) })
+	group.Go(func() { s.expireImages(ctx) })
 	running := map[catalog.ID]context.CancelFunc{}
 	for {
 		failpoint.Panic("query/run", "")
 		current := s.allFollowers()
 		for id, f := range current {
 			if running[id] == nil {
-				ctx, stop := context.WithCancel(ctx)
+				following, stop := context.WithCancel(ctx)
 				running[id] = stop
-				group.Go(func() { s.follow(ctx, f) })
+				group.Go(func() { s.follow(following, f, ctx.Done()) })
 			}
 		}
 		for id, stop := range running {
@@ -113,9 +115,10 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // follow runs a collection's follower until ctx ends, and a new one each time that it crashes.
-func (s *Server) follow(ctx context.Context, f *follower) {
+func (s *Server) follow(ctx context.Context, f *follower, stopping <-chan struct{}) {
 	var backoff panics.Backoff
 	for f != nil {
+		f.stopping = stopping
 		f.run(ctx)
 		// The growing pause is for a panic that may recur. After a revert, every copy would wait it out at once.
 		if ctx.Err() != nil || !f.undone.Load() && wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
@@ -205,7 +208,7 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 		why = f.recentFailure()
 	}
 	return protocol.Prepared{
-		Failure: why,
+		Failure: why, Images: f.imaged(),
 		Regions: f.views.states(v.Stamp), Damaged: f.takeDamagedFiles(), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
 	}, nil
 }

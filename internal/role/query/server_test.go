@@ -28,7 +28,7 @@ func startWithRows(t *testing.T) *harness {
 }
 
 func (h *harness) localFiles() []string {
-	files, err := filepath.Glob(filepath.Join(h.node.Dir, "*"))
+	files, err := filepath.Glob(filepath.Join(h.node.Dir, "*.originals"))
 	h.must(err)
 	return files
 }
@@ -164,6 +164,9 @@ func TestAReplacedRegionGoesWithItsLastViewAndRead(t *testing.T) {
 	}
 	pinned.unpin()
 	h.await("the region to be closed", func() bool { return len(h.localFiles()) == 1 })
+	if all, _ := os.ReadDir(h.node.Dir); len(all) != 2 {
+		t.Errorf("one region has the files %v", all)
+	}
 	h.check(next)
 
 	h.must(h.node.State.Update(t.Context(), func(c *catalog.Catalog) error { c.Collections = nil; return nil }))

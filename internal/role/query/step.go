@@ -127,7 +127,8 @@ func (f *follower) plan(ctx context.Context, now time.Time) plan {
 	}
 	f.wantPreloads(wanted, now)
 	for file, r := range f.regions {
-		if _, ok := wanted[file]; !ok || r.Damaged() || f.stranded(r) {
+		// A node that has just started may lose a region that it has restored, and is then about to get it back.
+		if _, ok := wanted[file]; !ok && !f.host.HasImage(file) || r.Damaged() || f.stranded(r) {
 			delete(f.regions, file)
 			f.discarded = append(f.discarded, r)
 		}
@@ -273,7 +274,15 @@ func (f *follower) close() {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.shelf.Close(slices.AppendSeq(append(f.discarded, f.loaded...), maps.Values(f.regions)))
+	current := slices.AppendSeq(f.loaded, maps.Values(f.regions))
+	select {
+	case <-f.stopping:
+		for _, r := range current {
+			r.KeepFiles()
+		}
+	default:
+	}
+	f.shelf.Close(append(current, f.discarded...))
 	clear(f.regions)
 	f.metrics.forget(f.name)
 }

@@ -72,6 +72,22 @@ func (s *Stored) Dead() []bool { return s.state.dead }
 // DeadRows returns how many positions are dead.
 func (s *Stored) DeadRows() int { return len(s.state.dead) - s.state.live }
 
+// LeadsTo reports whether a Fetcher that was given an origin would look in the file that has a position.
+func (s *Stored) LeadsTo(origin Origin, position int) bool {
+	if len(s.runs) == 0 || position < s.state.sizes[0] {
+		return origin&inBase != 0
+	}
+	end := s.state.sizes[0]
+	for i := range s.runs {
+		first := end
+		end += s.state.sizes[1+i]
+		if origin <= Origin(s.runs[i].through) {
+			return first <= position && position < end
+		}
+	}
+	return false
+}
+
 // Check fails with ErrDamaged unless a reader has found the rows that the checkpoint was published with.
 func (s *Stored) Check(live int, digest uint32) error {
 	if len(s.runs) == 0 || live == s.state.live && digest == s.state.digest {

@@ -36,6 +36,7 @@ func (p *placer) review() { p.stale, p.notBefore = true, time.Time{} }
 // moves carry on meanwhile.
 func (p *placer) settle() {
 	if p.nodes.takeChanged() {
+		p.preferImages()
 		p.review()
 	}
 	if p.stats.takeHeatChanged() {
@@ -60,6 +61,7 @@ func (p *placer) settle() {
 				p.wanted[r.ID], p.order = work.owners[i], append(p.order, r.ID)
 			}
 		}
+		p.preferImages()       // The layout may have been begun before they were known.
 		if len(p.wanted) > 0 { // Outputs are placed by where regions are going.
 			p.placing = placing{}
 		}

@@ -50,6 +50,7 @@ type move struct {
 	region   view.RegionID
 	from, to transport.Addr
 	lender   transport.Addr // or empty, if the rows come from the store
+	restores bool           // they come from an image on the new owner's disk, so any number may be moved at once
 }
 
 // apply returns a region's owners after the move. It leaves them as they are if
@@ -141,7 +142,7 @@ func (p *placer) move() {
 			if move, ok := p.nextMove(r, t); ok {
 				t.count(move, move.to == "")
 				started[move.to] = append(started[move.to], move)
-				if p.hurry && move.to != "" {
+				if p.hurry && move.to != "" && !move.restores {
 					p.nodes.byAddr[move.to].rested = p.now.Add(stagger)
 				}
 			}
@@ -184,10 +185,16 @@ func (p *placer) nextMove(r *view.Region, t *traffic) (m move, ok bool) {
 			continue
 		}
 		arrived = false
+		h := p.nodes.byAddr[m.to]
+		// A node that has yet to answer may be about to report images of other regions.
+		takes := h != nil && h.err == nil && h.prepared != nil && !p.nodes.lacksRoom(m.to) && p.reachedOrWake(h.rested)
+		if takes && h.hasImage(r.ID) {
+			return move{region: r.ID, from: p.displaced(r, wanted, m.to), to: m.to, restores: true}, true
+		}
 		if borrowed && m.lender == "" {
 			break
 		}
-		if h := p.nodes.byAddr[m.to]; h != nil && h.err == nil && !p.nodes.lacksRoom(m.to) && p.reachedOrWake(h.rested) && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
+		if takes && t.reading[m.to] < moveRegions && t.loans[m.to] < p.loans(h) {
 			m.from = p.displaced(r, wanted, m.to)
 			return m, true
 		}
@@ -296,6 +303,7 @@ func (p *placer) applyEdit(next *view.View) bool {
 func (p *placer) editPublished() {
 	p.editWithdrawn(nil)
 	maps.DeleteFunc(p.wanted, func(id view.RegionID, _ []transport.Addr) bool { return p.view.Region(id) == nil })
+	p.preferImages() // The view may have taken regions from a node that has restarted.
 }
 
 func (p *placer) editWithdrawn(error) {

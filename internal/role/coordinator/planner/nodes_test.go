@@ -21,6 +21,7 @@ type node struct {
 	paused      bool // calls hang
 	unlisted    bool // etcd has noticed
 	lowMemory   bool
+	images      []view.RegionID
 	failure     string                   // unless empty, why it answers but loads nothing
 	loading     time.Time                // until when it makes progress, but serves nothing
 	slips       map[view.RegionID]uint32 // by how much its digests are wrong
@@ -88,7 +89,7 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, n.addr) })
 	holdings, err := w.replay(v, mine)
-	prepared := protocol.Prepared{LowMemory: n.lowMemory}
+	prepared := protocol.Prepared{LowMemory: n.lowMemory, Images: n.images}
 	for i, h := range holdings {
 		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: h.Digest() + n.slips[mine[i].ID], Probes: w.probes(mine[i])})
 	}

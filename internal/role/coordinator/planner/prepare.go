@@ -25,6 +25,7 @@ func (q *queryNodes) prepare() {
 		h.call = q.calls.call(Call{To: h.addr, Kind: protocol.KindPrepare, Request: share, Timeout: prepareTimeout}, func(reply any, err error) {
 			if err == nil {
 				q.observe(h, v, share, reply.(protocol.Prepared))
+				q.noteImages(h, reply.(protocol.Prepared).Images)
 				q.damage.noteFailedLoads(share, reply.(protocol.Prepared))
 				q.excuse(h, v, reply.(protocol.Prepared))
 				err = h.note(q.now, share, reply.(protocol.Prepared))

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
+	"github.com/parcelbright/tidewater/internal/role/query/image"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 )
 
@@ -16,6 +17,7 @@ import (
 type appender struct {
 	pacer
 	buf   []float32
+	block image.Block
 	sweep sweep
 }
 
@@ -49,6 +51,7 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 	if err := a.writeRecords(r, b); err != nil {
 		return err
 	}
+	a.block.Reset(r.originals.salt, !r.originals.hasVector(first))
 	for i, key := range b.Keys {
 		if i%keysAhead == 0 {
 			r.shelf.keys.expect(min(keysAhead, b.Len()-i), func(j int) schema.Key { return b.Keys[i+j] })
@@ -63,11 +66,17 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 			r.columns.append(key, b.Attrs[i], refinement.Fingerprint())
 			codes.AddEncoded(int(b.Cells[i]), row, b.encodedRow(i))
 		}
+		a.block.Add(image.Row{
+			Key: key, Attrs: b.Attrs[i], Fingerprint: r.columns.fingerprint(row), Origin: b.origins[i],
+			Cell: b.Cells[i], Codes: codes.LastCodes(int(b.Cells[i])),
+		})
 		r.uniform.note(&r.columns, b.Cells[i])
 		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
 	}
 	r.uniform.publish(&r.columns)
+	r.image.WriteBack = r.shelf.host.searched()
+	r.image.Append(&a.block)
 	return nil
 }
 

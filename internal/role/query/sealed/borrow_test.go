@@ -85,7 +85,7 @@ func (f *loanFixture) serve(r *Region) replica {
 }
 
 func (f *loanFixture) load(cache int64) replica {
-	r, err := f.newShelf(f.store, cache).Load(f.Context(), &f.view.Regions[0], f.metric)
+	r, err := f.newShelf(f.store, cache).Load(f.Context(), &f.view.Regions[0], f.metric, f.view.Checkpoints...)
 	must(f.T, err)
 	return f.serve(r)
 }

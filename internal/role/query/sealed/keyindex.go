@@ -37,9 +37,10 @@ type keyIndex struct{ tables [256]keyTable }
 // keyTable is open-addressed with linear probing, and keeps enough of each hash to
 // resize without visiting a region.
 type keyTable struct {
-	mu      sync.Mutex // guards the fields below
-	entries []uint64   // zero is empty
-	used    int
+	mu       sync.Mutex // guards the fields below
+	entries  []uint64   // zero is empty
+	used     int
+	reserved int // entries for which it keeps room; see reserve
 }
 
 // A table's load, in percent, stays between these bounds and is reset to the
@@ -114,8 +115,29 @@ func (x *keyIndex) remove(key schema.Key, p place) {
 		}
 	}
 	t.entries[hole] = 0
-	if t.used--; 100*t.used < minLoad*len(t.entries) && 8*len(t.entries) >= pageSize {
+	if t.used--; 100*t.used < minLoad*len(t.entries) && 8*len(t.entries) >= pageSize && t.reserved == 0 {
 		t.resize()
+	}
+}
+
+// reserve makes the tables grow only once while so many keys are added, if those are more than they
+// have. Growing step by step costs more than adding the keys does. The caller must then call done.
+func (x *keyIndex) reserve(keys int) (done func()) {
+	var reserved []*keyTable
+	for i := range x.tables {
+		t, share := &x.tables[i], keys/len(x.tables)
+		t.mu.Lock()
+		if share > t.used && t.reserved == 0 {
+			t.reserved, reserved = t.used+share, append(reserved, t)
+		}
+		t.mu.Unlock()
+	}
+	return func() {
+		for _, t := range reserved {
+			t.mu.Lock()
+			t.reserved = 0
+			t.mu.Unlock()
+		}
 	}
 }
 
@@ -167,7 +189,7 @@ func (t *keyTable) put(entry uint64) {
 
 func (t *keyTable) resize() {
 	old := t.entries
-	t.entries = allocate[uint64](100*t.used/freshLoad + 8)
+	t.entries = allocate[uint64](100*max(t.used, t.reserved)/freshLoad + 8)
 	for _, entry := range old {
 		if entry != 0 {
 			t.put(entry)

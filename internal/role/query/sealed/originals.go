@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
+	"github.com/parcelbright/tidewater/internal/role/query/image"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 )
 
@@ -19,18 +21,24 @@ import (
 // records hold a rabitq.Refinement instead, and the vector is only in the object store. Every
 // record ends with the row's segment.Origin and a checksum.
 //
-// The file is never synced, and never reopened. It is read with pread, not mapped, so that
+// The file is never synced. It is read with pread, not mapped, so that
 // a bad disk gives an error and not a signal.
 type originals struct {
 	file          *os.File
 	dim           int
 	refinementLen int
 	salt          uint32 // with the row's number it seeds a checksum, so a misplaced row fails too
+	// earlier has the salts of the records that earlier processes wrote. Each process has its own, so
+	// a record from before a restart cannot pass for another that has since been given its number.
+	earlier []saltedRows
 	// firstRefined is the first row whose record is a refinement. It is set once at most.
 	firstRefined atomic.Uint32
 	cachedBytes  int64 // the file's share of Shelf.cachedBytes; only the writer uses it
 	writtenBack  int64 // the offset up to which writeback has been started; only the writer uses it
 }
+
+// saltedRows says that the records before a row, back to the previous saltedRows, have a salt.
+type saltedRows struct{ end, salt uint32 }
 
 // trailerLen is the length of a record's origin and checksum, in floats.
 const trailerLen = 3
@@ -43,8 +51,72 @@ func createOriginals(path string, dim int) (*originals, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newOriginals(file, dim), nil
+}
+
+func newOriginals(file *os.File, dim int) *originals {
 	o := &originals{file: file, dim: dim, refinementLen: rabitq.RefinementLen(dim), salt: rand.Uint32()}
 	o.firstRefined.Store(math.MaxUint32)
+	return o
+}
+
+// adopt takes account of the records that an earlier process wrote for the next block of its image.
+func (o *originals) adopt(b *image.Block) {
+	first := o.reopenedRows()
+	if b.Refined && o.hasVector(first) {
+		o.firstRefined.Store(first)
+	}
+	if n := len(o.earlier); n > 0 && o.earlier[n-1].salt == b.Salt {
+		o.earlier = o.earlier[:n-1]
+	}
+	o.earlier = append(o.earlier, saltedRows{first + uint32(b.Rows), b.Salt})
+}
+
+// reopenedRows returns how many records earlier processes wrote.
+func (o *originals) reopenedRows() uint32 {
+	if len(o.earlier) == 0 {
+		return 0
+	}
+	return o.earlier[len(o.earlier)-1].end
+}
+
+// recordedBlocks returns as many of an image's blocks as have all their records in a file of some size.
+func recordedBlocks(blocks []image.Block, dim int, size int64) []image.Block {
+	o := newOriginals(nil, dim)
+	for i := range blocks {
+		o.adopt(&blocks[i])
+		if o.offset(o.reopenedRows()) > size {
+			return blocks[:i]
+		}
+	}
+	return blocks
+}
+
+// reopenOriginals opens an earlier process's file, and cuts it to the records of an image's blocks. It checks
+// only the last, which a power cut is the likeliest to have spoilt. The others are checked as they are read.
+func reopenOriginals(path string, dim int, blocks []image.Block) (*originals, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	o := newOriginals(file, dim)
+	for i := range blocks {
+		o.adopt(&blocks[i])
+	}
+	rows := o.reopenedRows()
+	o.writtenBack = o.offset(rows)
+	err = file.Truncate(o.writtenBack)
+	if err == nil && rows > 0 {
+		record := make([]float32, o.length(rows-1, rows))
+		err = o.read(rows-1, record)
+		if err == nil {
+			_, _, err = o.verify(rows-1, rows-1, record)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	o.cachedBytes = o.offset(min(rows, o.firstRefined.Load()))
 	return o, nil
 }
 
@@ -63,7 +135,14 @@ func (o *originals) length(first, end uint32) int {
 func (o *originals) offset(row uint32) int64 { return 4 * int64(o.length(0, row)) }
 
 func (o *originals) checksum(row uint32, record []float32) uint32 {
-	return codec.ExtendChecksum(o.salt^row, codec.FloatBytes(record[:len(record)-1]))
+	salt := o.salt
+	for _, e := range o.earlier {
+		if row < e.end {
+			salt = e.salt
+			break
+		}
+	}
+	return codec.ExtendChecksum(salt^row, codec.FloatBytes(record[:len(record)-1]))
 }
 
 // seal fills in the trailer of a record.

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
+	"github.com/parcelbright/tidewater/internal/role/query/image"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -28,6 +29,8 @@ type Region struct {
 	metric     vector.Metric // of the codes
 	codes      atomic.Pointer[codes]
 	originals  *originals
+	image      *image.Writer
+	keepFiles  bool // see KeepFiles
 	uniform    uniformCells
 	probes     atomic.Uint64
 	damaged    atomic.Bool
@@ -65,7 +68,12 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metri
 	if err != nil {
 		return nil, err
 	}
-	r.buried = stored.DeadRows()
+	return r.checked(stored)
+}
+
+// checked returns a region that has just been loaded, or closes it if it does not have the rows that its checkpoint promises.
+func (r *Region) checked(stored *segment.Stored) (*Region, error) {
+	r.buried = max(0, stored.DeadRows()-r.shed)
 	if err := stored.Check(r.settled.count, r.settled.digest); err != nil {
 		r.Close()
 		return nil, err
@@ -78,46 +86,64 @@ type addRows func(newRows) error
 
 // load makes a region of an empty index, and of the rows that were live at a time.
 func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, index *rabitq.Index, rows func(addRows) error) (*Region, error) {
-	r, err := s.newRegion(spec, index)
+	centroids, err := index.ExportCentroids()
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		if r.settled == nil { // The load has failed or panicked.
-			r.Close()
-		}
-	}()
+	path := s.host.newPath()
+	originals, err := createOriginals(path+originalsSuffix, s.schema.Dim)
+	if err != nil {
+		return nil, err
+	}
+	header := image.Header{File: spec.File, Dim: s.schema.Dim, Metric: index.Metric()}
+	r, err := s.newRegion(spec, index, originals, image.Create(path+imageSuffix, header, centroids))
+	if err != nil {
+		return nil, err
+	}
 	a := appender{pacer: s.host.newPacer()}
 	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
 		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
 	}
-	err = rows(func(b newRows) error {
+	add := func(b newRows) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
 		defer a.ration(time.Now(), 4*(len(b.Vectors)+len(b.encoded)))
 		return a.append(ctx, r, b)
-	})
-	if err != nil {
+	}
+	if err := r.fill(at, func() error { return rows(add) }); err != nil {
 		return nil, err
 	}
-	r.settled = &version{through: at}
-	r.settled.show(0, r.columns)
-	s.steps.Add(1)
 	return r, nil
 }
 
-func (s *Shelf) newRegion(spec *view.Region, index *rabitq.Index) (*Region, error) {
+// fill has appendRows give a new region its rows, and shows them all as of a time. It closes the region if that fails or panics.
+func (r *Region) fill(at hlc.Timestamp, appendRows func() error) error {
+	defer func() {
+		if r.settled == nil {
+			r.Close()
+		}
+	}()
+	if err := appendRows(); err != nil {
+		return err
+	}
+	r.image.Flush()
+	r.settled = &version{through: at}
+	r.settled.show(0, r.columns)
+	r.shelf.steps.Add(1)
+	return nil
+}
+
+// newRegion returns a region with no rows in memory. It takes over the files, even if it fails.
+func (s *Shelf) newRegion(spec *view.Region, index *rabitq.Index, originals *originals, image *image.Writer) (*Region, error) {
 	slot, err := s.takeSlot()
 	if err != nil {
+		image.Remove()
+		originals.remove()
 		return nil, err
 	}
-	originals, err := createOriginals(s.host.newPath(), s.schema.Dim)
-	if err != nil {
-		s.returnSlot(slot)
-		return nil, err
-	}
+	s.addCached(originals.cachedBytes)
 	r := &Region{
-		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: index.Metric(), originals: originals,
+		shelf: s, slot: slot, file: spec.File, normalized: spec.Normalized, metric: index.Metric(), originals: originals, image: image,
 		columns: newColumns(s.schema), copy: rand.Uint64() | 1,
 	}
 	r.codes.Store(&codes{Index: index})
@@ -158,6 +184,9 @@ func (r *Region) Bytes() int64 {
 	return c.Bytes() + c.scalarBytes + r.columns.bytes()
 }
 
+// KeepFiles has the region's local files outlive it, for the next process to restore it from, unless they are damaged.
+func (r *Region) KeepFiles() { r.keepFiles = !r.Damaged() }
+
 // Close frees the region at once, so no snapshot that has it may still be read.
 func (r *Region) Close() {
 	pacer := r.shelf.host.newUpkeepPacer()
@@ -178,6 +207,12 @@ func (r *Region) free() {
 	}
 	r.codes.Load().close()
 	r.columns.free()
-	r.originals.remove()
+	if r.keepFiles {
+		r.image.Flush()
+		_ = r.originals.file.Close()
+	} else {
+		r.image.Remove()
+		r.originals.remove()
+	}
 	r.shelf.addCached(-r.originals.cachedBytes)
 }

@@ -9,8 +9,6 @@
 package sealed
 
 import (
-	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // Host is what all the collections on a node share: a disk and some cores.
@@ -34,15 +33,14 @@ type Host struct {
 	fetcher     *segment.Fetcher
 	store       blob.Store
 	dir         string
-	files       atomic.Uint64 // how many have been made in dir
+	images      foundImages
 	loaders     chan struct{} // holds a token for each block being encoded
 	lastSearch  atomic.Int64  // in seconds since started
 	searches    atomic.Uint64 // ever begun
 	turns       turns
 }
 
-// NewHost returns a Host that keeps its regions' files in dir. It never reads a file
-// that it did not write itself.
+// NewHost returns a Host that keeps its regions' files in dir.
 func NewHost(store blob.Store, dir string) *Host {
 	h := &Host{
 		VectorCache: NoLimit, MeasureDisk: func() disk.Space { return disk.Measure(dir) }, fetcher: segment.NewReadFetcher(store),
@@ -55,10 +53,6 @@ func NewHost(store blob.Store, dir string) *Host {
 // Parallelism returns how many regions are worth loading at once: one more than
 // may be encoded, so that the cores do not wait for the store.
 func (h *Host) Parallelism() int { return cap(h.loaders) + 1 }
-
-func (h *Host) newPath() string {
-	return filepath.Join(h.dir, fmt.Sprintf("%d.originals", h.files.Add(1)))
-}
 
 // Shelf holds the loaded regions of one collection. It is safe for concurrent use.
 type Shelf struct {
@@ -89,6 +83,11 @@ func (h *Host) NewShelf(s *schema.Schema) *Shelf {
 
 // Bytes returns the memory that the shelf holds, apart from its regions'.
 func (s *Shelf) Bytes() int64 { return s.keys.bytes() }
+
+// Expect says that some regions are about to be loaded. The caller must call done afterwards.
+func (s *Shelf) Expect(regions []view.Region) (done func()) {
+	return s.keys.reserve(int((&view.View{Regions: regions}).StoredRows()))
+}
 
 // Steps counts the regions loaded and the deltas applied, to show that a long load is alive.
 func (s *Shelf) Steps() uint64 { return s.steps.Load() }

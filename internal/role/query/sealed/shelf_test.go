@@ -20,7 +20,7 @@ const dim = 32
 
 var data = workload.New(workload.Config{Seed: 1, Dim: dim})
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
