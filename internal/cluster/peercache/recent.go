@@ -63,6 +63,14 @@ func NewStore(store blob.Store, net *transport.Network, members func() []meta.Me
 	}
 }
 
+// Direct returns a store without its short cut, if it has one. That is for asking whether the object store itself has a file.
+func Direct(store blob.Store) blob.Store {
+	if s, ok := store.(*Store); ok {
+		return s.Store
+	}
+	return store
+}
+
 // ReadAt implements blob.Store.
 func (s *Store) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	for writer := s.writer(name); writer != "" && len(p) > 0; {

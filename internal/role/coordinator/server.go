@@ -20,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
@@ -56,6 +57,8 @@ type Server struct {
 
 // New registers the role's handlers. embeddedEtcd says that the meta nodes run etcd themselves.
 func New(node cluster.Node, embeddedEtcd bool) *Server {
+	// The logs are trimmed once a view's files have been seen in the store. Their writers' memory must not answer for it.
+	node.Store = peercache.Direct(node.Store)
 	s := &Server{node: node, embeddedEtcd: embeddedEtcd, changed: wait.NewSignal(), drivers: map[catalog.ID]*driver{}}
 	s.metrics = newMetrics(node.Metrics, s.published)
 	node.Metrics.MustRegister(riskCollector(s.zoneRisks))
