@@ -1,6 +1,7 @@
 // Package peercache lets nodes read a file that has just been written from its writer's
 // memory. In a bulk load every file is read twice or more within seconds, mostly in
 // small ranges, and an object store would spend more on that than on keeping it.
+// At other times only compaction's outputs are offered, to the query nodes that load them.
 //
 // Invariant: a writer offers a file only once the object store has it, and any read
 // that it does not answer goes to the store. So no result depends on this package.
@@ -32,14 +33,25 @@ const (
 	patience, shunTime = 3 * time.Second, 5 * time.Second
 	// maxGone bounds the names that a reader remembers not to ask for.
 	maxGone = 1 << 14
-	// markPrefix is in the name of no other file.
-	markPrefix = "-by"
+	// These are in the name of no other file.
+	markPrefix, briefPrefix = "-by", "-on"
 )
 
 // Mark returns what a file's name must contain for its writer to offer it.
-func Mark(writer transport.Addr) string {
-	return fmt.Sprintf("%s%08x", markPrefix, uint32(xxhash.Sum64String(string(writer))))
+func Mark(writer transport.Addr) string { return mark(markPrefix, writer) }
+
+// BriefMark is Mark for a file that is offered for only a few seconds, to readers who expect it to be Fresh.
+// Any other reader goes straight to the store, and so never waits for a writer that has stalled.
+func BriefMark(writer transport.Addr) string { return mark(briefPrefix, writer) }
+
+func mark(prefix string, writer transport.Addr) string {
+	return fmt.Sprintf("%s%08x", prefix, uint32(xxhash.Sum64String(string(writer))))
 }
+
+type freshKey struct{}
+
+// Fresh returns a context for reading files that have only just been written, where a delay of a few seconds does no harm.
+func Fresh(ctx context.Context) context.Context { return context.WithValue(ctx, freshKey{}, true) }
 
 // Store is an object store whose ranges are read from their writers where possible.
 type Store struct {
@@ -73,7 +85,7 @@ func Direct(store blob.Store) blob.Store {
 
 // ReadAt implements blob.Store.
 func (s *Store) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	for writer := s.writer(name); writer != "" && len(p) > 0; {
+	for writer := s.writer(ctx, name); writer != "" && len(p) > 0; {
 		n := min(len(p), rangeBytes)
 		if err := s.ask(ctx, writer, name, p[:n], offset); err != nil {
 			if ctx.Err() == nil {
@@ -90,12 +102,16 @@ func (s *Store) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 }
 
 // writer returns the node that may still have a file, or "".
-func (s *Store) writer(name string) transport.Addr {
-	if !strings.Contains(name, markPrefix) {
+func (s *Store) writer(ctx context.Context, name string) transport.Addr {
+	prefix := markPrefix
+	if strings.Contains(name, briefPrefix) && ctx.Value(freshKey{}) != nil {
+		prefix = briefPrefix
+	}
+	if !strings.Contains(name, prefix) {
 		return ""
 	}
 	for _, m := range s.members() {
-		if m.Serves(meta.IndexRole) && strings.Contains(name, Mark(m.Addr)) && s.worthAsking(m.Addr, name) {
+		if m.Serves(meta.IndexRole) && strings.Contains(name, mark(prefix, m.Addr)) && s.worthAsking(m.Addr, name) {
 			return m.Addr
 		}
 	}

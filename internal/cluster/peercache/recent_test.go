@@ -34,10 +34,11 @@ func TestAFileIsReadFromItsWriterUntilThatCannotServeIt(t *testing.T) {
 		}
 		return name
 	}
+	ctx := t.Context()
 	expect := func(name string, fromWriter bool) {
 		t.Helper()
 		got := make([]byte, 10)
-		if err := through.ReadAt(t.Context(), name, got, 90); err != nil || (got[9] == 1) != fromWriter {
+		if err := through.ReadAt(ctx, name, got, 90); err != nil || (got[9] == 1) != fromWriter {
 			t.Fatalf("%s: read %v, %v; from its writer should be %v", name, got, err, fromWriter)
 		}
 	}
@@ -53,6 +54,13 @@ func TestAFileIsReadFromItsWriterUntilThatCannotServeIt(t *testing.T) {
 	if through.ReadAt(t.Context(), older, make([]byte, 11), 90) == nil {
 		t.Fatal("read past the end")
 	}
+	brief := put("e" + BriefMark(writer.Self()))
+	expect(brief, false)
+	ctx = Fresh(ctx)
+	expect(brief, true)
+	shelf.Expire(time.Now().Add(2 * keepBriefly))
+	expect(brief, false)
+	expect(newest, true)
 	shelf.Expire(time.Now().Add(2 * keepFor))
 	expect(newest, false)
 	last := put("d" + mark)

@@ -18,6 +18,8 @@ type Job struct {
 	Prefix string
 	// Offer asks the node to serve those files from its memory for a while.
 	Offer bool
+	// OfferBriefly asks for that only until the files' new owners have loaded them.
+	OfferBriefly bool
 }
 
 // Common returns the part that every kind of job has.

@@ -130,6 +130,8 @@ func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name 
 		start, outcome := time.Now(), "done"
 		if common := Pointer(&job).Common(); common.Offer {
 			common.Prefix += s.mark
+		} else if common.OfferBriefly {
+			common.Prefix += peercache.BriefMark(s.node.Net.Self())
 		}
 		if err = failpoint.Hit("index/job"); err == nil {
 			result, err = run(ctx, job)

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -186,6 +187,8 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 		if !errors.Is(err, sealed.ErrNeedsVectors) {
 			return r, err
 		}
+	case !listed: // It is a compaction's output, whose input serves meanwhile.
+		ctx = peercache.Fresh(ctx)
 	case listed && published.WorthBorrowing(spec, f.dim):
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil

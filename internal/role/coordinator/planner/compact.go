@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -233,6 +234,7 @@ func (c *compactor) begin(input view.Region) {
 		},
 		request: func() any {
 			job := c.workers.job(task.createdIn)
+			job.OfferBriefly = c.store == disk.Unlimited // A folder's new files are in the page cache already.
 			task.prefixes = append(task.prefixes, job.Prefix)
 			damaged := slices.AppendSeq(slices.Clone(task.untraced), maps.Keys(c.damage.byFile))
 			slices.Sort(damaged)
