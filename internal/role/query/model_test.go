@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -160,6 +161,10 @@ func (h *harness) checkPages(w *world, region view.RegionID) {
 	var got read.Result
 	for ask := (protocol.AskPage{Collection: w.Collection, Stamp: w.Stamp, Region: region}); ; {
 		body, err := h.node.Net.Call(h.Context(), h.node.Net.Self(), transport.Bulk, protocol.KindPage, codec.Marshal(&ask))
+		if ask.Cursor != 0 && err != nil && strings.Contains(err.Error(), "has been loaded again") {
+			got, ask.Cursor = read.Result{}, 0 // A node with a small cache reloads regions at any time, and a loan must then start again.
+			continue
+		}
 		h.must(err)
 		var page protocol.Page
 		h.must(codec.Unmarshal(body, &page))
