@@ -68,6 +68,8 @@ type CompactJob struct {
 	Input view.RegionID
 	// Disputed says that the owners have differed, so their agreement now proves nothing.
 	Disputed bool
+	// Agreed, unless nil, has the count and the digest that two owners have reported for the input in View.
+	Agreed *RegionState `json:",omitempty"`
 	// Damaged has the files of View to whose centroids no new one may be traced, sorted. They are
 	// those that have been reported as damaged, or all of them if the compaction is being repeated.
 	Damaged []string `json:",omitempty"`

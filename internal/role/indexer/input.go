@@ -29,7 +29,7 @@ type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Pa
 func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (h *segment.Holding, damaged []string, err error) {
 	v, dim := job.View, job.Dim
 	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
-		h, err := w.borrow(ctx, r.Owners[:2], 2, v, r, dim)
+		h, err := w.borrowVerified(ctx, job, r)
 		if err == nil {
 			return h, nil, nil
 		}
@@ -52,6 +52,25 @@ func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Re
 	return h, segment.DamagedFiles(err), nil
 }
 
+// borrowVerified returns rows on which two owners agree. If they have already reported the same
+// digest, only one need lend its rows, and those are checked against it.
+func (w *Worker) borrowVerified(ctx context.Context, job protocol.CompactJob, r view.Region) (h *segment.Holding, err error) {
+	if job.Agreed == nil {
+		return w.borrow(ctx, r.Owners[:2], 2, job.View, r, job.Dim)
+	}
+	for i := range 2 {
+		lender := r.Owners[(int(r.ID)+i)%len(r.Owners)] // The owners share the work of lending.
+		h, err = w.borrow(ctx, []transport.Addr{lender}, 1, job.View, r, job.Dim)
+		if err == nil && (h.Len() != job.Agreed.Live || h.Digest() != job.Agreed.Digest) {
+			return nil, fmt.Errorf("%s lent other rows than the owners reported", lender)
+		}
+		if err == nil {
+			break
+		}
+	}
+	return h, err
+}
+
 // borrow returns a region's rows if at least the needed number of owners lend them, and all
 // that do give the very same rows. It leaves every row in cell zero, since compaction draws
 // the cells again. Where an owner has only a vector's hash, the vector is read from the region's files.
@@ -70,7 +89,7 @@ func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int
 		var reads panics.Group
 		for i, owner := range owners {
 			reads.Go(func() error {
-				digests[i], errs[i] = w.readPages(ctx, owner, ask, func(page *protocol.Page) {
+				digests[i], errs[i] = w.readPages(ctx, owner, ask, len(owners) > 1, func(page *protocol.Page) {
 					if i > 0 {
 						return
 					}
@@ -118,15 +137,16 @@ func (w *Worker) borrow(ctx context.Context, owners []transport.Addr, needed int
 	return h, nil
 }
 
-// readPages passes an owner's pages to take, and returns a digest of their rows that ignores their order.
-func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protocol.AskPage, take func(*protocol.Page)) (digest uint64, err error) {
+// readPages passes an owner's pages to take, and returns a digest of their rows that ignores
+// their order. That is 0 unless it is to be compared.
+func (w *Worker) readPages(ctx context.Context, owner transport.Addr, ask protocol.AskPage, compared bool, take func(*protocol.Page)) (digest uint64, err error) {
 	var encoded codec.Writer
 	for {
 		page, err := w.Lender(ctx, owner, ask)
 		if err != nil {
 			return 0, err
 		}
-		for i := range page.Rows.Len() {
+		for i := 0; compared && i < page.Rows.Len(); i++ {
 			row := page.Rows.Row(i)
 			encoded.Buf = encoded.Buf[:0]
 			row.Key.Encode(&encoded)

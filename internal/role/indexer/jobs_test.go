@@ -172,6 +172,19 @@ func TestCompactionBorrowsRowsOnlyWhenReplayIsDearAndTwoOwnersAgree(t *testing.T
 		expect(replayed, wrong, "sound")
 		expect(replayed, "sound", wrong)
 	}
+
+	// Once two owners have reported the same digest, one loan that matches it is enough.
+	agreed := &protocol.RegionState{Live: borrowed, Digest: (&segment.Block{Rows: a}).Digest() + (&segment.Block{Rows: b}).Digest()}
+	for owners, want := range map[[2]transport.Addr]int{
+		{"sound", "flaky"}: borrowed, {"flaky", "reordered"}: borrowed, {"stale", "stale"}: replayed, {"lacking", "lacking"}: replayed,
+	} {
+		f.view.Regions[0].Owners = owners[:]
+		holding, _, err := f.holding(t.Context(), protocol.CompactJob{Job: protocol.Job{Dim: len(east)}, View: &f.view, Agreed: agreed}, f.view.Regions[0])
+		f.check(err)
+		if holding.Len() != want {
+			t.Errorf("owners %v gave %d rows, want %d", owners, holding.Len(), want)
+		}
+	}
 }
 
 func TestADamagedRegionIsMendedOnlyFromOwnersThatAgree(t *testing.T) {

@@ -218,8 +218,12 @@ func (c *compactor) begin(input view.Region) {
 	known := c.stats.of(input)
 	task.untraced, task.tracesNone = c.untracedFiles(known), known.outdated
 	disputed := known.disputed
+	var agreed *protocol.RegionState
 	if known.stamp == v.Stamp && !disputed {
 		task.live = known.live
+		if known.seconded {
+			agreed = &protocol.RegionState{ID: input.ID, Live: known.live, Digest: known.digest}
+		}
 	}
 	c.all = append(c.all, task)
 	c.spendCredit(input)
@@ -238,7 +242,7 @@ func (c *compactor) begin(input view.Region) {
 			task.prefixes = append(task.prefixes, job.Prefix)
 			damaged := slices.AppendSeq(slices.Clone(task.untraced), maps.Keys(c.damage.byFile))
 			slices.Sort(damaged)
-			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Damaged: slices.Compact(damaged)}
+			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Agreed: agreed, Damaged: slices.Compact(damaged)}
 		},
 		done: func(_, reply any, err error) {
 			if err == nil {
