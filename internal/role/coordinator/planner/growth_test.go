@@ -243,7 +243,7 @@ func TestGrowthOnAPoorNetwork(t *testing.T) {
 	for range *crowdRegions / 1600 {
 		g.grow(130, time.Minute)
 	}
-	if crew, couriers := g.workers.active(), g.Couriers("query-100"); len(crew) != maxWorkers || crew[0] != "index" || slices.Contains(crew, couriers[0]) {
+	if crew, couriers := g.workers.active(), g.Couriers("query-100"); len(crew) != 1+len(old)-len(g.workers.couriers()) || crew[0] != "index" || slices.Contains(crew, couriers[0]) {
 		t.Errorf("jobs go to %v, and parcels come from %v", crew, couriers)
 	}
 

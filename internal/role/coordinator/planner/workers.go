@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxWorkers index nodes keep up with a large collection, unless it is being loaded. More
-	// would each have to read the centroids of every region, a gigabyte, and keep them current.
-	maxWorkers = 8
+	// Each worker reads the centroids of every region, and keeps a table of them current. So in a large cluster, nodes that also
+	// search get jobs only until there are minWorkers workers with workerCores in all, unless the collection is being loaded.
+	minWorkers, workerCores = 8, 64
 	// crowdPerWorker compactions under way are a rush, as after a bulk load, in which the object store is the limit.
 	crowdPerWorker = 4
 	// leastShare is the fewest rows of a seal, for each query node, that are worth its
@@ -44,6 +44,7 @@ type indexNode struct {
 	seniority   int
 	incarnation uint64
 	cores       int
+	searches    bool // it is a query node or a gateway too
 	warm        bool // it has finished a job, so it has the regions' centroids
 }
 
@@ -56,6 +57,7 @@ func (w *workerPool) list(members []meta.Member) {
 		n := cmp.Or(w.known[m.Addr], &indexNode{seniority: len(w.known)})
 		n.warm = n.warm && n.incarnation == m.Incarnation
 		n.incarnation, n.cores = m.Incarnation, m.Cores
+		n.searches = m.Serves(meta.QueryRole) || m.Serves(meta.GatewayRole)
 		w.known[m.Addr], w.alive = n, append(w.alive, m.Addr)
 	}
 	slices.SortFunc(w.alive, func(a, b transport.Addr) int { return cmp.Compare(w.known[a].seniority, w.known[b].seniority) })
@@ -71,18 +73,41 @@ func (w *workerPool) noteSuccess(node transport.Addr, kind transport.Kind) {
 	}
 }
 
-// steady reports whether jobs are kept to a few index nodes.
+// steady reports whether jobs are kept from most of the index nodes that also search.
 func (w *workerPool) steady() bool {
 	return w.nodes.large() && !w.ingest.bulkLoad()
 }
 
 // active returns the index nodes that are given jobs.
 func (w *workerPool) active() []transport.Addr {
-	active := w.spareDrained(w.alive, 1)
-	if len(active) > maxWorkers && w.steady() {
-		return active[:maxWorkers]
+	all := w.spareDrained(w.alive, 1)
+	if len(all) <= minWorkers || !w.steady() {
+		return all
+	}
+	var active []transport.Addr
+	cores, couriers := 0, w.couriers()
+	for _, searches := range []bool{false, true} {
+		for i, addr := range all {
+			if searches && len(active) >= minWorkers && cores >= workerCores {
+				return active
+			}
+			// Couriers are spared if there are enough others, since every view waits for them.
+			if n := w.known[addr]; n.searches == searches && (i < minWorkers || !slices.Contains(couriers, addr)) {
+				active, cores = append(active, addr), cores+cmp.Or(n.cores, workerCores/minWorkers)
+			}
+		}
 	}
 	return active
+}
+
+// couriers returns the index nodes that hand new deltas to the query nodes, if those are many.
+// They are the newest, and they stay the same until the nodes change.
+func (w *workerPool) couriers() []transport.Addr {
+	hosts, all := len(w.nodes.all), w.spareDrained(w.forCouriers, 1)
+	if hosts*leastShare <= w.policy.SealRows {
+		return nil
+	}
+	return all[max(0, len(all)-2-hosts/nodesPerCourier):]
 }
 
 // compactionSlots returns how many compactions the active workers would accept at once. Each that
@@ -118,14 +143,9 @@ func (w *workerPool) readiest() []transport.Addr {
 }
 
 // Couriers returns the index node that hands new deltas to a query node, and a backup in
-// another zone, if the query nodes are many. They are the newest, who get jobs last or
-// never, and they stay the same until the nodes change.
+// another zone, if the query nodes are many.
 func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
-	hosts, all := len(p.nodes.all), p.spareDrained(p.workers.forCouriers, 1)
-	if hosts*leastShare <= p.policy.SealRows {
-		return nil
-	}
-	couriers := all[max(0, len(all)-2-hosts/nodesPerCourier):]
+	couriers := p.workers.couriers()
 	first := int(xxhash.Sum64String(string(node)) >> 33)
 	for i := range couriers {
 		chosen = append(chosen, couriers[(first+i)%len(couriers)])

@@ -227,8 +227,8 @@ func TestReplicasKeepToDifferentZones(t *testing.T) {
 func TestIndexJobsAndDeltaRelaysSpanTheZones(t *testing.T) {
 	c := newCrowd(t)
 	c.join(100, 1)
-	c.SetMembers(append(c.members[1:], zonedMembers("a1 a2 a3 a4 a5 a6 a7 a8 a9 b1 b2 c1 c2 c3 c4 c5", meta.IndexRole)...))
-	if _, most := c.zones.Fullest(c.workers.active()); len(c.workers.active()) != maxWorkers || most > 3 {
+	c.SetMembers(append(c.members[1:], zonedMembers("a1 a2 a3 a4 a5 a6 a7 a8 a9 b1 b2 c1 c2 c3 c4 c5", meta.IndexRole, meta.GatewayRole)...))
+	if _, most := c.zones.Fullest(c.workers.active()); len(c.workers.active()) != minWorkers || most > 3 {
 		t.Errorf("jobs go to %v", c.workers.active())
 	}
 	for _, h := range c.nodes.all {
