@@ -22,6 +22,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
@@ -64,6 +65,7 @@ const (
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	gateways []*gateway
+	database string        // or empty for the default one
 	current  atomic.Uint32 // the gateway that calls try first, until it fails one or is the busier
 }
 
@@ -121,6 +123,9 @@ const (
 
 // call makes one RPC through whichever gateway will answer.
 func (c *Client) call(ctx context.Context, method string, effect effect, request, reply proto.Message) error {
+	if c.database != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "dbname", c.database)
+	}
 	began, doubt := time.Now(), false
 	for attempt := 0; ; attempt++ {
 		i := c.choose()

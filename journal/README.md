@@ -23,6 +23,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
 - [Where the growing rows are searched](log/growing-rows.md)
 - [The layout of a gateway's growing rows](log/growing-layout.md)
+- [Aliases and rename](api/aliases-and-rename.md), databases and truncate
 - [The edit record](log/edit-record.md): partial updates
 
 ## From growing to sealed

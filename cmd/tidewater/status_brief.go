@@ -75,7 +75,7 @@ func spreadOf(nodes []console.Node, c console.Collection) spread {
 			hosts, rows[n.Name] = append(hosts, n), 0
 		}
 		if n.Vitals != nil && n.Vitals.Coordinator {
-			s.misplaced = int(n.Vitals.Values["coordinator_misplaced_regions:"+c.Name])
+			s.misplaced = int(n.Vitals.Values["coordinator_misplaced_regions:"+c.Label])
 		}
 	}
 	for _, r := range c.Regions {

@@ -24,7 +24,7 @@ func TestBriefStatusFailsUntilSettled(t *testing.T) {
 		"a slow copy":    func(o *console.Overview) { o.Collections[0].View = settledLag + 1 },
 	} {
 		coordinator := console.Node{Vitals: &console.Vitals{Status: protocol.Status{Coordinator: true}, Values: map[string]float64{}}}
-		o := console.Overview{Nodes: []console.Node{coordinator, host("a"), host("b")}, Collections: []console.Collection{{Name: "c"}}}
+		o := console.Overview{Nodes: []console.Node{coordinator, host("a"), host("b")}, Collections: []console.Collection{{Name: "c", Label: "c"}}}
 		for range 4 {
 			o.Collections[0].Regions = append(o.Collections[0].Regions, console.Region{Rows: 1, Owners: []string{"a", "b"}})
 		}

@@ -544,7 +544,7 @@ class Drills:
                 ("another database", "entities/delete", {"filter": "id > 5", "dbName": "other"}), ("an edit by path", "entities/upsert", {"data": rows([11]), "fieldOps": [{"fieldName": "vector", "op": "PATH_REPLACE"}]})]:
             reply = self.rest(route, name, **body)
             self.saw("unsupported", call=call, refused=bool(reply["code"] and reply["message"]) and self.keys(name) == list(range(10)))
-        for method in "CreateResourceGroup", "CreateAlias", "RenameCollection", "AlterCollection", "CreateDatabase", "CreateCredential", "HybridSearch", "Import", "AddCollectionFunction":
+        for method in "CreateResourceGroup", "AlterCollection", "CreateCredential", "HybridSearch", "Import", "AddCollectionFunction":
             request, code = getattr(pb, method + "Request")(), 0
             if hasattr(request, "collection_name"):
                 request.collection_name = name

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -47,6 +47,8 @@ func (s *Server) banNames(ctx context.Context, _ struct{}, out reply) error {
 	if err != nil {
 		return err
 	}
+	// Such a ledger is reached through the name of its collection, or a link that the collection has left.
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, catalog.RecordSuffix) })
 	for _, def := range live {
 		names = append(names, def.Name)
 	}
@@ -166,7 +168,7 @@ type deleteBannedRequest struct {
 }
 
 func (s *Server) deleteBanned(ctx context.Context, r deleteBannedRequest, _ reply) error {
-	if err := schema.CheckName("collection", r.Collection); err != nil {
+	if err := catalog.CheckName(r.Collection); err != nil {
 		return err
 	}
 	deleted, err := s.Gateway.DeleteBannedRows(ctx, r.Collection, r.Always)

@@ -35,6 +35,9 @@ type Relative struct {
 	Root catalog.GlobalID `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
 	Namesakes *catalog.Namesakes `json:",omitempty"`
+	// FormerNames and Predecessors are those of its catalog.Naming.
+	FormerNames  []string           `json:",omitempty"`
+	Predecessors []catalog.GlobalID `json:",omitempty"`
 }
 
 // GlobalID identifies the collection among those of all clusters.
@@ -46,13 +49,20 @@ func (r Relative) Is(other Relative) bool {
 	if r.Created != 0 && other.Created != 0 && r.Created != other.Created {
 		return false
 	}
-	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || r.Name == other.Name && r.Since == other.Since)
+	sameName := r.HasHadName(other.Name) || other.HasHadName(r.Name)
+	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || sameName && r.Since == other.Since)
+}
+
+// HasHadName reports whether a name is the collection's, or one from which it was renamed.
+func (r Relative) HasHadName(name string) bool {
+	return r.Name == name || slices.Contains(r.FormerNames, name)
 }
 
 // RelatedTo reports whether another collection may hold the same rows as s: because
-// backups and restores link the two, or because it has had the same name, or may have.
+// backups and restores link the two, or because it has had the same name or alias, or may have.
 func (s Snapshot) RelatedTo(other Relative) bool {
-	return other.Root == s.Collection.Root(s.Cluster) || other.Name == s.Collection.Name || other.Name == ""
+	root := s.Collection.Root(s.Cluster)
+	return other.Root == root || slices.Contains(other.Predecessors, root) || other.HasHadName(s.Collection.Name) || other.Name == ""
 }
 
 // Replaced reports whether s's collection shares nothing with another but its name, and has a higher ID in the same cluster.
@@ -98,7 +108,7 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 			continue
 		}
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Created: def.Created(), Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
-		r.DroppedAt = def.DroppedAt()
+		r.DroppedAt, r.FormerNames, r.Predecessors = def.DroppedAt(), def.Naming.FormerNames, def.Naming.Predecessors
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}

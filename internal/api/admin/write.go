@@ -40,7 +40,7 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 }
 
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
-	err := schema.CheckName("collection", def.Name)
+	err := catalog.CheckName(def.Name)
 	if err == nil {
 		err = def.Schema.Check()
 	}

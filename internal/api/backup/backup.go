@@ -269,6 +269,9 @@ func (d *draft) readEarlier(ctx context.Context, gaps map[catalog.ID][]takedown.
 			}
 			in := collectionOf(r.Relative)
 			now, inCatalog := d.note(r.Relative)
+			if inCatalog && slices.Contains(now.FormerNames, r.Name) {
+				in.name = now.Name
+			}
 			_, err := m.readTakedowns(ctx, d.store, r, func(e takedown.Entry) error {
 				x := deletion{e.Key, e.Time, in, known}
 				switch {

@@ -106,7 +106,7 @@ func (m *Manifest) subject() admin.Relative {
 
 // hasOwnName reports whether a collection had the backed-up one's name, in the same cluster.
 func (m *Manifest) hasOwnName(c collection) bool {
-	return c.cluster == m.Cluster && c.name == m.Collection.Name
+	return c.cluster == m.Cluster && (c.name == m.Collection.Name || c.id == m.Collection.ID)
 }
 
 // Part is a file in a backup's folder.

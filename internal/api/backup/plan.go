@@ -204,6 +204,9 @@ func (p *Plan) readBackups(ctx context.Context) error {
 // adder returns a function that adds a source's deletes to p.deletes.
 func (p *Plan) adder(s *source, in collection) func(takedown.Entry) error {
 	implied := p.impliedFlags(s.Relative)
+	if len(s.FormerNames) > 0 && s.GlobalID() == p.subject().GlobalID() && s.HasHadName(p.Collection.Name) {
+		in.name = p.Collection.Name // The backup knows its own collection's deletes by the name that it had then.
+	}
 	return func(e takedown.Entry) error {
 		s.hasDeletes = true
 		return p.deletes.add(deletion{e.Key, e.Time, in, implied(e.Time)})

@@ -43,6 +43,8 @@ type Node struct {
 // Collection is one collection's two sides.
 type Collection struct {
 	Name    string      `json:"name"`
+	Label   string      `json:"label"` // by which metrics know it
+	Aliases []string    `json:"aliases,omitempty"`
 	Dim     int         `json:"dim"`
 	Metric  string      `json:"metric"`
 	Shards  []Shard     `json:"shards"`
@@ -129,7 +131,10 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 		}
 		return names
 	}
-	d := Collection{Name: def.Name, Dim: def.Schema.Dim, Metric: def.Metric.String(), View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{}}
+	d := Collection{
+		Name: def.Name, Label: def.RecordName(), Aliases: def.Naming.Aliases, Dim: def.Schema.Dim, Metric: def.Metric.String(),
+		View: v.Number, Oldest: v.Oldest, Deltas: len(v.Deltas), Regions: []Region{},
+	}
 	d.Restoring = def.Restoring()
 	for _, r := range v.Regions {
 		d.Regions = append(d.Regions, Region{r.ID, r.Rows, r.Added, names(r.Owners)})

@@ -160,7 +160,7 @@ func (s *server) restGetBans(ctx context.Context, r keysRequest) (restReply, err
 	if err != nil {
 		return restReply{}, err
 	}
-	snapshot, err := s.gateway.Bans(ctx, c.Name)
+	snapshot, err := s.gateway.Bans(ctx, c.fullName)
 	if err != nil {
 		return restReply{}, err
 	}
@@ -192,7 +192,7 @@ func (s *server) restListBans(ctx context.Context, r struct {
 	if _, err := s.beginReadOfBans(ctx, r.CollectionName, limit); err != nil {
 		return restReply{}, err
 	}
-	snapshot, err := s.gateway.Bans(ctx, r.CollectionName)
+	snapshot, err := s.gateway.Bans(ctx, fullName(ctx, r.CollectionName))
 	if err != nil {
 		return restReply{}, err
 	}

@@ -24,10 +24,12 @@ import (
 // collection is a definition with its declared schema decoded. It is immutable.
 type collection struct {
 	*catalog.Collection
-	declared *schemapb.CollectionSchema
-	level    commonpb.ConsistencyLevel
-	created  hlc.Timestamp
-	exact    bool // the vector's index is FLAT, which promises full recall
+	// Name is what the call calls the collection, which may be an alias. fullName is that with its database.
+	Name, fullName string
+	declared       *schemapb.CollectionSchema
+	level          commonpb.ConsistencyLevel
+	created        hlc.Timestamp
+	exact          bool // the vector's index is FLAT, which promises full recall
 
 	fields      []field // as declared, and then the dynamic field
 	key, vector *field
@@ -61,18 +63,30 @@ func (s *server) lookUp(ctx context.Context, name string, find func(Gateway, con
 	if err := schema.CheckName("collection", name); err != nil {
 		return nil, err
 	}
-	def, err := find(s.gateway, ctx, name)
+	full := fullName(ctx, name)
+	def, err := find(s.gateway, ctx, full)
 	if errors.Is(err, failure.NotFound) {
+		if full != name {
+			if _, err := s.collectionsInDatabase(ctx); err != nil {
+				return nil, err
+			}
+		}
 		// Older clients go by these words.
 		return nil, failure.NotFound.With(fmt.Sprintf("can't find collection: collection not found[collection=%s]", name))
 	} else if err != nil {
 		return nil, err
 	}
-	return s.collections.get(def, newCollection)
+	c, err := s.collections.get(def, newCollection)
+	if err != nil || def.Name == full {
+		return c, err
+	}
+	aliased := *c
+	aliased.Name, aliased.fullName = name, full
+	return &aliased, nil
 }
 
 func (s *server) collectionByID(ctx context.Context, id int64) (*collection, error) {
-	all, err := s.gateway.List(ctx)
+	all, err := s.collectionsInDatabase(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -173,11 +187,11 @@ func (s *server) explainDrop(ctx context.Context, c *collection, err error) erro
 func newCollection(def *catalog.Collection) (*collection, error) {
 	created, _ := strconv.ParseUint(def.Notes[catalog.NoteCreated], 10, 64)
 	c := &collection{
-		Collection: def, declared: &schemapb.CollectionSchema{}, created: hlc.Timestamp(created),
+		Collection: def, Name: localName(def.Name), fullName: def.Name, declared: &schemapb.CollectionSchema{}, created: hlc.Timestamp(created),
 		level: commonpb.ConsistencyLevel(commonpb.ConsistencyLevel_value[def.Consistency]),
 	}
 	err := protojson.Unmarshal([]byte(def.Declared), c.declared)
-	c.declared.Name = def.Name // which differs if it was restored under another
+	c.declared.Name = c.Name // which differs if it was renamed, or restored under another name
 	showProperties(c.declared, def.Properties)
 	for _, x := range def.Indexes {
 		// An index of type FLAT makes every search exact. It is not the default because an exact search took about
@@ -239,7 +253,7 @@ func (s *server) editDefinition(ctx context.Context, name string, edit func(*col
 	if _, err := s.collection(ctx, name); err != nil {
 		return err
 	}
-	return s.gateway.Alter(ctx, name, func(def *catalog.Collection) error {
+	return s.gateway.Alter(ctx, fullName(ctx, name), func(def *catalog.Collection) error {
 		def.Indexes, def.LastRemovals = maps.Collect(maps.All(def.Indexes)), maps.Collect(maps.All(def.LastRemovals)) // copies, never nil
 		c, err := newCollection(def)
 		if err != nil {

@@ -16,23 +16,7 @@ import (
 const (
 	// version is that of the protocol, since clients choose features by it.
 	version = "v2.6.18-tidewater"
-	// There is one database.
-	defaultDatabase = "default"
 )
-
-func checkDatabase(ctx context.Context, request any) error {
-	name := ""
-	if r, ok := request.(interface{ GetDbName() string }); ok {
-		name = r.GetDbName()
-	}
-	if name == "" {
-		name = header(ctx, "dbname")
-	}
-	if name != "" && name != defaultDatabase {
-		return unsupported("database %.80q, or any but %q,", name, defaultDatabase)
-	}
-	return nil
-}
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
 	identifier := s.callers.Connect(ctx, r.GetClientInfo().GetSdkType(), r.GetClientInfo().GetLocalTime())
@@ -51,12 +35,6 @@ func allocTimestamp(context.Context, *milvuspb.AllocTimestampRequest) (*milvuspb
 	return &milvuspb.AllocTimestampResponse{Status: success, Timestamp: uint64(hlc.At(failpoint.Wall()))}, nil
 }
 
-func listDatabases(context.Context, *milvuspb.ListDatabasesRequest) (*milvuspb.ListDatabasesResponse, error) {
-	return &milvuspb.ListDatabasesResponse{
-		Status: success, DbNames: []string{defaultDatabase}, DbIds: []int64{1}, CreatedTimestamp: []uint64{0},
-	}, nil
-}
-
 // checkHealth reports whether every shard has a majority. A collection that is
 // dropped while it asks has no shards to be unhealthy.
 func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
@@ -66,8 +44,4 @@ func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest
 		}
 	}
 	return &milvuspb.CheckHealthResponse{Status: success, IsHealthy: true}, nil
-}
-
-func listAliases(_ context.Context, r *milvuspb.ListAliasesRequest) (*milvuspb.ListAliasesResponse, error) {
-	return &milvuspb.ListAliasesResponse{Status: success, DbName: defaultDatabase, CollectionName: r.CollectionName}, nil
 }

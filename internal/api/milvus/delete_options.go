@@ -37,10 +37,14 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 
 // deleteWith completes the options from the call's metadata and the collection's properties, and deletes.
 func (s *server) deleteWith(ctx context.Context, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
-	c, call, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
-	if err == nil {
-		options.unchangedSince, err = conditionOf(ctx)
-	}
+	to := writeTarget{name: r.CollectionName, partition: r.PartitionName}
+	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
+		return s.deleteIn(ctx, c, call, r, options)
+	})
+}
+
+func (s *server) deleteIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.DeleteRequest, options deleteOptions) (_ *milvuspb.MutationResult, err error) {
+	options.unchangedSince, err = conditionOf(ctx)
 	if err != nil {
 		return nil, err
 	}

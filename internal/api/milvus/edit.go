@@ -39,10 +39,13 @@ func isEdit(r *milvuspb.UpsertRequest, condition *writeCondition) bool {
 
 // edit serves a partial update. Its reply lists only the rows that were written.
 func (s *server) edit(ctx context.Context, r *milvuspb.UpsertRequest, condition *writeCondition) (*milvuspb.MutationResult, error) {
-	c, call, err := s.writable(ctx, r.CollectionName, r.GetNamespace(), r.PartitionName)
-	if err != nil {
-		return nil, err
-	}
+	to := writeTarget{r.CollectionName, r.GetNamespace(), r.PartitionName}
+	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
+		return s.editIn(ctx, c, call, r, condition)
+	})
+}
+
+func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.UpsertRequest, condition *writeCondition) (*milvuspb.MutationResult, error) {
 	if since, err := conditionOf(ctx); since != 0 || err != nil {
 		return nil, unsupported("%s with a partial update, which can use write_condition instead,", conditionKey)
 	}

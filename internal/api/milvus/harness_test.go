@@ -41,6 +41,7 @@ const (
 // stub is a gateway with a catalog and no rows. It answers every read with the
 // same hits, and remembers what it was last asked.
 type stub struct {
+	Names    // nil
 	catalog  catalog.Catalog
 	hits     []read.Hit
 	onWrite  func(gateway.Mutation) error
@@ -91,8 +92,8 @@ func (g *stub) Describe(ctx context.Context, name string) (*catalog.Collection, 
 	return g.Collection(ctx, name)
 }
 
-func (g *stub) List(context.Context) ([]*catalog.Collection, error) {
-	return g.catalog.Collections, nil
+func (g *stub) CurrentCatalog(context.Context) (*catalog.Catalog, error) {
+	return &g.catalog, nil
 }
 
 func (g *stub) CreateIf(_ context.Context, def catalog.Collection, _ int, check func([]catalog.Drop) error) error {

@@ -37,7 +37,7 @@ func requestedCollection(ctx context.Context, r *milvuspb.CreateCollectionReques
 	if err != nil {
 		return nil, err
 	}
-	def := catalog.Collection{Name: r.CollectionName, Consistency: r.ConsistencyLevel.String(), Indexes: map[string]catalog.Index{}}
+	def := catalog.Collection{Name: fullName(ctx, r.CollectionName), Consistency: r.ConsistencyLevel.String(), Indexes: map[string]catalog.Index{}}
 	if def.Schema, err = define(declared); err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (s *server) dropCollection(ctx context.Context, r *milvuspb.DropCollectionR
 	err := schema.CheckName("collection", r.CollectionName)
 	if err == nil {
 		err = s.guardRemoval(ctx, "drop "+r.CollectionName, func(attempt removal) error {
-			return s.gateway.Drop(ctx, r.CollectionName, attempt.idempotencyKey(), attempt.check)
+			return s.gateway.Drop(ctx, fullName(ctx, r.CollectionName), attempt.idempotencyKey(), attempt.check)
 		})
 	}
 	if errors.Is(err, failure.NotFound) {
@@ -124,8 +124,8 @@ func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCol
 		return nil, err
 	}
 	return &milvuspb.DescribeCollectionResponse{
-		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.Name, DbName: defaultDatabase,
-		ShardsNum: int32(len(c.Shards)), NumPartitions: int64(len(c.AllPartitions())), ConsistencyLevel: c.describedLevel(ctx), Properties: c.declared.Properties,
+		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.declared.Name, DbName: databaseOf(ctx), Aliases: aliasesOf(c.Collection),
+		ShardsNum: int32(len(c.Shards)), NumPartitions: int64(len(c.AllPartitions())), ConsistencyLevel: c.describedLevel(ctx), Properties: s.describedProperties(ctx, c),
 		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.schemaTime()),
 		UpdateTimestampStr: strconv.FormatUint(uint64(c.schemaTime()), 10),
 	}, nil
@@ -159,7 +159,7 @@ func (s *server) hasCollection(ctx context.Context, r *milvuspb.HasCollectionReq
 func (s *server) showCollections(ctx context.Context, r *milvuspb.ShowCollectionsRequest) (*milvuspb.ShowCollectionsResponse, error) {
 	reply := &milvuspb.ShowCollectionsResponse{Status: success}
 	names, onlyLoaded := r.CollectionNames, r.Type == milvuspb.ShowType_InMemory
-	all, err := s.gateway.List(ctx)
+	all, err := s.collectionsInDatabase(ctx)
 	if err != nil {
 		return nil, err
 	}

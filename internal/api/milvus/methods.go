@@ -67,7 +67,21 @@ func (s *server) handlers() map[string]handler {
 		"HasPartition":           asks(&s.budgets.Others, s.hasPartition),
 		"GetPartitionStatistics": asks(&s.budgets.Reads, s.partitionStatistics),
 
-		"AlterIndex":            changes(&s.budgets.Others, s.alterIndex),
+		"AlterIndex":         changes(&s.budgets.Others, s.alterIndex),
+		"CreateAlias":        changes(&s.budgets.Others, s.createAlias),
+		"AlterAlias":         changes(&s.budgets.Others, s.alterAlias),
+		"DropAlias":          changes(&s.budgets.Others, s.dropAlias),
+		"DescribeAlias":      asks(&s.budgets.Others, s.describeAlias),
+		"ListAliases":        asks(&s.budgets.Others, s.listAliases),
+		"RenameCollection":   changes(&s.budgets.Others, s.renameCollection),
+		"TruncateCollection": changes(&s.budgets.Others, s.truncateCollection),
+
+		"CreateDatabase":   changes(&s.budgets.Others, s.createDatabase),
+		"AlterDatabase":    changes(&s.budgets.Others, s.alterDatabase),
+		"DropDatabase":     changes(&s.budgets.Others, s.dropDatabase),
+		"DescribeDatabase": asks(&s.budgets.Others, s.describeDatabase),
+		"ListDatabases":    asks(&s.budgets.Others, s.listDatabases),
+
 		"CreateIndex":           changes(&s.budgets.Others, s.createIndex),
 		"DropIndex":             changes(&s.budgets.Others, s.dropIndex),
 		"DescribeIndex":         asks(&s.budgets.Reads, s.describeIndex),
@@ -85,9 +99,7 @@ func (s *server) handlers() map[string]handler {
 		"Connect":        asks(&s.budgets.Others, s.connect),
 		"GetVersion":     asks(&s.budgets.Others, getVersion),
 		"AllocTimestamp": asks(&s.budgets.Others, allocTimestamp),
-		"ListDatabases":  asks(&s.budgets.Others, listDatabases),
 		"CheckHealth":    asks(&s.budgets.Others, s.checkHealth),
-		"ListAliases":    asks(&s.budgets.Others, listAliases),
 	}
 }
 
@@ -98,6 +110,7 @@ var levels = map[auth.Level][]string{
 		"Search", "Query", "DescribeCollection", "HasCollection", "ShowCollections", "GetLoadingProgress", "GetLoadState",
 		"GetCollectionStatistics", "DescribeIndex", "GetIndexState", "GetIndexBuildProgress", "GetPersistentSegmentInfo",
 		"GetQuerySegmentInfo", "Connect", "GetVersion", "AllocTimestamp", "ListDatabases", "CheckHealth", "ListAliases",
+		"DescribeAlias", "DescribeDatabase",
 		"ShowPartitions", "HasPartition", "GetPartitionStatistics",
 	},
 	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "LoadPartitions", "Flush", "GetFlushState", "Ban", "GetBans", "ListBans"},
@@ -105,6 +118,7 @@ var levels = map[auth.Level][]string{
 		"CreateCollection", "DropCollection", "ReleaseCollection", "CreateIndex", "DropIndex",
 		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans", "AlterCollection", "Unban",
 		"AddCollectionField", "AlterCollectionSchema", "AlterCollectionField", "AlterIndex", "CreatePartition", "DropPartition", "ReleasePartitions",
+		"CreateAlias", "AlterAlias", "DropAlias", "RenameCollection", "TruncateCollection", "CreateDatabase", "AlterDatabase", "DropDatabase",
 	},
 }
 
@@ -132,7 +146,8 @@ func asks[T any, Request message[T], Reply proto.Message](budget *admission.Budg
 		if err := decode(ctx, body, request); err != nil {
 			return nil, err
 		}
-		if err := checkDatabase(ctx, request); err != nil {
+		ctx, err := withDatabase(ctx, request)
+		if err != nil {
 			return nil, err
 		}
 		return f(ctx, request)

@@ -155,6 +155,9 @@ func (c *collection) takesGivenKeys(data []*schemapb.FieldData) bool {
 // alterCollection sets or drops properties. A late retry that changed the TTL, or dropped banProperty, would do lasting
 // harm. So those are guarded against retries as a release is, and setting banProperty as a load is.
 func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
+	if _, set := propertyIn(r.Properties, successorProperty); set || slices.Contains(r.DeleteKeys, successorProperty) {
+		return success, s.alterSuccessor(ctx, r)
+	}
 	if err := cmp.Or(checkAlteration(r.Properties, r.DeleteKeys), checkProperties(r.Properties)); err != nil {
 		return nil, err
 	}

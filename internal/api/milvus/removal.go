@@ -34,7 +34,7 @@ func (s *server) guardRemoval(ctx context.Context, request string, remove func(r
 	}
 	call.UndatedBy = sdkretry.None // An attempt that never arrived has removed nothing, and the catalog knows the ID of any other.
 	call.OfCatalog = true
-	call.Identify(sdkretry.Keyed, xxhash.Sum64String(request))
+	call.Identify(sdkretry.Keyed, xxhash.Sum64String(fullName(ctx, request)))
 	return call.submit(ctx, func(retry shardclient.Retry) error {
 		err := remove(removal{&call, retry})
 		if errors.Is(err, errAlreadyApplied) {
@@ -109,7 +109,7 @@ func (s *server) guardAddition(ctx context.Context, request string, add func(add
 		return err
 	}
 	call.OfCatalog = true
-	call.Identify(sdkretry.Keyed, xxhash.Sum64String(request))
+	call.Identify(sdkretry.Keyed, xxhash.Sum64String(fullName(ctx, request)))
 	return call.submit(ctx, func(retry shardclient.Retry) error { return add(addition{&call, retry}) })
 }
 

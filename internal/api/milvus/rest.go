@@ -84,6 +84,23 @@ func (s *server) routes() map[string]route {
 		"indexes/alter_properties": takes("AlterIndex", s.restAlterIndex),
 		"indexes/drop_properties":  takes("AlterIndex", s.restAlterIndex),
 
+		"collections/rename":   takes("RenameCollection", s.restRename),
+		"collections/truncate": takes("TruncateCollection", s.restTruncate),
+
+		"aliases/create":   takes("CreateAlias", s.restCreateAlias),
+		"aliases/alter":    takes("AlterAlias", s.restAlterAlias),
+		"aliases/drop":     takes("DropAlias", s.restDropAlias),
+		"aliases/describe": takes("DescribeAlias", s.restDescribeAlias),
+		"aliases/list":     takes("ListAliases", s.restListAliases),
+
+		"databases/create":           takes("CreateDatabase", s.restCreateDatabase),
+		"databases/alter":            takes("AlterDatabase", s.restAlterDatabase),
+		"databases/alter_properties": takes("AlterDatabase", s.restAlterDatabase),
+		"databases/drop_properties":  takes("AlterDatabase", s.restDropDatabaseProperties),
+		"databases/drop":             takes("DropDatabase", s.restDropDatabase),
+		"databases/describe":         takes("DescribeDatabase", s.restDescribeDatabase),
+		"databases/list":             takes("ListDatabases", s.restListDatabases),
+
 		"indexes/create":   takes("CreateIndex", s.restCreateIndexes),
 		"indexes/describe": takes("DescribeIndex", s.restDescribeIndex),
 		"indexes/list":     takes("DescribeIndex", s.restListIndexes),
@@ -112,7 +129,8 @@ func takes[Request any](rpc string, f func(context.Context, Request) (restReply,
 		if err := decodeJSON(body, &request); err != nil {
 			return restReply{}, err
 		}
-		if err := checkDatabase(ctx, request); err != nil {
+		ctx, err := withDatabase(ctx, request)
+		if err != nil {
 			return restReply{}, err
 		}
 		return f(ctx, request)

@@ -72,11 +72,11 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 		}
 	}
 	return restReply{Data: record{
-		"collectionName": c.Name, "collectionID": c.ID, "description": c.declared.Description,
+		"collectionName": c.declared.Name, "collectionID": c.ID, "description": c.declared.Description,
 		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields,
 		"indexes": convert(c.indexNames("", ""), c.indexRecord), "load": c.loadState().String(),
 		"shardsNum": len(c.Shards), "partitionsNum": len(c.AllPartitions()), "consistencyLevel": c.level.String(),
-		"aliases": []string{}, "properties": convert(c.declared.Properties, pairRecord),
+		"aliases": aliasesOf(c.Collection), "properties": convert(s.describedProperties(ctx, c), pairRecord),
 	}}, nil
 }
 

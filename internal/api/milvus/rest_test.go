@@ -164,7 +164,7 @@ func TestRESTGoesByTheToken(t *testing.T) {
 		switch _, verb, _ := strings.Cut(route, "/"); verb {
 		case "insert", "upsert", "delete", "load", "flush":
 			need = auth.Write
-		case "create", "drop", "release", "lift", "alter_properties", "drop_properties", "fields/add", "fields/alter_properties":
+		case "create", "drop", "release", "lift", "alter", "rename", "truncate", "alter_properties", "drop_properties", "fields/add", "fields/alter_properties":
 			need = auth.Admin
 		}
 		if strings.HasPrefix(route, "bans/") && route != "bans/lift" {

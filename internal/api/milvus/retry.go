@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
 // A resent or late write must not undo a later one. The shards decide whether it would (see
@@ -177,6 +178,9 @@ func dependsOnTiming(err error) bool {
 
 // report returns the error for an attempt that ended with err. It is a refusal only if no attempt at the call can have applied.
 func (c *writeCall) report(ctx context.Context, err error) error {
+	if errors.Is(err, gateway.ErrNameMoved) {
+		return err // The attempt goes on in another collection.
+	}
 	if !dependsOnTiming(err) {
 		if err != nil && c.challenge.Partial {
 			return inDoubt(err)
@@ -241,7 +245,7 @@ func errResent(reason string) error {
 
 // hashKeys hashes a list of keys in a collection. It goes by the name, since a retry can reach a later collection that has it.
 func hashKeys(c *collection, keys []schema.Key) uint64 {
-	hash := xxhash.Sum64String(c.Name)
+	hash := xxhash.Sum64String(c.fullName)
 	for _, key := range keys {
 		hash = codec.Mix(hash + key.Hash())
 	}

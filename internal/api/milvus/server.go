@@ -34,9 +34,10 @@ import (
 
 // Gateway is what the server needs of a *gateway.Gateway.
 type Gateway interface {
+	Names
 	Collection(ctx context.Context, name string) (*catalog.Collection, error)
 	Describe(ctx context.Context, name string) (*catalog.Collection, error)
-	List(ctx context.Context) ([]*catalog.Collection, error)
+	CurrentCatalog(ctx context.Context) (*catalog.Catalog, error)
 	Catalog(ctx context.Context) *catalog.Catalog
 	Horizon() time.Duration
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error

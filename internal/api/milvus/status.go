@@ -9,6 +9,8 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // success is shared by replies, and never changed.
@@ -48,6 +50,8 @@ var (
 	schemaMismatch     = milvusCode{109, commonpb.ErrorCode_SchemaMismatch}
 	partitionNotFound  = milvusCode{200, commonpb.ErrorCode_UnexpectedError}
 	partitionNotLoaded = milvusCode{201, commonpb.ErrorCode_UnexpectedError}
+	databaseNotFound   = milvusCode{800, commonpb.ErrorCode_UnexpectedError}
+	aliasNotFound      = milvusCode{1600, commonpb.ErrorCode_UnexpectedError}
 	indexNotFound      = milvusCode{700, commonpb.ErrorCode_IndexNotExist}
 )
 
@@ -72,6 +76,10 @@ func statusOf(err error, changes bool) *commonpb.Status {
 	code, known := milvusCodes[kind]
 	if special, ok := errors.AsType[coded](err); ok {
 		code = special.milvusCode
+	} else if errors.Is(err, catalog.ErrNoDatabase) {
+		code = databaseNotFound
+	} else if errors.Is(err, gateway.ErrNoAlias) {
+		code = aliasNotFound
 	} else if !known {
 		kind, code = failure.Internal, milvusCodes[failure.Internal]
 	}

@@ -41,10 +41,13 @@ func (s *server) insert(ctx context.Context, r *milvuspb.InsertRequest) (*milvus
 // put writes rows, each replacing any with its key. An upsert differs only in
 // bringing its own keys to a collection with auto IDs.
 func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
-	c, call, err := s.writable(ctx, r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName())
-	if err != nil {
-		return nil, err
-	}
+	to := writeTarget{r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName()}
+	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
+		return s.putIn(ctx, c, call, r, upsert)
+	})
+}
+
+func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
 	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
@@ -173,6 +176,12 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 	if err != nil {
 		return nil, call, err
 	}
+	c, err := s.target(ctx, name, partition)
+	return c, call, err
+}
+
+// target returns a collection as a write sees it.
+func (s *server) target(ctx context.Context, name, partition string) (*collection, error) {
 	c, err := s.collection(ctx, name)
 	if err == nil && partition != "" {
 		c, err = s.narrow(ctx, c, func(c *collection) (*collection, error) { return c.writing(partition) })
@@ -180,7 +189,7 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 	if err != nil && failure.CodeOf(err) == failure.Internal {
 		err = failure.Unavailable.Errorf("%v", err) // nothing has been sent yet
 	}
-	return c, call, err
+	return c, err
 }
 
 func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {

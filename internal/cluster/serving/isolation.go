@@ -94,8 +94,8 @@ func (h *Host) serveProveRead(ctx context.Context, names []string) ([]string, er
 	}
 	open := *h.open.Load()
 	for _, def := range h.State.Catalog().Collections {
-		if c := open[def.ID]; slices.Contains(names, def.Name) && c.available() && !h.Superseded(def) {
-			return []string{def.Name}, c.testRead(ctx)
+		if c := open[def.ID]; slices.Contains(names, def.RecordName()) && c.available() && !h.Superseded(def) {
+			return []string{def.RecordName()}, c.testRead(ctx)
 		}
 	}
 	return nil, nil

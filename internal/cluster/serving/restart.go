@@ -71,7 +71,7 @@ func (c *Collection) justRestarted() bool { return c.restarted && time.Since(c.o
 
 // openCollection starts to follow a collection's logs above a view's floor, or to poll the nodes that do.
 func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted bool) *Collection {
-	c := &Collection{host: h, name: def.Name, opened: time.Now(), restarted: restarted}
+	c := &Collection{host: h, name: def.RecordName(), opened: time.Now(), restarted: restarted}
 	c.autoIDs.refilling = make(chan struct{}, 1)
 	c.def.Store(def)
 	var finisher readreplica.Finisher

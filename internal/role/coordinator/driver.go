@@ -119,7 +119,7 @@ func (d *driver) drive(p *planner.Planner) {
 	defer calls.close()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	defer d.metrics.forget(d.collection.Name)
+	defer d.metrics.forget(d.collection.RecordName())
 	for members := d.inform(p); !p.Deposed(); {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
 		p.SetStoreSpace(d.node.StoreDisk.Space())
@@ -131,7 +131,7 @@ func (d *driver) drive(p *planner.Planner) {
 		}
 		d.health.Store(new(p.Health()))
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
-		d.metrics.observe(d.collection.Name, p)
+		d.metrics.observe(d.collection.RecordName(), p)
 		for _, call := range actions.Start {
 			if call.Kind == protocol.KindPrepare {
 				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To)}

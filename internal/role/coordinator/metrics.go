@@ -102,7 +102,7 @@ func (s *Server) published() map[string]*view.View {
 	views := map[string]*view.View{}
 	for id, d := range s.drivers {
 		if v := s.node.State.View(id); v != nil && v.Number > 0 {
-			views[d.collection.Name] = v
+			views[d.collection.RecordName()] = v
 		}
 	}
 	return views

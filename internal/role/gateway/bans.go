@@ -130,13 +130,37 @@ func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Reco
 // Bans returns every ban and lift under a name that was acknowledged before the call. No collection need have the name now.
 func (g *Gateway) Bans(ctx context.Context, name string) (ban.Snapshot, error) {
 	snapshot := ban.Snapshot{Ledger: ban.NewLedger(g.Store, name)}
-	if err := schema.CheckName("collection", name); err != nil {
+	if err := catalog.CheckName(name); err != nil {
 		return snapshot, err
 	}
 	if err := g.Refresh(ctx); err != nil {
 		return snapshot, err
 	}
-	def := g.State.Catalog().Named(name)
+	if def := g.State.Catalog().Resolve(name); def != nil {
+		return g.bansInLedger(ctx, def.RecordName())
+	}
+	snapshot, err := g.bansInLedger(ctx, name)
+	if err != nil {
+		return snapshot, err
+	}
+	links, _, err := snapshot.Ledger.Links(ctx)
+	for i := 0; i < len(links) && err == nil; i++ {
+		var linked ban.Snapshot
+		linked, err = g.bansInLedger(ctx, links[i])
+		if err == nil {
+			err = linked.Each(ctx, func(records []ban.Record) error {
+				snapshot.Unsealed = append(snapshot.Unsealed, records...)
+				return nil
+			})
+		}
+	}
+	return snapshot, err
+}
+
+// bansInLedger returns a ledger with the unsealed bans of the collection that adds to it, if there is one.
+func (g *Gateway) bansInLedger(ctx context.Context, recordName string) (ban.Snapshot, error) {
+	snapshot := ban.Snapshot{Ledger: ban.NewLedger(g.Store, recordName)}
+	def := g.State.Catalog().RecordOwner(recordName)
 	if def == nil {
 		return snapshot, nil
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -22,7 +23,7 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 	if err != nil {
 		return err
 	}
-	def := g.State.Catalog().Named(name)
+	def := g.banHolder(name)
 	if def == nil {
 		if err := own.Ledger.AddAndCompact(ctx, records); err != nil {
 			return err
@@ -31,7 +32,7 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 		if err := g.Refresh(ctx); err != nil {
 			return err
 		}
-		def = g.State.Catalog().Named(name)
+		def = g.banHolder(name)
 	}
 	if def == nil {
 		return nil
@@ -42,6 +43,12 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 		}
 	}
 	return g.addBans(ctx, def.ID, records, def.Schema.Key.Type != schema.String)
+}
+
+// banHolder returns the collection through whose logs a name gets its bans, or nil. If the name is free, a renamed collection may still own its ledger.
+func (g *Gateway) banHolder(name string) *catalog.Collection {
+	current := g.State.Catalog()
+	return cmp.Or(current.Resolve(name), current.RecordOwner(name))
 }
 
 // BanSource is Bans as a source.
@@ -58,7 +65,11 @@ func (g *Gateway) BanSource(name string) ban.Source {
 // DeleteBannedRows scans a collection's keys, and deletes the rows that imported bans cover. It returns how many there were.
 // Unless always is set, it does nothing if no ban has been imported since the last scan.
 func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool) (deleted int, err error) {
-	owed, clearReminders, err := ban.NewLedger(g.Store, name).Reminded(ctx)
+	recordName := name
+	if def := g.banHolder(name); def != nil {
+		recordName = def.RecordName()
+	}
+	owed, clearReminders, err := ban.NewLedger(g.Store, recordName).Reminded(ctx)
 	if err != nil || !owed && !always {
 		return 0, err
 	}
@@ -66,7 +77,7 @@ func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool
 	if err != nil {
 		return 0, err
 	}
-	if def := g.State.Catalog().Named(name); def != nil && def.Schema.Key.Type == schema.String {
+	if def := g.banHolder(name); def != nil && def.Schema.Key.Type == schema.String {
 		deleted, err = g.scanForBanned(ctx, def, ban.Union{set})
 	}
 	if err != nil {

@@ -33,7 +33,20 @@ func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
 	return g.State.Catalog()
 }
 
-// List returns the collections that exist now. Only the object store can say that none is missing.
+// CurrentCatalog returns the newest catalog. Only the object store can say that nothing is missing from it.
+func (g *Gateway) CurrentCatalog(ctx context.Context) (*catalog.Catalog, error) {
+	if err := g.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return g.State.Catalog(), nil
+}
+
+// ChangeDatabases applies edit, which must change no collection, to a copy of the newest catalog, perhaps more than once.
+func (g *Gateway) ChangeDatabases(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return g.change(ctx, edit)
+}
+
+// List returns the collections that exist now.
 func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
 	if err := g.Refresh(ctx); err != nil {
 		return nil, err
@@ -45,9 +58,9 @@ func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
 // it is known to be out of date. It may be out of date all the same, so a caller whose answer
 // depends on it must compare its epoch with Answer.Epoch.
 func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collection, error) {
-	def := g.State.Catalog().Named(name)
+	def := g.State.Catalog().Resolve(name)
 	if def != nil && g.Superseded(def) {
-		return g.awaitDefinition(ctx, def)
+		return g.awaitDefinition(ctx, name)
 	}
 	if def != nil && !def.Dropping() {
 		return def, nil
@@ -60,23 +73,23 @@ func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collect
 
 // awaitDefinition returns what has replaced a superseded definition. Every call for a busy
 // collection gets here at the same moment, so they share the node's reader of the catalog.
-func (g *Gateway) awaitDefinition(ctx context.Context, old *catalog.Collection) (*catalog.Collection, error) {
+func (g *Gateway) awaitDefinition(ctx context.Context, name string) (*catalog.Collection, error) {
 	ctx, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
 	defer cancel()
 	g.State.Poll()
 	for wait.Sleep(ctx, catalogPause) == nil {
-		def, err := find(g.State.Catalog(), old.Name)
+		def, err := find(g.State.Catalog(), name)
 		if err != nil || !g.Superseded(def) {
 			return def, err
 		}
 	}
-	return nil, failure.Unavailable.Errorf("collection %q was changed or dropped, and this gateway has not been able to read the new catalog", old.Name)
+	return nil, failure.Unavailable.Errorf("collection %q was changed or dropped, and this gateway has not been able to read the new catalog", name)
 }
 
 // Describe returns a definition that reflects every change acknowledged before the call. Either
 // the logs or the object store can show that, so it works while one of them is down.
 func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
-	def := g.State.Catalog().Named(name)
+	def := g.State.Catalog().Resolve(name)
 	var c *serving.Collection
 	if def != nil {
 		c = g.Opened(def.ID)
@@ -98,7 +111,7 @@ func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collectio
 }
 
 func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
-	if def := c.Named(name); def != nil {
+	if def := c.Resolve(name); def != nil {
 		return def, nil
 	}
 	return nil, failure.NotFound.Errorf("collection %q does not exist", name)
@@ -116,7 +129,11 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
 	for {
-		old, err := g.create(ctx, def, shards, check)
+		var old *catalog.Collection
+		err := g.untilCurrent(ctx, func(before *catalog.Catalog) (err error) {
+			old, err = g.create(ctx, before, def, shards, check)
+			return err
+		})
 		if old == nil || !old.Dropping() {
 			return err
 		}
@@ -128,13 +145,20 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 }
 
 // create also returns the collection that has the name already, if there is one.
-func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
+func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
+	var naming catalog.Naming
+	if before.Resolve(def.Name) == nil {
+		naming, err = g.prepareRecords(ctx, before, def.Name)
+		if err != nil {
+			return nil, err
+		}
+	}
 	err = g.change(ctx, func(c *catalog.Catalog) error {
 		old = c.Named(def.Name)
 		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
-		if err := check(c.DropsOf(def.Name)); err != nil {
+		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), check(c.DropsOf(def.Name))); err != nil {
 			return err
 		}
 		var alive, dead []transport.Addr
@@ -155,10 +179,11 @@ func (g *Gateway) create(ctx context.Context, def catalog.Collection, shards int
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
-		def.FormerKeys = c.FormerKeys(&def)
+		def.Naming, def.FormerKeys = naming, nil
+		c.Inherit(&def, def.Name)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
-		return checkCapacity(c, &def, members)
+		return cmp.Or(c.CheckRoom(&def), checkCapacity(c, &def, members))
 	})
 	return old, err
 }
@@ -239,8 +264,14 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 		})
 		return err
 	}
+	if def.Name != name {
+		return errIsAlias(name, def)
+	}
 	if !def.Dropping() {
-		err = check(uint64(def.ID), current.DropsOf(name))
+		err = cmp.Or(checkNoAliases(def), check(def.NamedIn(), current.DropsOf(name)))
+		if err == nil {
+			err = g.leaveBans(ctx, def, name)
+		}
 		if err == nil {
 			def, err = g.beginDrop(ctx, def, call)
 		}
@@ -259,6 +290,13 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 	return nil
 }
 
+func checkNoAliases(def *catalog.Collection) error {
+	if len(def.Naming.Aliases) > 0 {
+		return failure.Invalid.Errorf("collection %q cannot be dropped while it has the aliases %q; first switch or drop them", def.Name, def.Naming.Aliases)
+	}
+	return nil
+}
+
 // beginDrop marks a collection as being dropped, and returns its marked definition. It first
 // repeats the present epoch in the logs. A shard that has no majority thus gets the drop
 // refused with the collection intact, instead of leaving it half dropped.
@@ -268,8 +306,14 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 	}
 	err = g.State.Update(ctx, func(c *catalog.Catalog) error {
 		marked = c.Get(def.ID)
-		if marked == nil {
-			return failure.NotFound.Errorf("collection %q has been dropped", def.Name)
+		if marked == nil || marked.Name != def.Name {
+			return failure.NotFound.Errorf("collection %q has been dropped or renamed", def.Name)
+		}
+		if err := checkNoAliases(marked); err != nil {
+			return err
+		}
+		if def.RecordName() != def.Name {
+			c.RecordMove(marked, def.Name, g.departure(def, call))
 		}
 		marked.MarkDropped(g.Clock(def))
 		c.RecordDrop(def.Name, call)

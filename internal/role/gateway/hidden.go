@@ -31,7 +31,7 @@ const resendWindow = 2 * time.Second
 // apply only under the definition that they were checked against. If that has changed, they are checked again.
 func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
 	def := g.newestDefinition(c)
-	if def.Partitions == nil {
+	if def.Partitions == nil && calledName(ctx) == "" {
 		return c.Logs.Write(ctx, w)
 	}
 	if w.Retry.Name == [16]byte{} {
@@ -39,11 +39,14 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 	}
 	began, partly := time.Now(), false
 	for {
-		at, skipped, err := sendUnder(ctx, c, def, w)
+		at, skipped, err := g.sendByName(ctx, c, def, w)
 		partly = partly || errors.Is(err, failure.Unknown)
 		if errors.Is(err, shardclient.ErrRedefined) && g.Refresh(ctx) == nil && time.Since(began) < resendWindow {
 			def = g.newestDefinition(c)
 			continue
+		}
+		if errors.Is(err, ErrNameMoved) {
+			return 0, nil, errNameMoved(partly)
 		}
 		if err != nil && partly && !errors.Is(err, failure.Unknown) {
 			err = shardclient.PartlyApplied(err)
@@ -67,7 +70,7 @@ func sendUnder(ctx context.Context, c *serving.Collection, def *catalog.Collecti
 		if err != nil {
 			return 0, nil, err
 		}
-		if droppable && w.Retry.BeforeEpoch == 0 {
+		if droppable {
 			w.Retry.BeforeEpoch = def.Epoch + 1
 		}
 	}

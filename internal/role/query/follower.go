@@ -80,7 +80,7 @@ type preload struct {
 
 func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m *metrics) *follower {
 	f := &follower{
-		id: c.ID, name: c.Name, dim: c.Schema.Dim, node: node, log: node.Log.With("collection", c.Name), metrics: m,
+		id: c.ID, name: c.RecordName(), dim: c.Schema.Dim, node: node, log: node.Log.With("collection", c.Name), metrics: m,
 		host: host, shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
 		views: views{byStamp: map[uint64]*servedView{}}, wake: wait.NewSignal(),
 		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},

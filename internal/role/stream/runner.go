@@ -117,8 +117,8 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
 		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
-	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.Name, Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
-	r.bans.ledger, r.bans.keys = ban.NewLedger(s.Store, c.Name), ban.ShardRange(index, len(c.Shards))
+	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
+	r.bans.ledger, r.bans.keys = ban.NewLedger(s.Store, c.RecordName()), ban.ShardRange(index, len(c.Shards))
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {
 		defer close(r.done)

@@ -47,7 +47,7 @@ func Names(ctx context.Context, store blob.Store) ([]string, error) {
 	var names []string
 	for _, object := range objects {
 		name, rest, _ := strings.Cut(strings.TrimPrefix(object.Name, Folder), "/")
-		if _, ok := parseName(rest); ok {
+		if _, ok := parseName(rest); ok || isLink(rest) {
 			names = append(names, name)
 		}
 	}

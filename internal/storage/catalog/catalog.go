@@ -43,6 +43,10 @@ type Catalog struct {
 	Drops []Drop
 	// ForgottenDrops is the low-water mark of Drops: it lists every drop after this version.
 	ForgottenDrops uint64
+	// Moves are the latest losses of a name by a collection, oldest first.
+	Moves []Move
+	// Databases is empty, or begins with the default database. See AllDatabases.
+	Databases []Database
 	// NextAutoID is the lowest auto ID that no gateway has reserved, or 0 before the first reservation.
 	NextAutoID int64
 	// HorizonSetting is the Horizon that an operator has set, or 0 for the default.
@@ -71,6 +75,7 @@ type Collection struct {
 	ChangedIn uint64 `json:"ChangedIn,omitempty"`
 	// FormerKeys has the other names that the key had in the collections of this name whose drops were listed when it was created.
 	FormerKeys []string `json:"FormerKeys,omitempty"`
+	Naming     Naming   `json:"Naming,omitzero"`
 	// Metric is L2 until the first index on the vector field sets it.
 	Metric vector.Metric `json:"Metric"`
 	// Declared is the schema as the client gave it, which the public API repeats to clients. It is Milvus's CollectionSchema, in JSON.
@@ -223,7 +228,7 @@ func (id ShardID) LogName() string { return fmt.Sprintf("%d/%d", id.Collection, 
 func (id ID) Folder() string { return fmt.Sprintf("collections/%d/", id) }
 
 // ShardName returns the name by which operators know shard i.
-func (c *Collection) ShardName(i int) string { return fmt.Sprintf("%s/%d", c.Name, i) }
+func (c *Collection) ShardName(i int) string { return fmt.Sprintf("%s/%d", c.RecordName(), i) }
 
 // Dropping reports whether the collection's drop has begun. It cannot be undone.
 func (c *Collection) Dropping() bool { return c.Epoch == DropEpoch }

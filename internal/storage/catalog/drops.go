@@ -16,7 +16,7 @@ type Drop struct {
 // RecordDrop adds a call to the Drops of a catalog that is being edited. If there are too many, it forgets the oldest.
 func (c *Catalog) RecordDrop(name string, call uint64) {
 	var key string
-	if def := c.Named(name); def != nil {
+	if def := c.Resolve(name); def != nil {
 		key = def.Schema.Key.Name
 	}
 	c.Drops = slices.DeleteFunc(c.Drops, func(d Drop) bool { return d.Name == name && d.Call == call && (d.Key == key || d.Key == "") })

@@ -124,5 +124,6 @@ func (h *History) add(version uint64, c *Catalog) {
 
 // outline returns the part of a definition that History keeps.
 func (c *Collection) outline() *Collection {
-	return &Collection{ID: c.ID, Name: c.Name, Shards: c.Shards, Origin: c.Origin, Notes: c.historyNotes()}
+	naming := Naming{Records: c.Naming.Records, FormerNames: c.Naming.FormerNames, Predecessors: c.Naming.Predecessors}
+	return &Collection{ID: c.ID, Name: c.Name, Naming: naming, Shards: c.Shards, Origin: c.Origin, Notes: c.historyNotes()}
 }

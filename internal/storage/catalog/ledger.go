@@ -32,6 +32,8 @@ type record struct {
 	Drained     []transport.Addr `json:"Drained,omitempty"`
 	FailedDisks []transport.Addr `json:"FailedDisks,omitempty"`
 	Drops       []Drop           `json:"Drops,omitempty"`
+	Moves       []Move           `json:"Moves,omitempty"`
+	Databases   []Database       `json:"Databases,omitempty"`
 	NextAutoID  int64            `json:"NextAutoID,omitempty"`
 	Horizon     time.Duration    `json:"Horizon,omitempty"`
 
@@ -113,14 +115,14 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
-		ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
+		Moves: r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
 
 func (c *Catalog) encode() ([]byte, error) {
 	return json.Marshal(record{
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
-		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks,
+		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
 	})
 }

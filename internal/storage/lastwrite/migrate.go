@@ -67,7 +67,7 @@ func (m *Migration) isFinished() bool {
 func (m *Migration) migrate(ctx context.Context, store blob.Store, dir string, wanted func(name string) bool) error {
 	pending, failure := m.list(ctx, store)
 	for _, def := range pending {
-		if !wanted(def.Name) {
+		if !wanted(def.RecordName()) {
 			continue
 		}
 		if err := recordDropped(ctx, store, dir, def); err != nil {
@@ -191,7 +191,7 @@ func (s Shard) inheritUnnamed(ctx context.Context, dir string) error {
 
 // recordDropped stores the deletes of a dropped collection, unless its record has them already or it had none.
 func recordDropped(ctx context.Context, store blob.Store, dir string, def *catalog.Collection) error {
-	s := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID}, Name: def.Name, Shards: len(def.Shards)}
+	s := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID}, Name: def.RecordName(), Shards: len(def.Shards)}
 	namesakes, err := s.listNamesakes(ctx)
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ func (d Deployment) ZoneRisks() (risks []ZoneRisk) {
 	a := zoneAudit{meta.Zones(d.Members), alive}
 	for _, c := range d.Catalog.Collections {
 		risks = append(risks, a.shards(c, d.Voters)...)
-		if v := d.Views[c.Name]; v != nil {
+		if v := d.Views[c.RecordName()]; v != nil {
 			risks = append(risks, a.regions(c.Name, v)...)
 		}
 	}

@@ -1,0 +1,175 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// Names is the part of a Gateway that changes aliases, names and databases.
+type Names interface {
+	CreateAlias(ctx context.Context, alias, collection string, call gateway.CatalogCall) error
+	AlterAlias(ctx context.Context, alias, collection string, call gateway.CatalogCall) error
+	DropAlias(ctx context.Context, alias string, call gateway.CatalogCall) error
+	Rename(ctx context.Context, from, to string, call gateway.CatalogCall) error
+	SetSuccessor(ctx context.Context, name, successor string, call gateway.CatalogCall) error
+	ChangeDatabases(ctx context.Context, edit func(*catalog.Catalog) error) error
+}
+
+func (r removal) call() gateway.CatalogCall {
+	return gateway.CatalogCall{ID: r.idempotencyKey(), Check: r.check}
+}
+
+// aliasAndCollection returns the full names in a request that has both.
+func aliasAndCollection(ctx context.Context, alias, collection string) (_, _ string, err error) {
+	return fullName(ctx, alias), fullName(ctx, collection), cmp.Or(schema.CheckName("collection alias", alias), schema.CheckName("collection", collection))
+}
+
+func (s *server) createAlias(ctx context.Context, r *milvuspb.CreateAliasRequest) (*commonpb.Status, error) {
+	alias, collection, err := aliasAndCollection(ctx, r.Alias, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	return success, s.guardAddition(ctx, fmt.Sprintf("create alias %s %s", alias, collection), func(attempt addition) error {
+		check := func(_ uint64, earlier []catalog.Drop) error { return attempt.check(earlier) }
+		return s.gateway.CreateAlias(ctx, alias, collection, gateway.CatalogCall{Check: check})
+	})
+}
+
+func (s *server) alterAlias(ctx context.Context, r *milvuspb.AlterAliasRequest) (*commonpb.Status, error) {
+	alias, collection, err := aliasAndCollection(ctx, r.Alias, r.CollectionName)
+	if err != nil {
+		return nil, err
+	}
+	return success, s.guardRemoval(ctx, fmt.Sprintf("alter alias %s %s", alias, collection), func(attempt removal) error {
+		return s.gateway.AlterAlias(ctx, alias, collection, attempt.call())
+	})
+}
+
+func (s *server) dropAlias(ctx context.Context, r *milvuspb.DropAliasRequest) (*commonpb.Status, error) {
+	if err := schema.CheckName("collection alias", r.Alias); err != nil {
+		return nil, err
+	}
+	return success, s.guardRemoval(ctx, "drop alias "+r.Alias, func(attempt removal) error {
+		return s.gateway.DropAlias(ctx, fullName(ctx, r.Alias), attempt.call())
+	})
+}
+
+func (s *server) describeAlias(ctx context.Context, r *milvuspb.DescribeAliasRequest) (*milvuspb.DescribeAliasResponse, error) {
+	c, err := s.described(ctx, r.Alias)
+	if errors.Is(err, failure.NotFound) || err == nil && c.declared.Name == r.Alias {
+		return nil, gateway.NoAliasError(r.Alias)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &milvuspb.DescribeAliasResponse{Status: success, DbName: databaseOf(ctx), Alias: r.Alias, Collection: c.declared.Name}, nil
+}
+
+// listAliases lists those of one collection, or else of the whole database.
+func (s *server) listAliases(ctx context.Context, r *milvuspb.ListAliasesRequest) (*milvuspb.ListAliasesResponse, error) {
+	reply := &milvuspb.ListAliasesResponse{Status: success, DbName: databaseOf(ctx), CollectionName: r.CollectionName}
+	if r.CollectionName != "" {
+		c, err := s.described(ctx, r.CollectionName)
+		if err == nil {
+			reply.Aliases = aliasesOf(c.Collection)
+		}
+		return reply, err
+	}
+	all, err := s.collectionsInDatabase(ctx)
+	for _, def := range all {
+		reply.Aliases = append(reply.Aliases, aliasesOf(def)...)
+	}
+	return reply, err
+}
+
+func aliasesOf(def *catalog.Collection) []string { return convert(def.Naming.Aliases, localName) }
+
+func (s *server) renameCollection(ctx context.Context, r *milvuspb.RenameCollectionRequest) (*commonpb.Status, error) {
+	database := cmp.Or(r.NewDBName, databaseOf(ctx))
+	if err := cmp.Or(schema.CheckName("collection", r.OldName), schema.CheckName("collection", r.NewName), schema.CheckName("database", database)); err != nil {
+		return nil, err
+	}
+	from, to := fullName(ctx, r.OldName), catalog.JoinName(database, r.NewName)
+	return success, s.guardRemoval(ctx, fmt.Sprintf("rename %s %s", from, to), func(attempt removal) error {
+		return s.gateway.Rename(ctx, from, to, attempt.call())
+	})
+}
+
+// successorProperty names a collection that also gets this one's deletes and bans. See docs/guide/aliases.md.
+const successorProperty = "tidewater.forward_takedowns_to"
+
+// alterSuccessor sets or drops successorProperty.
+func (s *server) alterSuccessor(ctx context.Context, r *milvuspb.AlterCollectionRequest) error {
+	if len(r.Properties)+len(r.DeleteKeys) > 1 {
+		return invalid("the property %s must be set or dropped in a call of its own", successorProperty)
+	}
+	c, err := s.described(ctx, r.CollectionName)
+	if err != nil {
+		return err
+	}
+	successor, set := propertyIn(r.Properties, successorProperty)
+	if set {
+		if err := schema.CheckName("collection", successor); err != nil {
+			return err
+		}
+		successor = fullName(ctx, successor)
+	}
+	return s.guardRemoval(ctx, fmt.Sprintf("forward %s %s", r.CollectionName, successor), func(attempt removal) error {
+		return s.gateway.SetSuccessor(ctx, c.Collection.Name, successor, attempt.call())
+	})
+}
+
+// describedProperties adds successorProperty, which is stored as an ID, to the declared ones.
+func (s *server) describedProperties(ctx context.Context, c *collection) []*commonpb.KeyValuePair {
+	if c.Naming.Successor == 0 {
+		return c.declared.Properties
+	}
+	successor := s.gateway.Catalog(ctx).NameOf(c.Naming.Successor)
+	if successor == "" {
+		return c.declared.Properties
+	}
+	return append([]*commonpb.KeyValuePair{{Key: successorProperty, Value: localName(successor)}}, c.declared.Properties...)
+}
+
+// writeTarget is what a write's request says about where it goes.
+type writeTarget struct{ name, namespace, partition string }
+
+// writeTo runs a write against the collection that has a name. If the name passes to another collection
+// meanwhile, it runs the write again there, as an attempt of the same age.
+func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
+	const maxMoves = 4
+	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
+	if err != nil {
+		return nil, err
+	}
+	ctx = gateway.UnderName(ctx, c.fullName)
+	forgetAttempt, partly := callOf(ctx).checkpoint(), false
+	for moves := 0; err == nil; moves++ {
+		var result *milvuspb.MutationResult
+		result, err = write(ctx, c, call)
+		if err == nil {
+			return result, nil
+		}
+		if errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves {
+			if errors.Is(err, failure.Unknown) {
+				ctx, partly = gateway.Resumed(ctx), true
+			}
+			forgetAttempt()
+			c, err = s.target(ctx, to.name, to.partition)
+		}
+	}
+	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
+		err = failure.Unknown.Errorf("some of the write may have applied before %q passed to another collection, and then: %v", to.name, err)
+	}
+	return nil, err
+}

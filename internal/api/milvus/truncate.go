@@ -1,0 +1,30 @@
+package milvus
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// truncateCollection is a delete by filter of every row. Each key is therefore on record as
+// taken down, for restores and retries. Like a drop, it bans nothing.
+func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCollectionRequest) (*milvuspb.TruncateCollectionResponse, error) {
+	if _, err := s.described(ctx, r.CollectionName); err != nil {
+		return nil, err
+	}
+	_, err := s.writeTo(ctx, writeTarget{name: r.CollectionName}, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
+		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
+			return nil, invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty)
+		}
+		some := "0"
+		if c.key.Type == schema.String {
+			some = `""`
+		}
+		everyRow := fmt.Sprintf("%s < %s or %[1]s >= %[2]s", c.key.Name, some)
+		return s.deleteRows(ctx, c, call, &milvuspb.DeleteRequest{Expr: everyRow}, deleteOptions{})
+	})
+	return &milvuspb.TruncateCollectionResponse{Status: success}, err
+}

@@ -1,0 +1,377 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file moves names between collections. A collection has every ban of a name before it takes
+// that name, and the one that loses it refuses writes under it before the move is acknowledged.
+
+// CatalogCall is what is known of a call that may be a late retry.
+type CatalogCall struct {
+	// ID is recorded with the change; see catalog.Drop.
+	ID uint64
+	// Check is given the version of the catalog that last gave the name its meaning, and the calls that have freed it. An error stops the call.
+	Check func(made uint64, earlier []catalog.Drop) error
+}
+
+// errOvertaken says that a change was prepared for a catalog that has since changed under it.
+var errOvertaken = errors.New("another call has changed the name")
+
+// untilCurrent runs a change against the newest catalog, and again for as long as it is overtaken.
+func (g *Gateway) untilCurrent(ctx context.Context, change func(*catalog.Catalog) error) error {
+	for {
+		if err := g.Refresh(ctx); err != nil {
+			return err
+		}
+		if err := change(g.State.Catalog()); !errors.Is(err, errOvertaken) {
+			return err
+		}
+	}
+}
+
+// checkUnchanged returns errOvertaken unless some names have meant the same all the time since an earlier catalog.
+func checkUnchanged(earlier, now *catalog.Catalog, names ...string) error {
+	for _, name := range names {
+		was, is := earlier.Resolve(name), now.Resolve(name)
+		freed := slices.ContainsFunc(now.DropsOf(name), func(d catalog.Drop) bool { return d.Version > earlier.Version })
+		if freed || (was == nil) != (is == nil) || is != nil && is.ID != was.ID {
+			return errOvertaken
+		}
+	}
+	return nil
+}
+
+// findOwn returns the open collection whose own name is given.
+func findOwn(c *catalog.Catalog, name string) (*catalog.Collection, error) {
+	def, err := find(c, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case def.Name != name:
+		return nil, errIsAlias(name, def)
+	case def.Dropping():
+		return nil, failure.NotFound.Errorf("collection %q is being dropped", name)
+	case def.Restoring() || def.CatchingUp():
+		return nil, failure.Invalid.Errorf("collection %q is being restored", name)
+	}
+	return def, nil
+}
+
+func errIsAlias(name string, def *catalog.Collection) error {
+	return failure.Invalid.Errorf("%q is an alias of collection %q, and this call needs a collection's own name", name, def.Name)
+}
+
+// ErrNoAlias is matched by the error for an alias that does not exist.
+var ErrNoAlias = errors.New("alias not found")
+
+// NoAliasError returns that error.
+func NoAliasError(alias string) error {
+	return failure.Invalid.Errorf("%w[alias=%s]", ErrNoAlias, alias)
+}
+
+// findAlias returns the collection that has an alias.
+func findAlias(c *catalog.Catalog, alias string) (*catalog.Collection, error) {
+	def := c.Resolve(alias)
+	if def == nil || def.Name == alias {
+		return nil, NoAliasError(alias)
+	}
+	return def, nil
+}
+
+// CreateAlias gives a collection a free name as an alias. It succeeds if the collection has that alias already.
+func (g *Gateway) CreateAlias(ctx context.Context, alias, collection string, call CatalogCall) error {
+	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
+		def, err := findOwn(before, collection)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(def.Naming.Aliases, alias) {
+			return g.fenceChanged(ctx, def.ID)
+		}
+		if err := before.CheckFree(alias); err != nil {
+			return err
+		}
+		if err := call.Check(0, before.DropsOf(alias)); err != nil {
+			return err
+		}
+		return g.takeFreeName(ctx, before, def, alias, func(c *catalog.Catalog) error { return c.AddAlias(c.Get(def.ID), alias) })
+	})
+}
+
+// Rename gives a collection a free name in place of its own.
+func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall) error {
+	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
+		moves, renamed := before.MovesOf(from), before.Named(to)
+		if n := len(moves); n > 0 && renamed != nil && moves[n-1].From == renamed.ID && before.Resolve(from) == nil {
+			return g.fenceChanged(ctx, renamed.ID) // The call repeats the last rename.
+		}
+		def, err := findOwn(before, from)
+		if err == nil {
+			err = call.Check(def.NamedIn(), before.DropsOf(from))
+		}
+		if err == nil {
+			err = before.CheckRename(def, to)
+		}
+		if err == nil {
+			err = g.leaveBans(ctx, def, from)
+		}
+		if err != nil {
+			return err
+		}
+		return g.takeFreeName(ctx, before, def, to, func(c *catalog.Catalog) error {
+			if err := c.Rename(c.Get(def.ID), to, g.departure(def, call.ID)); err != nil {
+				return err
+			}
+			return c.CheckRoom(c.Get(def.ID))
+		})
+	})
+}
+
+// takeFreeName gives def the bans of a free name, and then publishes the change that gives it the name.
+func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def *catalog.Collection, name string, take func(*catalog.Catalog) error) error {
+	_, clearLinks, err := ban.NewLedger(g.Store, name).Links(ctx)
+	if err == nil {
+		err = g.fenceChanged(ctx, lastHolder(before, name)) // It must have stopped taking bans under the name.
+	}
+	if err == nil {
+		err = g.copyBans(ctx, name, def)
+	}
+	if err != nil {
+		return errBansNotCopied(name, err)
+	}
+	err = g.change(ctx, func(c *catalog.Catalog) error {
+		if err := checkUnchanged(before, c, name, def.Name); err != nil {
+			return err
+		}
+		return take(c)
+	})
+	if err != nil {
+		return err
+	}
+	_ = clearLinks() // One that is left only costs a later holder a read.
+	return g.fenceChanged(ctx, def.ID)
+}
+
+// AlterAlias switches an alias to another collection. Every call finds one collection or the other under it.
+func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call CatalogCall) error {
+	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
+		to, err := findOwn(before, collection)
+		if err != nil {
+			return err
+		}
+		from, err := findAlias(before, alias)
+		if err != nil {
+			return err
+		}
+		if from == to {
+			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
+		}
+		if err := call.Check(from.NamedIn(), before.DropsOf(alias)); err != nil {
+			return err
+		}
+		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
+		stopForwarding := func(n *catalog.Naming) {
+			if i := slices.Index(n.BanHeirs, to.ID); i >= 0 {
+				n.BanHeirs = slices.Delete(n.BanHeirs, i, i+1)
+			}
+		}
+		err = g.forward(ctx, before, from, to, func(n *catalog.Naming) {
+			n.BanHeirs = append(slices.DeleteFunc(n.BanHeirs, before.Dropped), to.ID)
+		})
+		if err == nil {
+			err = failpoint.Hit("alias/copied")
+		}
+		if errors.Is(err, errOvertaken) {
+			return err
+		}
+		if err != nil {
+			_ = g.editNaming(ctx, from.ID, stopForwarding) // If this fails too, bans go to both until either is dropped.
+			return errBansNotCopied(alias, err)
+		}
+		err = g.change(ctx, func(c *catalog.Catalog) error {
+			if err := checkUnchanged(before, c, alias, collection); err != nil {
+				return err
+			}
+			stopForwarding(&c.Get(from.ID).Naming)
+			c.RemoveAlias(c.Get(from.ID), alias, g.departure(from, call.ID))
+			return c.AddAlias(c.Get(to.ID), alias)
+		})
+		if err != nil && !errors.Is(err, failure.Unknown) {
+			_ = g.editNaming(ctx, from.ID, stopForwarding)
+		}
+		if err != nil {
+			return err
+		}
+		return g.fenceChanged(ctx, from.ID, to.ID)
+	})
+}
+
+func (g *Gateway) editNaming(ctx context.Context, id catalog.ID, edit func(*catalog.Naming)) error {
+	return g.change(ctx, func(c *catalog.Catalog) error {
+		if def := c.Get(id); def != nil {
+			edit(&def.Naming)
+		}
+		return nil
+	})
+}
+
+// DropAlias frees an alias. It succeeds if there is none.
+func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall) error {
+	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
+		def, err := findAlias(before, alias)
+		if err != nil {
+			return g.fenceChanged(ctx, lastHolder(before, alias))
+		}
+		err = call.Check(def.NamedIn(), before.DropsOf(alias))
+		if err == nil {
+			err = g.leaveBans(ctx, def, alias)
+		}
+		if err != nil {
+			return err
+		}
+		err = g.change(ctx, func(c *catalog.Catalog) error {
+			if err := checkUnchanged(before, c, alias); err != nil {
+				return err
+			}
+			c.RemoveAlias(c.Get(def.ID), alias, g.departure(def, call.ID))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return g.fenceChanged(ctx, def.ID)
+	})
+}
+
+// SetSuccessor has a collection's deletes and bans go to another as well from now on, and gives
+// that one the earlier bans. An empty successor ends the forwarding.
+func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call CatalogCall) error {
+	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
+		from, err := findOwn(before, name)
+		if err != nil {
+			return err
+		}
+		to := &catalog.Collection{}
+		if successor != "" {
+			to, err = findOwn(before, successor)
+			if err != nil {
+				return err
+			}
+			if to == from || to.Schema.Key.Type != from.Schema.Key.Type {
+				return failure.Invalid.Errorf("takedowns can be forwarded only to another collection with the same type of key")
+			}
+		}
+		if old := from.Naming.Successor; old != 0 && old != to.ID {
+			// Nothing records the earlier changes, so this is taken to be a possible repeat of one.
+			if err := call.Check(from.ChangedIn, []catalog.Drop{{Name: name}}); err != nil {
+				return err
+			}
+		}
+		return g.forward(ctx, before, from, to, func(n *catalog.Naming) { n.Successor = to.ID })
+	})
+}
+
+// forward changes where a collection's takedowns go, waits until none can escape that, and gives to the earlier bans unless it is the zero value.
+func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to *catalog.Collection, edit func(*catalog.Naming)) error {
+	err := g.change(ctx, func(c *catalog.Catalog) error {
+		if err := checkUnchanged(before, c, from.Name); err != nil {
+			return err
+		}
+		edit(&c.Get(from.ID).Naming)
+		c.Reroute(c.Get(from.ID))
+		return nil
+	})
+	if err == nil {
+		err = g.fenceChanged(ctx, from.ID)
+	}
+	if err != nil || to.ID == 0 {
+		return err
+	}
+	if err := g.copyBans(ctx, from.Name, to); err != nil {
+		return failure.Unknown.Errorf("collection %q may lack some earlier bans; repeat the call: %v", to.Name, err)
+	}
+	return nil
+}
+
+// lastHolder returns the collection that last gave up a name, or zero. A call that repeats that change must see it fenced.
+func lastHolder(c *catalog.Catalog, name string) catalog.ID {
+	moves := c.MovesOf(name)
+	if len(moves) == 0 {
+		return 0
+	}
+	return moves[len(moves)-1].From
+}
+
+// fenceChanged returns once no gateway can use an earlier definition of those of some collections that exist.
+func (g *Gateway) fenceChanged(ctx context.Context, ids ...catalog.ID) error {
+	for _, id := range ids {
+		def := g.State.Catalog().Get(id)
+		if def == nil {
+			continue
+		}
+		if err := g.Fence(ctx, def); err != nil {
+			return failure.Unknown.Errorf("the change is in the catalog, but some gateways may not have it yet: %v", err)
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) departure(def *catalog.Collection, call uint64) catalog.Departure {
+	return catalog.Departure{Cluster: g.Net.Cluster(), Call: call, At: g.Clock(def)}
+}
+
+// leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans.
+func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name string) error {
+	if name == def.RecordName() {
+		return nil
+	}
+	if err := ban.NewLedger(g.Store, name).Link(blob.UsingReserve(ctx), def.RecordName()); err != nil {
+		return failure.Unavailable.Errorf("cannot leave the bans of %q to its next holder: %v", name, err)
+	}
+	return nil
+}
+
+// copyBans gives a collection the bans and lifts of a name, and deletes the rows that are then banned.
+func (g *Gateway) copyBans(ctx context.Context, name string, to *catalog.Collection) error {
+	_, err := ban.Copy(ctx, []ban.Source{g.BanSource(name)}, g.BanSource(to.Name), func(records []ban.Record) error {
+		return g.ImportBans(ctx, to.Name, records)
+	})
+	if err == nil {
+		_, err = g.DeleteBannedRows(ctx, to.Name, false)
+	}
+	return err
+}
+
+func errBansNotCopied(name string, err error) error {
+	return failure.Unavailable.Errorf("the name %q has not moved, because its bans could not be carried over: %v", name, err)
+}
+
+// prepareRecords returns the Naming of a collection that is about to be created, and fills its ledger with the bans of its name.
+func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, name string) (naming catalog.Naming, _ error) {
+	links, clearLinks, err := ban.NewLedger(g.Store, name).Links(ctx)
+	switch {
+	case err != nil:
+	case before.RecordOwner(name) != nil:
+		naming.Records = name[:min(len(name), 200)] + catalog.RecordSuffix + rand.Text()[:8] // A file's name may have 255 bytes.
+		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
+	case len(links) > 0:
+		_, err = ban.NewLedger(g.Store, name).Save(ctx, g.BanSource(name))
+		if err == nil {
+			_ = clearLinks()
+		}
+	}
+	if err != nil {
+		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)
+	}
+	return naming, nil
+}

@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file is what a client's write does about names that move.
+
+type (
+	nameKey    struct{}
+	resumedKey struct{}
+)
+
+// UnderName marks a context's writes as a client's, sent to a name. They apply only while their collection has that name, and otherwise
+// fail with ErrNameMoved. They are checked against the name's earlier holders, and their takedowns go to the collection's successor too.
+func UnderName(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, nameKey{}, name)
+}
+
+// Resumed marks a context's writes as the rest of an attempt that ErrNameMoved cut short. What that
+// attempt did in the name's last holder must not be taken for the work of an earlier one.
+func Resumed(ctx context.Context) context.Context { return context.WithValue(ctx, resumedKey{}, true) }
+
+// calledName returns what UnderName was given, or "".
+func calledName(ctx context.Context) string {
+	name, _ := ctx.Value(nameKey{}).(string)
+	return name
+}
+
+// ErrNameMoved is matched by the error of a write whose collection has lost the name that it was
+// sent to. The error is a failure.Unknown if some shards had applied their parts by then.
+var ErrNameMoved = errors.New("the name has passed from its collection during the call")
+
+func errNameMoved(partly bool) error {
+	if partly {
+		return failure.Unknown.Errorf("%w, and some of the write may have applied there", ErrNameMoved)
+	}
+	return failure.Unavailable.Errorf("%w; retry", ErrNameMoved)
+}
+
+// sendByName is sendUnder, with all that UnderName promises.
+func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *catalog.Collection, w shardclient.Write) (at hlc.Timestamp, skipped []schema.Key, err error) {
+	name := calledName(ctx)
+	if name == "" {
+		return sendUnder(ctx, c, def, w)
+	}
+	if !def.HasName(name) {
+		return 0, nil, ErrNameMoved
+	}
+	if err := g.checkEarlierHolders(ctx, def, name, &w); err != nil {
+		return 0, nil, err
+	}
+	own, changed := w, false
+	own.Retry.BeforeEpoch = def.NextRoutingEpoch()
+	if w.Condition.FromClient { // Only the keys that meet the condition are taken down.
+		at, skipped, err = sendUnder(ctx, c, def, own)
+		changed = err == nil
+		if changed {
+			_, err = g.forwardTakedown(ctx, c, def, withoutKeys(w, skipped))
+		}
+	} else {
+		changed, err = g.forwardTakedown(ctx, c, def, &w)
+		if err == nil {
+			at, skipped, err = sendUnder(ctx, c, def, own)
+		}
+	}
+	if err != nil && changed && !errors.Is(err, failure.Unknown) {
+		err = shardclient.PartlyApplied(err)
+	}
+	return at, skipped, err
+}
+
+// keysOf returns the keys that a write may insert, and those that it deletes.
+func keysOf(w *shardclient.Write) (inserted, deleted []schema.Key) {
+	for i, part := range w.Parts {
+		if w.Edits != nil && w.Edits[i] != nil {
+			part.Rows = w.Edits[i].Patches
+		}
+		inserted, deleted = append(inserted, part.Rows.Keys...), append(deleted, part.Deletes...)
+	}
+	return inserted, deleted
+}
+
+// forwardTakedown applies a client's delete or ban to def's successor and heirs, and reports whether any may have applied it. It comes before the
+// write itself, since a delete by filter that failed in between would find nothing to forward when it was repeated.
+func (g *Gateway) forwardTakedown(ctx context.Context, c *serving.Collection, def *catalog.Collection, w *shardclient.Write) (forwarded bool, _ error) {
+	targets := []catalog.ID{def.Naming.Successor}
+	if w.Bans != nil {
+		targets = append(targets, def.Naming.BanHeirs...)
+	}
+	for _, id := range targets {
+		target := g.State.Catalog().Get(id)
+		if target == nil || target.Dropping() || target.Schema.Key.Type != def.Schema.Key.Type {
+			continue
+		}
+		_, keys := keysOf(w)
+		if len(keys) == 0 || w.Retry.DryRun {
+			return false, nil
+		}
+		if w.Bans == nil && !w.Condition.Set() && !forwarded {
+			// A repeat that this collection would stop must not reach one that lacks its record.
+			ask := w.Retry
+			ask.DryRun = true
+			if _, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(w.Parts), Retry: ask}); err != nil {
+				return false, err
+			}
+		}
+		err := g.takeDownIn(ctx, target, keys, w)
+		forwarded = forwarded || err == nil || errors.Is(err, failure.Unknown)
+		if err != nil && !errors.Is(err, ErrDropped) {
+			return forwarded, err
+		}
+	}
+	return forwarded, nil
+}
+
+// takeDownIn deletes some of w's keys in another collection, with their bans.
+func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, keys []schema.Key, w *shardclient.Write) error {
+	c, err := g.Writable(ctx, target.ID)
+	if err != nil {
+		return err
+	}
+	shards := len(target.Shards)
+	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
+	if !w.Condition.Set() {
+		copied.Retry = w.Retry
+	}
+	if w.Bans != nil {
+		copied.Bans = make([][]ban.Record, shards)
+		for _, record := range slices.Concat(w.Bans...) {
+			shard := record.Key.Shard(shards)
+			copied.Bans[shard] = append(copied.Bans[shard], record)
+		}
+	}
+	_, _, err = c.Logs.Write(ctx, copied)
+	return g.Explain(target.ID, err)
+}
+
+// withoutKeys returns a takedown less some of its keys.
+func withoutKeys(w shardclient.Write, keys []schema.Key) *shardclient.Write {
+	spared := make(map[ban.Digest]bool, len(keys))
+	for _, key := range keys {
+		spared[ban.DigestOf(key)] = true
+	}
+	_, deleted := keysOf(&w)
+	w.Parts = []schema.Write{{Deletes: slices.DeleteFunc(deleted, func(key schema.Key) bool { return spared[ban.DigestOf(key)] })}}
+	if w.Bans != nil {
+		w.Bans = [][]ban.Record{slices.DeleteFunc(slices.Concat(w.Bans...), func(r ban.Record) bool { return spared[r.Key] })}
+	}
+	return &w
+}
+
+const (
+	// clockMargin allows for the difference between two gateways' wall clocks.
+	clockMargin = time.Minute
+	// maxHoldersAsked bounds the earlier holders of its name that one write consults.
+	maxHoldersAsked = 4
+)
+
+// checkEarlierHolders stops an attempt whose call may have begun while its name was another collection's, and which that
+// collection would stop. The present holder has no record of what happened to the keys there, or of the call itself.
+func (g *Gateway) checkEarlierHolders(ctx context.Context, def *catalog.Collection, name string, w *shardclient.Write) error {
+	current := g.State.Catalog()
+	seen := []catalog.ID{def.ID}
+	for _, move := range slices.Backward(current.MovesOf(name)) {
+		if w.Condition.FromClient && w.Condition.UnchangedSince <= move.At && move.From != def.ID {
+			w.Condition.UnchangedSince = 1 // It is the other collection's snapshot, so no key meets it.
+		}
+		if slices.Contains(seen, move.From) || failpoint.Wall().Sub(move.At.Time()) > current.Horizon() {
+			continue
+		}
+		seen = append(seen, move.From)
+		datedBefore := g.isDatedBefore(&w.Retry, move)
+		undated := w.Retry.RepeatsOnly || w.Retry.AnyAge && w.Retry.GapsSince == 0
+		if !datedBefore && !undated {
+			continue
+		}
+		err := error(failure.Unavailable)
+		if len(seen) <= 1+maxHoldersAsked {
+			err = g.askEarlierHolder(ctx, move.From, w, datedBefore)
+		}
+		if errors.Is(err, shardclient.ErrSuperseded) || err != nil && datedBefore {
+			return failure.Invalid.Errorf("%w: %q named another collection when this call may first have been sent; "+
+				"if the write is still wanted, make a new call", shardclient.ErrSuperseded, name)
+		}
+	}
+	return nil
+}
+
+// isDatedBefore reports whether anything that is known of a call's age reaches back to a move.
+func (g *Gateway) isDatedBefore(retry *shardclient.Retry, move catalog.Move) bool {
+	times := []time.Time{retry.Earliest, retry.ResentSince}
+	if retry.Sent != 0 {
+		times = append(times, retry.Sent.Time())
+	}
+	if retry.GapsSince != 0 {
+		times = append(times, retry.GapsSince.Time())
+	}
+	return slices.ContainsFunc(times, func(t time.Time) bool {
+		return !t.IsZero() && t.Before(move.At.Time().Add(clockMargin)) && move.Version >= g.FirstVersionAfter(t)
+	})
+}
+
+// askEarlierHolder makes a dry run of w in another collection. If anyRepeat is set,
+// it is enough that the call has applied there, since its keys may have changed here.
+func (g *Gateway) askEarlierHolder(ctx context.Context, id catalog.ID, w *shardclient.Write, anyRepeat bool) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if g.State.Catalog().Closed(id) {
+		return ErrDropped
+	}
+	c, err := g.Writable(ctx, id)
+	if err != nil {
+		return err
+	}
+	ask := shardclient.Write{Retry: w.Retry, BanMode: protocol.SkipBanned, Confirm: w.Retry.Unkeyed}
+	ask.Retry.DryRun = true
+	ask.Retry.Unique = w.Retry.Unique || anyRepeat && !w.Retry.ResentSince.IsZero() && !w.Retry.New
+	if ctx.Value(resumedKey{}) != nil {
+		ask.Retry.ID, ask.Retry.Name, ask.Retry.Expiry, ask.Retry.Fingerprint, ask.Retry.Unique = [16]byte{}, [16]byte{}, 0, 0, false
+	}
+	inserted, deleted := keysOf(w)
+	if w.Retry.Unkeyed {
+		inserted, deleted = nil, nil
+	}
+	ask.Parts = keysByShard(inserted, len(c.Def().Shards))
+	for _, key := range deleted {
+		part := &ask.Parts[key.Shard(len(ask.Parts))]
+		part.Deletes = append(part.Deletes, key)
+	}
+	applied, _, err := c.Logs.Write(ctx, ask)
+	if err == nil && applied != 0 {
+		return shardclient.ErrSuperseded
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+)
+
+// A name is a collection's own, or an alias. Either can pass to another collection, by a rename or a switch of the alias.
+// What was taken down under the name must then stay down. See journal/api/aliases-and-rename.md.
+
+// Every node reads the whole catalog, so these lists are bounded.
+const (
+	maxAliases      = 64 // of one collection
+	maxPredecessors = 64
+	maxMoves        = 256
+)
+
+// Naming is the part of a definition that aliases and renames change. A copy of the collection starts without it.
+type Naming struct {
+	Aliases []string `json:"Aliases,omitempty"`
+	// Records is the RecordName, if that differs from the name.
+	Records string `json:"Records,omitempty"`
+	// NamedIn is the version of the catalog in which the collection last gained a name, other than at its creation.
+	NamedIn uint64 `json:"NamedIn,omitempty"`
+	// FormerNames are those from which it was renamed, and Predecessors has the roots of the collections
+	// that had one of its names before it. A restore of those must leave out what was deleted here.
+	FormerNames  []string   `json:"FormerNames,omitempty"`
+	Predecessors []GlobalID `json:"Predecessors,omitempty"`
+	// Successor, unless zero, also gets the deletes and bans that clients send here.
+	Successor ID `json:"Successor,omitempty"`
+	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
+	BanHeirs []ID `json:"BanHeirs,omitempty"`
+}
+
+// Move records that a collection gave up a name, other than by a drop that left its records under that name.
+type Move struct {
+	Name string `json:"Name"`
+	From ID     `json:"From"`
+	// Root is that collection's.
+	Root    GlobalID      `json:"Root"`
+	Version uint64        `json:"Version"` // of the catalog
+	At      hlc.Timestamp `json:"At"`
+}
+
+// RecordName is the name under which c's bans and last writes are stored, and by which metrics know it. It never changes, and no other live
+// collection has it. It is the name that c was created with, plus RecordSuffix and some characters if a renamed collection was still using that.
+func (c *Collection) RecordName() string { return cmp.Or(c.Naming.Records, c.Name) }
+
+// RecordSuffix is in no name that a client can give.
+const RecordSuffix = "~"
+
+// NamedIn returns a version of the catalog by which c had all its present names.
+func (c *Collection) NamedIn() uint64 { return max(uint64(c.ID), c.Naming.NamedIn) }
+
+// routingStep divides an epoch. The high part counts the changes that a write must not
+// outlive: the loss of a name, and the gain of a successor or an heir. The low part counts the rest.
+const routingStep = 1 << 32
+
+// NextRoutingEpoch returns the epoch that c will have after the next such change.
+func (c *Collection) NextRoutingEpoch() Epoch { return (c.Epoch/routingStep + 1) * routingStep }
+
+// Reroute raises def's epoch so that the logs refuse any write that was routed by an earlier definition.
+func (c *Catalog) Reroute(def *Collection) {
+	def.Epoch, def.ChangedIn = def.NextRoutingEpoch(), c.Version
+}
+
+// Resolve returns the collection that has a name, as its own or as an alias, or nil.
+func (c *Catalog) Resolve(name string) *Collection {
+	for _, def := range c.Collections {
+		if def.HasName(name) {
+			return def
+		}
+	}
+	return nil
+}
+
+// HasName reports whether a name is c's own, or one of its aliases.
+func (c *Collection) HasName(name string) bool {
+	return c.Name == name || slices.Contains(c.Naming.Aliases, name)
+}
+
+// RecordOwner returns the live collection that has a RecordName, or nil.
+func (c *Catalog) RecordOwner(name string) *Collection {
+	for _, def := range c.Collections {
+		if def.RecordName() == name {
+			return def
+		}
+	}
+	return nil
+}
+
+// MovesOf returns the recorded moves of a name, oldest first.
+func (c *Catalog) MovesOf(name string) (moves []Move) {
+	for _, move := range c.Moves {
+		if move.Name == name {
+			moves = append(moves, move)
+		}
+	}
+	return moves
+}
+
+// CheckFree says why a name cannot be given to a collection or an alias, if it cannot.
+func (c *Catalog) CheckFree(name string) error {
+	switch holder := c.Resolve(name); {
+	case holder == nil:
+		database, _ := SplitName(name)
+		_, err := c.Database(database)
+		return err
+	case holder.Name == name:
+		return failure.Invalid.Errorf("there is already a collection named %q", name)
+	default:
+		return failure.Invalid.Errorf("%q is already an alias of collection %q", name, holder.Name)
+	}
+}
+
+// AddAlias gives a free name to def, which is part of c.
+func (c *Catalog) AddAlias(def *Collection, alias string) error {
+	if err := c.CheckFree(alias); err != nil {
+		return err
+	}
+	if len(def.Naming.Aliases) >= maxAliases {
+		return failure.Invalid.Errorf("collection %q already has %d aliases, which is the limit", def.Name, maxAliases)
+	}
+	def.Naming.Aliases = append(def.Naming.Aliases, alias)
+	def.Naming.NamedIn, def.ChangedIn = c.Version, c.Version
+	def.Epoch++
+	c.Inherit(def, alias)
+	return nil
+}
+
+// Departure is what is recorded of the call that takes a name from a collection.
+type Departure struct {
+	Cluster string
+	Call    uint64 // see Drop
+	At      hlc.Timestamp
+}
+
+// RemoveAlias frees one of def's aliases.
+func (c *Catalog) RemoveAlias(def *Collection, alias string, d Departure) {
+	c.RecordDrop(alias, d.Call)
+	c.RecordMove(def, alias, d)
+	c.Reroute(def)
+	def.Naming.Aliases = slices.DeleteFunc(def.Naming.Aliases, func(other string) bool { return other == alias })
+}
+
+// Rename gives def a free name in place of its own. It keeps its aliases.
+func (c *Catalog) Rename(def *Collection, name string, d Departure) error {
+	if err := c.CheckRename(def, name); err != nil {
+		return err
+	}
+	c.RecordDrop(def.Name, d.Call)
+	c.RecordMove(def, def.Name, d)
+	c.Reroute(def)
+	def.Naming.FormerNames = appendBounded(def.Naming.FormerNames, def.Name)
+	def.Naming.Records, def.Naming.NamedIn = def.RecordName(), c.Version
+	def.Name = name
+	c.Inherit(def, name)
+	return nil
+}
+
+// CheckRename returns the error that Rename would.
+func (c *Catalog) CheckRename(def *Collection, name string) error {
+	from, _ := SplitName(def.Name)
+	if to, _ := SplitName(name); to != from && len(def.Naming.Aliases) > 0 {
+		return failure.Invalid.Errorf("collection %q cannot move to another database until its aliases %q are dropped", def.Name, def.Naming.Aliases)
+	}
+	return c.CheckFree(name)
+}
+
+// RecordMove notes that def is giving up a name.
+func (c *Catalog) RecordMove(def *Collection, name string, d Departure) {
+	c.Moves = append(c.Moves[max(0, len(c.Moves)-maxMoves+1):], Move{name, def.ID, def.Root(d.Cluster), c.Version, d.At})
+}
+
+// Inherit links def to the earlier holders of a name that it is taking.
+func (c *Catalog) Inherit(def *Collection, name string) {
+	for _, move := range c.MovesOf(name) {
+		if move.From != def.ID {
+			def.Naming.Predecessors = appendBounded(def.Naming.Predecessors, move.Root)
+		}
+	}
+	for _, key := range c.FormerKeys(&Collection{Name: name, Schema: def.Schema}) {
+		def.FormerKeys = appendBounded(def.FormerKeys, key)
+	}
+}
+
+// appendBounded adds an element to a set, from which the oldest goes if it is full.
+func appendBounded[T comparable](set []T, element T) []T {
+	if slices.Contains(set, element) {
+		return set
+	}
+	return append(set[max(0, len(set)-maxPredecessors+1):], element)
+}
