@@ -28,7 +28,7 @@ type OnMissing int
 const (
 	SkipMissing   OnMissing = iota
 	FailMissing             // the call is refused
-	InsertMissing           // the row is inserted, unless its key was deleted within the cluster's horizon
+	InsertMissing           // the row is inserted, unless its key is banned or was deleted within the cluster's horizon
 )
 
 // Edited is the result of an edit.

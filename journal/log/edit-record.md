@@ -124,3 +124,4 @@ Steps 4 and 5 touch the files that checkpoints rewrite, so they come after those
 - After `Stale` the gateway resends only the stale shards' parts. Resending the whole call under its ID was simpler, but a gateway's IDs are remembered for 7 s, so a pause could apply an append twice.
   A part that has an attempt in doubt is never resent under a new ID, and ends as unknown.
 - `on_missing = insert` without every required field acts as `error`. Refusing it outright would have refused pymilvus's default form of a price feed.
+- It skips a banned key, where the design refused the call. In a test of a backfill beside a moderator, each resend of a batch of 16,000 met a new ban, for over a minute.

@@ -35,9 +35,8 @@ def test_edits_and_their_retries(up):
     feed = [{"id": 3, "version": version, "price": version} for version in (2, 1, 4, 4, 3)]
     assert list(client.upsert("c", feed, **newer())["succ_index"]) == [0, 2] and stored(3)["price"] == 4
     assert edit({"id": 3, "version": 4, "price": 5}, **newer(op="gte")) == [3]
-    assert edit(listing(5, version=9), listing(7, version=9), **newer()) == [7], "on_missing=insert must add only the key that was never deleted"
+    assert edit(listing(5, version=9), listing(6, version=9), listing(7, version=9), **newer()) == [7], "on_missing=insert must add only the key that was never deleted"
     for words, rows, options in [
-        ("banned key", [listing(6, version=9), listing(1, version=9)], newer()),
         ("no row.*: 99", [listing(1, version=9), listing(99, version=9)], newer(on_missing="error")),
         ("no row.*: 99", [{"id": key, "version": 9} for key in (1, 99)], newer()),
         ("integer field", [{"id": 1, "note": "x"}], newer(field="note")),

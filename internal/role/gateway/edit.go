@@ -89,15 +89,8 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	if refusal := editRefusal(c.Def(), &w, err); refusal != nil {
 		return 0, nil, refuseUnlessApplied(ctx, c, e, refusal)
 	}
-	w.Retry = e.Retry
+	w.Retry, w.BanMode = e.Retry, protocol.SkipBanned
 	keys := keysByShard(e.Patches.Keys, len(w.Parts))
-	if e.OnMissing == schema.InsertMissing {
-		if err := c.Logs.CheckBans(ctx, keys, e.Retry); err != nil {
-			return 0, nil, err
-		}
-	} else {
-		w.BanMode = protocol.SkipBanned
-	}
 	if e.Retry.CheckFirst && shardclient.SpansShards(keys) {
 		if err := dryRun(ctx, c, keys, e.Retry, w.BanMode); err != nil {
 			return 0, nil, err
