@@ -9,7 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 )
 
-// A segment file is a run of frames, each the work of one write and one sync:
+// A segment file is a run of frames, each the work of one write and one sync, and then any number of zeros:
 //
 //	magic (4) | version (1) | length (8) | CRC of the batch (4) | CRC of the header (4) | batch
 //

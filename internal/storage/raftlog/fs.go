@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	basedisk "github.com/parcelbright/tidewater/internal/base/disk"
 )
 
 // FS is a flat folder of files. A file's creation or removal is durable only
@@ -21,7 +23,7 @@ type FS interface {
 	Sync() error
 }
 
-// File is an open file of an FS.
+// File is an open file of an FS. A write may replace whatever follows it with zeros, and add more.
 type File interface {
 	io.WriterAt
 	io.Closer
@@ -66,11 +68,11 @@ func (d dir) create() error {
 func (d dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.path(name)) }
 
 func (d dir) Open(name string) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o640)
+	f, err := basedisk.OpenDurable(d.path(name), 0o640)
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	return &directFile{device: f}, nil
 }
 
 // Remove takes the name away at once, and frees the file's space in the background. The kernel

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,6 +112,9 @@ func (w *wal) read(number uint64, mayBeTorn bool) (batches []*batch, size int, e
 	}
 	for size < len(file) || size == 0 {
 		body, version, ok := frameAt(file, place{number, size})
+		if !ok && size > 0 && bytes.Count(file[size:], []byte{0}) == len(file)-size {
+			break
+		}
 		if !ok && mayBeTorn && !frameAfter(file, place{number, size}) {
 			break
 		}
