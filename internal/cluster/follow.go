@@ -24,6 +24,8 @@ import (
 const (
 	// With 30 ms for each request, these read 500 announced views a second, and poll as many collections.
 	announcedAtOnce, pollsAtOnce, retriesAtOnce = 64, 32, 32
+	// idlePolls bounds a routine poll's reads for the collections that have had no new view for idleAfter. They take turns.
+	idlePolls, idleAfter = 32, 10 * time.Second
 	// overdueAfter is how long a read may fail or wait before the node reports it as a problem.
 	overdueAfter = 10 * time.Second
 	// maxListed is how many collections are reported one by one.
@@ -46,6 +48,9 @@ type follower struct {
 	announced atomic.Uint64 // a number that a notice has named and that has yet to be read, or 0
 	urgent    wait.Signal
 	routine   wait.Signal
+	// Only Run uses these: the newest view that it has seen, and since when.
+	view   *view.View
+	viewAt time.Time
 
 	mu       sync.Mutex // guards the rest
 	asked    time.Time  // when it was first asked since its last success, or zero
@@ -136,7 +141,8 @@ func (s *State) Run(ctx context.Context) error {
 	q := newQueues()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
-	for poll := true; ; {
+	// Turn counts the routine polls. One that was asked for reads everything.
+	for poll, routine, turn := true, false, 0; ; {
 		if _, _, err := s.catalogFollower.state(); errors.Is(err, compat.ErrUnsupported) {
 			return err
 		}
@@ -146,7 +152,8 @@ func (s *State) Run(ctx context.Context) error {
 		// After an answer from a meta node, only what that node could not read is still missing.
 		useStore := !spared || s.asker.answered
 		s.catalogFollower.consider(!spared && heard[catalogTopic] > k.catalog.Version, 0, poll, spared)
-		for _, c := range k.catalog.Collections {
+		turns, now := len(k.catalog.Collections)/idlePolls+1, time.Now()
+		for i, c := range k.catalog.Collections {
 			f := s.viewFollower(c.ID)
 			if f == nil {
 				f = newFollower(viewTopic(c.ID), fmt.Sprintf("the views of collection %q", c.Name), func(ctx context.Context, announced uint64) error {
@@ -160,7 +167,11 @@ func (s *State) Run(ctx context.Context) error {
 			if have != nil {
 				behind = heard[f.topic] > uint64(have.Number)
 			}
-			f.consider(useStore && behind, heard[f.topic], poll, spared)
+			if have != f.view || have == nil {
+				f.view, f.viewAt = have, now
+			}
+			waitsItsTurn := routine && now.Sub(f.viewAt) > idleAfter && i%turns != turn%turns
+			f.consider(useStore && behind, heard[f.topic], poll && !waitsItsTurn, spared)
 		}
 		if poll {
 			s.forgetDropped(k.catalog)
@@ -169,9 +180,9 @@ func (s *State) Run(ctx context.Context) error {
 		case <-more:
 			poll = false
 		case <-s.wake:
-			poll = true
+			poll, routine = true, false
 		case <-ticker.C:
-			poll = true
+			poll, routine, turn = true, true, turn+1
 		case <-ctx.Done():
 			return nil
 		}

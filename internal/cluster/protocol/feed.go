@@ -75,6 +75,8 @@ type Raft struct {
 	Wall hlc.Timestamp
 	// Sought says that a Stranded gateway has just turned to the sender.
 	Sought bool
+	// Quiet says that the sender is ready for the shard to quiesce.
+	Quiet bool
 	// Room is how many more bytes of inserts the sender's disk can take.
 	Room int
 	// Reach says how well the sender reaches the nodes other than the receiver.
@@ -106,6 +108,7 @@ func (m *Raft) Encode(w *codec.Writer) {
 	w.Uint(uint64(m.Reach.Down))
 	w.Uint64(uint64(m.Floor))
 	w.Bytes(m.Data)
+	w.Bool(m.Quiet)
 }
 
 // Decode implements codec.Decoder.
@@ -113,5 +116,6 @@ func (m *Raft) Decode(r *codec.Reader) {
 	*m = Raft{
 		Shard: decodeShard(r), Wall: hlc.Timestamp(r.Uint64()), Sought: r.Bool(), Room: int(r.Uint()),
 		Reach: Reach{time.Duration(r.Int()), time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
+		Quiet: r.Bool(),
 	}
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -19,6 +21,8 @@ type AskBacklog struct {
 	NetLimit int
 	// InsertLimit, unless 0, is how many bytes of inserts the shard should take in a second, for the next few seconds.
 	InsertLimit int
+	// Wait is how long to hold the answer back while the shard is quiet.
+	Wait time.Duration `json:",omitempty"`
 }
 
 // Backlog describes a shard's writes above some frontier.
@@ -35,6 +39,8 @@ type Backlog struct {
 	Marks []hlc.Timestamp
 	// Crowded says that the replica would soon have to refuse inserts if its log were not trimmed.
 	Crowded bool
+	// Quiet says that this replica leads a shard that has quiesced.
+	Quiet bool `json:",omitempty"`
 }
 
 // MarksPerBudget is how finely a Backlog is marked. It has marks for maxMarkedBudgets at most.

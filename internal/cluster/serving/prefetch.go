@@ -34,6 +34,9 @@ const (
 func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 	for wait.Sleep(ctx, prefetchEvery) == nil {
 		for _, c := range *h.open.Load() {
+			if c.logs == nil || c.logs.Idle() {
+				continue
+			}
 			began := time.Now()
 			if c.prefetchMask(ctx) {
 				_ = wait.Sleep(ctx, max(prefetchEvery, time.Since(began))*time.Duration(len(h.otherReplicas())))

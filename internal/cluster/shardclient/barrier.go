@@ -41,7 +41,7 @@ type query struct {
 // Peek returns a snapshot for a query that arrived by now, if it need not wait.
 func (m *Machine) Peek(now time.Duration, want Freshness) (Snapshot, bool) {
 	h, ok := m.backdated()
-	if !ok {
+	if !ok || m.idle.stopped.Load() {
 		return Snapshot{}, false
 	}
 	return h.serve(want, now, now)
@@ -56,10 +56,12 @@ func (m *Machine) Ready(now time.Duration) bool {
 // Acquire calls done once, with a snapshot for a query that arrived by now.
 func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot, error)) {
 	if s, ok := m.Peek(now, want); ok {
+		m.idle.noteRead()
 		done(s, nil)
 	} else if m.closed != nil {
 		done(Snapshot{}, m.closed)
 	} else {
+		m.noteUse(now)
 		m.wanted, m.queries = now, append(m.queries, query{want, now, done})
 		if want.Level != Strong {
 			m.doubted = now

@@ -84,7 +84,7 @@ func (h *Hub) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(reco
 		machine: NewMachine(c, floor, protocol.Holder(rand.Uint64()), h.net.Steer), wake: never,
 	}
 	f.clock.read, f.clock.onStep = systemClocks(f.origin), f.machine.Suspended
-	f.machine.sendLarge = h.net.SendLarge
+	f.machine.sendLarge, f.machine.IdleAfter = h.net.SendLarge, protocol.IdleAfter()
 	f.timer = time.AfterFunc(never, func() { f.do(func(*Machine, time.Duration) { f.wake = never }) })
 	h.followers.Store(c.ID, f)
 	f.SetMembers(c.Shards)
@@ -154,6 +154,7 @@ func (f *Follower) SetMembers(shards []catalog.Shard) {
 // Trim forgets the writes at or below floor, which a published view must hold.
 // At full load that takes tens of milliseconds, so it holds up no feed or write.
 func (f *Follower) Trim(floor hlc.Timestamp) {
+	f.do(func(m *Machine, now time.Duration) { m.NoteSealed(now, floor) })
 	for _, mirror := range f.Mirrors() {
 		mirror.Trim(floor)
 	}
@@ -179,8 +180,11 @@ func (f *Follower) Floors() []hlc.Timestamp {
 	return f.machine.Floors()
 }
 
-// Ready reports whether a bounded query could be answered without a barrier.
-func (f *Follower) Ready() bool { return f.machine.Ready(f.now()) }
+// Ready reports whether a bounded query could be answered without a barrier, or needs one only because the collection is idle.
+func (f *Follower) Ready() bool {
+	now := f.now()
+	return f.machine.Ready(now) || f.machine.Idle(now)
+}
 
 // Epoch returns the highest epoch that the logs have reported. See Machine.Epoch.
 func (f *Follower) Epoch() catalog.Epoch { return f.machine.Epoch() }
@@ -199,7 +203,10 @@ func (f *Follower) Stale() bool {
 }
 
 // Peek returns a snapshot for a query that has just arrived, if it need not wait.
-func (f *Follower) Peek(want Freshness) (Snapshot, bool) { return f.machine.Peek(f.now(), want) }
+func (f *Follower) Peek(want Freshness) (Snapshot, bool) {
+	f.machine.idle.noteRead()
+	return f.machine.Peek(f.now(), want)
+}
 
 // Acquire returns a snapshot for a query that has just arrived.
 func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error) {

@@ -36,6 +36,10 @@ var ErrDropped = failure.Unavailable.Errorf("the collection has been dropped, an
 // Only Peek, Ready, Check, Epoch and Suspended are safe for concurrent use. Callbacks run inside the methods, and
 // must not call back.
 type Machine struct {
+	// IdleAfter is how long it goes unused before it stops following the logs. If zero, it never does.
+	IdleAfter time.Duration
+	idle      idleness
+
 	holder    protocol.Holder
 	send      protocol.Send
 	sendLarge protocol.SendLarge
@@ -111,6 +115,9 @@ func (m *Machine) Floors() []hlc.Timestamp {
 // Feed applies a piece of a shard's feed.
 func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
 	if l := m.link(feed.Shard); l != nil && feed.LogEpoch == l.logEpoch && m.learnEpoch(feed.Epoch) {
+		if len(feed.Changes) > 0 {
+			m.noteUse(now)
+		}
 		l.apply(feed)
 		if feed.Urgent {
 			l.noteTakedown(now)
@@ -169,7 +176,7 @@ func (m *Machine) link(id catalog.ShardID) *link {
 
 // Step sends what is due, and returns when to call it next.
 func (m *Machine) Step(now time.Duration) (wake time.Duration) {
-	if m.closed != nil {
+	if m.closed != nil || m.stopIfIdle(now) {
 		return never
 	}
 	deadline := min(m.expireQueries(now), m.expireCalls(now), m.seekVouchers(now))

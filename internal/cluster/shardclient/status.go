@@ -17,18 +17,18 @@ type Status struct {
 	Elapsed time.Duration
 	Clocks  []hlc.Timestamp
 	Epoch   catalog.Epoch
-	// Ready is Machine.Ready, and Connected says that every shard's leader is answering.
+	// Ready is Machine.Ready, and Connected says that every shard's leader is answering. Both hold if it is Idle.
 	Ready, Connected bool
 }
 
 // Status describes the Machine.
 func (m *Machine) Status(now time.Duration) Status {
-	s := Status{Holder: m.holder, Issuer: m.issuer(), Elapsed: now, Clocks: make([]hlc.Timestamp, len(m.links)), Epoch: m.Epoch(), Ready: m.Ready(now), Connected: true}
+	s := Status{Holder: m.holder, Issuer: m.issuer(), Elapsed: now, Clocks: make([]hlc.Timestamp, len(m.links)), Epoch: m.Epoch(), Ready: m.Ready(now) || m.Idle(now), Connected: true}
 	for i, l := range m.links {
 		if l.clock != 0 {
 			s.Clocks[i] = l.clock.Add(now - l.clockAt)
 		}
-		s.Connected = s.Connected && !l.lost(now)
+		s.Connected = s.Connected && (!l.lost(now) || m.Idle(now))
 	}
 	return s
 }

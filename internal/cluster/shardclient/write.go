@@ -167,7 +167,9 @@ func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Time
 	case m.closed != nil:
 		c.Abandon(m.closed)
 	default:
-		if m.calls = append(m.calls, c); !c.start(now) {
+		m.noteUse(now)
+		m.calls = append(m.calls, c)
+		if !c.start(now) {
 			m.held = append(m.held, c)
 		}
 	}

@@ -68,6 +68,7 @@ func (g *gatewayNode) learn() {
 	if len(g.pinned) > 0 {
 		floor = min(floor, g.pinned[0].Frontier)
 	}
+	g.machine.NoteSealed(g.elapsed(), floor)
 	for _, mirror := range g.machine.Mirrors() {
 		mirror.Trim(floor)
 	}

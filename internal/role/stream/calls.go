@@ -64,10 +64,13 @@ func (r *runner) await(ctx context.Context, t hlc.Timestamp) (*growing.Segment, 
 	}
 }
 
-func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.Backlog, error) {
+func (s *Server) backlog(ctx context.Context, ask protocol.AskBacklog) (protocol.Backlog, error) {
 	r, err := s.runner(ask.Shard)
 	if err != nil {
 		return protocol.Backlog{}, err
+	}
+	if ask.Wait > 0 {
+		r.awaitWaking(ctx, ask.Wait)
 	}
 	if ask.Budget > 0 { // The console asks too, and knows nothing of the limit.
 		r.offer(1, func(replica *shard.Replica, now shard.Now) { replica.LimitInserts(now, ask.InsertLimit) })
@@ -78,7 +81,7 @@ func (s *Server) backlog(_ context.Context, ask protocol.AskBacklog) (protocol.B
 	}
 	backlog, err := shard.Backlog(held, ask)
 	last := r.report()
-	backlog.Leader = last.leader
+	backlog.Leader, backlog.Quiet = last.leader, last.quiet && last.leading
 	backlog.Crowded = shard.Crowded(held, r.maxBacklog()) || last.refusal != shard.NotRefusing
 	return backlog, err
 }

@@ -86,7 +86,10 @@ var gauges = []gauge{
 	}),
 	newGauge("banned_keys", "Keys that have ever been banned, each of which takes memory.", func(r report) float64 { return float64(r.bannedKeys) }),
 	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
-	newGauge("tick_age_seconds", "Age of the newest entry applied.", func(r report) float64 {
+	newGauge("tick_age_seconds", "Age of the newest entry applied, or 0 if the shard has quiesced.", func(r report) float64 {
+		if r.quiet {
+			return 0
+		}
 		_, newest := r.segment.Bounds()
 		return failpoint.Wall().Sub(newest.Time()).Seconds()
 	}),

@@ -62,6 +62,7 @@ func (r *runner) keepRecord(ctx context.Context) {
 			pause = min(2*pause, lastRecordCheck)
 		default:
 			pause = firstRecordCheck
+			r.awaitWaking(ctx, time.Hour)
 			continue
 		}
 		err := r.syncRecord(ctx, r.report().unrecorded)

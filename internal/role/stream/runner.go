@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -81,6 +82,7 @@ type runner struct {
 	placement  *placement // not yet passed on, or nil
 	last       report
 	stepped    chan struct{} // closed after the next step; nil if nobody waits
+	woken      chan struct{} // closed when the replica is no longer quiet; likewise
 }
 
 // placement is what the catalog and the views say about a shard.
@@ -108,7 +110,7 @@ type report struct {
 	suspectGateways         []transport.Addr
 	holders, logBytes       int
 	bannedKeys              int
-	loadingBans             bool
+	loadingBans, quiet      bool
 }
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
@@ -222,7 +224,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		Slack: r.server.Net.Slack,
 		ID:    r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
-		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx),
+		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
 	}, r.now())
 
 	writes := make(chan *raftlog.Write, 1) // The log has one out at a time.
@@ -337,12 +339,16 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
 		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(), openError: replica.Log.Unreadable(),
-		bannedKeys: bannedKeys, loadingBans: !knowsBans,
+		bannedKeys: bannedKeys, loadingBans: !knowsBans, quiet: replica.Quiet(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if next.dismissed && !r.last.dismissed {
 		r.server.wake.Raise()
+	}
+	if r.woken != nil && !next.quiet {
+		close(r.woken)
+		r.woken = nil
 	}
 	if next.unrecorded.Supersedes(r.last.unrecorded) {
 		r.recordDue.Raise()

@@ -65,7 +65,7 @@ func New(node cluster.Node) *Server {
 	node.Net.Handle(protocol.KindRaft, s.handleRaft)
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
 	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
-	protocol.BacklogMethod.Serve(node.Net, maxCalls, s.backlog)
+	protocol.BacklogMethod.Serve(node.Net, maxWatches, s.backlog)
 	protocol.SealMethod.Serve(node.Net, maxCalls, s.seal)
 	protocol.FenceMethod.Serve(node.Net, maxCalls, s.fence)
 	protocol.RecordDropMethod.Serve(node.Net, maxCalls, s.recordDropForLeader)

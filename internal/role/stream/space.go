@@ -55,11 +55,12 @@ func (s *Server) watchSpace(ctx context.Context) {
 	}
 }
 
-// watchMachines keeps the limit on backlogs in step with the size of the cluster, until ctx ends.
+// watchMachines keeps the limit on backlogs in step with the size of the cluster, and tells quiet replicas of deaths, until ctx ends.
 func (s *Server) watchMachines(ctx context.Context) {
 	for s.Meta != nil { // A node without a membership, as in tests, stands alone.
 		changed := s.Meta.Changed()
 		s.backlogLimit.Store(int64(collectionBacklog(meta.Machines(s.Meta.Members()), cpu.Cores())))
+		s.wakePeersOfDead(s.Meta.Members())
 		select {
 		case <-changed:
 		case <-ctx.Done():

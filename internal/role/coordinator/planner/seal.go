@@ -23,6 +23,8 @@ const (
 	intervalsAtOnce = 4
 	// renewLimitEvery is how often the shards hear of a limit on inserts.
 	renewLimitEvery = 500 * time.Millisecond
+	// quietPollEvery is the longest pause between polls of a collection that has quiesced.
+	quietPollEvery = 15 * time.Second
 	// replicaHedgeDelay is how long a replica may take over a trivial request
 	// before another is asked.
 	replicaHedgeDelay = 500 * time.Millisecond
@@ -45,7 +47,7 @@ type sealer struct {
 	unplanned          int              // changes beyond the last interval, as of the last poll
 	changeBytes        float64          // their mean size
 	leaders            []transport.Addr // of each shard, as last heard
-	polling            bool
+	polling, watching  bool
 	lastPoll, nextPoll time.Time
 	throttle           throttle
 	backoff            backoff
@@ -245,9 +247,30 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		}
 	case changes == 0:
 		s.since = s.now
+		if !slices.ContainsFunc(backlogs, func(b protocol.Backlog) bool { return !b.Quiet }) {
+			s.awaitWaking()
+		}
 	default:
 		s.nextPoll = s.now.Add(min(s.policy.SealAge/4, s.since.Add(s.policy.SealAge).Sub(s.now)))
 	}
+}
+
+// awaitWaking replaces the routine polls of a collection that has quiesced with one long call. Gateways wake all its shards together.
+func (s *sealer) awaitWaking() {
+	if s.nextPoll.After(s.now) {
+		s.nextPoll = s.now.Add(2 * quietPollEvery)
+	}
+	if s.watching {
+		return
+	}
+	s.watching = true
+	ask := protocol.AskBacklog{Shard: s.shard(0), After: s.lastEnd(), Wait: quietPollEvery}
+	s.calls.call(Call{To: s.leaders[0], Kind: protocol.KindBacklog, Request: ask, Timeout: 2 * quietPollEvery}, func(any, error) {
+		s.watching = false
+		if usual := s.lastPoll.Add(s.policy.SealAge / 2); usual.Before(s.nextPoll) {
+			s.nextPoll = usual
+		}
+	})
 }
 
 // fullIntervals returns the ends of consecutive intervals, in each of which some

@@ -24,6 +24,7 @@ func (r *Replica) RaiseEpoch(epoch catalog.Epoch) {
 // every gateway has applied the entry or has lost its lease. False means that this replica
 // does not lead or could not finish, and that the caller should try again.
 func (r *Replica) Fence(epoch catalog.Epoch, done func(ok bool)) {
+	r.Wake()
 	r.RaiseEpoch(epoch)
 	if r.leader == nil {
 		done(false)

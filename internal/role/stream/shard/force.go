@@ -10,6 +10,7 @@ import (
 
 // Inspect describes all that the replica holds. One that has just restarted has applied none of it.
 func (r *Replica) Inspect() protocol.Inspection {
+	r.Wake()
 	in := protocol.Inspection{Log: r.Log.Report(), Certain: r.newest, Newest: r.newest}
 	for _, held := range r.Log.Unapplied() {
 		if len(held.Data) == 0 {

@@ -142,7 +142,9 @@ func (l *leader) tick(now Now) {
 	l.withholdLeases(now)
 	l.expireLookups(now)
 	l.updateBudget(now)
-	l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
+	if !l.Quiet() {
+		l.tickTo = max(l.tickTo, hlc.At(l.logClock(now).Truncate(idleTickEvery)))
+	}
 	switch {
 	case !l.clock.median.Before(now.Wall):
 		l.ahead = 0

@@ -61,6 +61,8 @@ type Config struct {
 	Slack func() float64
 	// LoadBans is optional. Without it, the ledger is taken to be empty.
 	LoadBans LoadBans
+	// IdleAfter is how long the shard goes unused before it quiesces. If zero, it never does.
+	IdleAfter time.Duration
 }
 
 // Observer hears of a replica's notable moments.
@@ -84,13 +86,14 @@ type Observer interface {
 type Replica struct {
 	Config
 	state
-	clock     clock
-	leader    *leader // nil unless this replica leads
-	scratch   codec.Scratch
-	room      int // see SetRoom
-	peerRooms map[transport.Addr]peerRoom
-	throttle  insertThrottle
-	slowness  slowness
+	clock      clock
+	leader     *leader // nil unless this replica leads
+	scratch    codec.Scratch
+	room       int // see SetRoom
+	peerRooms  map[transport.Addr]peerRoom
+	throttle   insertThrottle
+	slowness   slowness
+	quiescence quiescence
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
@@ -147,6 +150,7 @@ func (r *Replica) Dismissed(now Now) bool {
 // Raft takes a message from another replica.
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.called = now.Elapsed
+	r.hearQuiet(now, from, m.Quiet)
 	r.clock.sample(now, from, m.Wall)
 	r.notePeerRoom(now, from, m.Room)
 	r.slowness.noteReport(now, from, m.Reach)
@@ -164,6 +168,7 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 
 // Request takes a message from a gateway, and keeps references into it.
 func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
+	r.Wake()
 	if r.leader != nil && req.LogEpoch == r.Log.Status().Epoch {
 		r.leader.request(now, from, req)
 		return
@@ -189,6 +194,7 @@ func (r *Replica) Request(now Now, from transport.Addr, req *protocol.Request) {
 
 // TickTo has a leader bring the log up to t, which some shard has committed.
 func (r *Replica) TickTo(t hlc.Timestamp) {
+	r.Wake()
 	if r.leader != nil {
 		r.leader.tickTo = max(r.leader.tickTo, t)
 	}
@@ -221,7 +227,8 @@ func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
 // nil, and the elapsed time at which to call it again.
 func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 	r.clock.update(now, r.Log.Status().Members, r.newest)
-	if elapsed := now.Elapsed - r.ticked; elapsed >= raftlog.TickEvery {
+	quiesced := r.quiesce(now)
+	if elapsed := now.Elapsed - r.ticked; elapsed >= raftlog.TickEvery && !quiesced {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
 		r.compare(now)
@@ -241,7 +248,10 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 		more = out.More
 	}
 	r.requestBans()
-	r.tidy(now) // Not sooner: the log may have been about to replace all that was applied.
+	r.tidy(now)                // Not sooner: the log may have been about to replace all that was applied.
+	if quiesced && r.Quiet() { // A node's replicas step in a few groups, each of which wakes the process once.
+		return write, now.Elapsed.Truncate(quietStepEvery/8) + quietStepEvery
+	}
 	wake = r.ticked + raftlog.TickEvery
 	if r.leader != nil {
 		r.leader.flush(now)
@@ -253,6 +263,10 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 }
 
 func (r *Replica) handle(now Now, out *raftlog.Ready) {
+	status := r.Log.Status()
+	if r.Quiet() && status.Leader != r.quiescence.leader {
+		r.Wake()
+	}
 	for _, m := range out.Messages {
 		lane := transport.Log
 		if m.Late {
@@ -260,11 +274,10 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
-			Reach: r.slowness.reachFor(m.To), Floor: r.floor,
+			Reach: r.slowness.reachFor(m.To), Floor: r.floor, Quiet: r.Quiet(),
 		}))
 		m.Release()
 	}
-	status := r.Log.Status()
 	leading := status.Leading && status.Phase == raftlog.Serving
 	if r.leader != nil && (!leading || status.Term != r.leader.term || out.Snapshot != nil) {
 		r.leader.resign(now)
@@ -283,6 +296,7 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 		r.leader.confirmed(out.Reads)
 	} else if leading {
 		r.leader = newLeader(r, status.Term, now)
+		r.Wake()
 		r.Observer.Elected(status.Term)
 	}
 }

@@ -30,6 +30,9 @@ type state struct {
 	staged *strings.Builder
 	// stagedKeys takes the place of staged while that write is a delete.
 	stagedKeys []schema.Key
+	// lastWrite is the time of the last entry that had any part of a write, and trimsSinceWrite counts the trims that have passed it.
+	lastWrite       hlc.Timestamp
+	trimsSinceWrite int
 	// loggedWall is the wall clock of the leader that proposed the last entry.
 	loggedWall hlc.Timestamp
 
@@ -113,6 +116,9 @@ func (s *state) applyEntry(e *entry) {
 		first = e.writes[0].Time
 	}
 	s.noteGap(first)
+	if len(e.writes)+len(e.chunk.data)+len(e.chunk.keys) > 0 {
+		s.lastWrite, s.trimsSinceWrite = e.time, 0
+	}
 	if s.newest == 0 {
 		s.began = e.time
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (r *Replica) trimLog(now Now) {
 	for ; n < len(r.marks)-kept && r.marks[n].time < needed; n++ {
 		freed += r.marks[n].size
 	}
-	every := idleTrimEvery
+	every := min(idleTrimEvery, cmp.Or(r.IdleAfter, idleTrimEvery))
 	if r.room < tightRoom {
 		every = tightTrimEvery
 	}
@@ -99,6 +100,9 @@ func (r *Replica) trimLog(now Now) {
 	r.Observer.Trimming(last.index)
 	r.Log.Trim(last.index, snapshot)
 	r.banMarks = r.banMarks.trim(last.time)
+	if last.time >= r.lastWrite {
+		r.trimsSinceWrite++
+	}
 	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
 }
 

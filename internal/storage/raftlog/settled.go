@@ -1,0 +1,22 @@
+package raftlog
+
+// Settled reports whether this replica leads, and has nothing to do until the next proposal: the members
+// are the wanted ones, and each is in touch and holds the whole log.
+func (r *Replica) Settled() bool {
+	if !r.leading() || r.office.resign || r.office.yielding || r.log.hard.commit < r.log.last().index || !r.wants(r.cfg.Self) {
+		return false
+	}
+	r.listFollowers()
+	for _, f := range r.office.followers {
+		if !r.CaughtUp(f.addr) {
+			return false
+		}
+	}
+	return true
+}
+
+// Synced reports whether the disk has the whole log and its commit index, so that no Tick can cause a write.
+func (r *Replica) Synced() bool {
+	d := &r.disk
+	return d.synced == d.issued && !d.due && !d.trimmed && d.commit == r.log.hard.commit
+}

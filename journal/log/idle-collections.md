@@ -1,0 +1,34 @@
+# Idle collections
+
+## The problem
+
+Eighty collections of one shard and one row, which nobody was using, took 1.31 cores under `tidewater up` at 91741766: 0.97 on stream nodes and 0.20 on gateways.
+Each shard had ten heartbeats and five synced ticks a second, and ten probes from each gateway. A thousand would have needed about 14 cores.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Merge the heartbeats and probes between two nodes | The ticks' syncs and each replica's steps remain, and those are over half of the cost |
+| Slow every timer of an idle shard tenfold | Leases and the bound of 2 s would lapse anyway, and 1.4 cores would be left |
+| Have an idle gateway check in every 30 s | It keeps the shard awake for 3 s each time, which is again a tenth |
+| **Stop, and wake on demand** | Chosen. The first call waits for a barrier |
+
+Only the last was built; [the design](../../docs/design/idle-collections.md) describes it. Neither half adds a state that safety depends on.
+A gateway that has stopped is like one that was cut off, and a replica that has quiesced is one whose timers are slow.
+
+Three things needed care.
+
+- A log's file goes only at the second trim after its last write, and trims are driven by ticks. A shard that stopped sooner would have kept deleted rows on disk.
+  So each follower must agree, and does so only after two trims.
+- A seal must follow the first write promptly, or a nightly load would fill the backlog. A slower poll would not do, so the coordinator keeps one long call open.
+- A replica takes a pause of 2 s for a sign that it may have been fenced. Quiet replicas therefore still step once a second.
+
+## What else was in the way
+
+With the logs quiet, 200 collections still took 0.51 cores. We had expected the polls of views to be most of that. The largest cost was that
+every node decoded the whole catalog at each poll, changed or not. Next came a gateway's look at every mirror 20 times a second, and a timer for each replica.
+
+## Tests
+
+`TestIdleCollectionsKeepThePromises` begins the simulator's storms on a cluster that has quiesced, and calls in bursts. It passed 150 seeds.
