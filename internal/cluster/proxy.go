@@ -122,7 +122,7 @@ func (*ProxyStore) Delete(context.Context, string) error { return errReadOnly }
 
 // RefreshFrom is Refresh from a ledger of the caller's, such as one on a ProxyStore.
 func (s *State) RefreshFrom(ctx context.Context, catalogs *catalog.Ledger) error {
-	c, err := catalogs.Latest(ctx)
+	c, err := catalogs.Newer(ctx, s.Catalog())
 	if err == nil {
 		s.learnCatalog(ctx, c)
 	}
