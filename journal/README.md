@@ -103,6 +103,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where the slowest searches came from](cluster/tails.md)
 - [The full load](performance/full-load.md)
 - [The full load on fewer cores](performance/fewer-cores.md)
+- [Cheaper writes](performance/cheaper-writes.md)
 - [Six hundred machines](performance/six-hundred-machines.md)
 - [Views as differences](cluster/view-differences.md)
 
@@ -167,6 +168,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Charging a conflict once](api/charging-a-conflict-once.md)
 - [The record of last writes](log/record-of-last-writes.md)
 - [A horizon for deletes and calls](log/horizon.md)
+- [Idle collections](log/idle-collections.md)
 - [Review of the challenge and of gaps in that record](reviews/review-of-the-challenge.md)
 - [Review of the fixes of bugs 32, 127, 128, 130, 131 and 148](reviews/review-of-identical-calls.md)
 - [An independent review of the restore rule and of bans](reviews/review-of-the-restore-rule-and-bans.md)

@@ -1,0 +1,52 @@
+# Cheaper writes
+
+## The problem
+
+A query's writes were estimated to cost 3.4 times their limit. We profiled 91741766 under `tidewater up`, with 1.5M × 128 in four shards, deletes equal to inserts,
+logs on a virtual disk and the store in memory. Other work on the machine moved one build's cost by up to 30%, so builds took turns, and each change is judged by its own functions in a profile that includes the kernel.
+
+| µs a query at 1,350 queries/s on three cores, in turn | All | Gateways | Query nodes | Stream nodes | Index nodes |
+|---|--:|--:|--:|--:|--:|
+| 91741766 | 1,772 | 555 | 481 | 557 | 138 |
+| ef1d3e8 | 1,729 | 578 | 431 | 583 | 97 |
+| 624ed7e | 1,558 | 496 | 355 | 585 | 86 |
+| 91741766 again | 1,919 | 598 | 520 | 618 | 139 |
+
+We had expected the copies of a row to be the log's main cost. They are not: even at 768 dimensions, copying and zeroing took 45 µs of the stream nodes' 1,186.
+Most of the cost is for each round, whatever it carries. The three nodes used 0.75 cores at 1,350 queries a second, and 1.25 at 4,000.
+
+## Each change by itself
+
+These are µs a query, at 1,350 queries/s for 128 dimensions and 750 for 768. Each pair of figures is from one pair of runs.
+
+| Change | Measured in | 128 | 128, as pymilvus | 768 |
+|---|---|--:|--:|--:|
+| A table of its own for recent writes, indexed in batches | `recordIn` | 23.5 to 7.5 | 22.2 to 7.4 | 34.1 to 12.4 |
+| Direct writes of the log | `writeLog` | 151 to 148 | 154 to 130 | 401 to 343 |
+| A Bloom filter for each run of last writes | `LookUp` | | 74 to 19 | |
+| Splitting a write without growing slices | `split` | | 4.0 to 1.4 | 6.9 to 4.9 |
+| Reusing the buffers of Raft's messages | `send` | | 3.3 to 3.4 | 10.5 to 10.4 |
+
+The last gained nothing that we could measure in time. It removes a sixth of the bytes that a stream node allocates at 768 dimensions, so it stayed.
+
+### Stock pymilvus
+
+The benchmark had marked each write as a first attempt. With `--as-pymilvus`, every write is looked up in the record of last writes, and the stream nodes took 731 µs a query in place of 559.
+With the changes above they take 592 in place of 550. A write that spans shards still takes two rounds, since each shard is asked before any applies it.
+Runs of over two million entries have no filter, because a week of them would not fit in memory.
+
+### Writing the log
+
+| One write with cold caches, in C on ext4 without a journal | 8 KB: CPU, µs | Time | 128 KB: CPU | Time |
+|---|--:|--:|--:|--:|
+| Append and `fsync`, as before | 256 | 851 | 328 | 1,230 |
+| Append and `fdatasync` | 242 | 842 | 313 | 1,126 |
+| Direct, synchronous append | 225 | 734 | 277 | 979 |
+| **The same after `fallocate`** | 179 | 581 | 208 | 876 |
+| The same over written zeros, with their cost | 161 | 531 | 223 | 845 |
+
+Writing zeros first doubles the bytes, and reusing old files would keep deleted rows in them. In a cluster the gain was only 2 to 15%, where this table promised 30%. We did not find out why.
+
+A partly filled block is written again with the next frame, as the page cache did. So frames are unchanged, but a file may end in zeros.
+`TestDirectWritesSurvivePowerCutsAndErrors` tears writes by the sector. We also killed a writer on a loop device and opened a copy of the device, which lacks whatever was only in the file system's cache.
+All acknowledged entries were there in 16 trials of 16, on ext4 with and without a journal.
