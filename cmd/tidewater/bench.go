@@ -131,6 +131,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.BoolVar(&o.config.Ungrouped, "ungrouped", false, "send the marketplace's grouped searches as plain ones")
 
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
+	// --edit-rate is 0 by default so that runs compare with those of servers that cannot edit, such as ef1d3e8.
+	// Set it to measure a catalogue whose prices change. See journal/log/edit-record.md.
+	flags.Float64Var(&o.load.EditRate, "edit-rate", 0, "`rows` a second that also get a partial update, in calls of 10")
 	// --search finds the highest passing rate without trials by hand; no gain was measured. It is off because it runs
 	// many windows, each on a collection that the last has grown. Use it when the limit is unknown, and confirm the
 	// result with a fresh run. See journal/performance/benchmark.md.

@@ -28,7 +28,7 @@ type diary struct {
 const (
 	diarySuffix = ".writes"
 	// acknowledgement is the one kind of entry that is not a kind of call.
-	acknowledgement = byte(kinds)
+	acknowledgement = byte(deleteCall + 1) // No edit is noted.
 )
 
 // openDiary returns the diary at path, and the ledger that it makes of so many

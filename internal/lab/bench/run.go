@@ -28,6 +28,8 @@ var errTooManyInFlight = errors.New("not sent: too many calls await replies")
 type Load struct {
 	// Rate is in queries a second, over all the parts. The writes follow from it.
 	Rate float64
+	// EditRate is how many rows get a partial update each second, over all the parts.
+	EditRate float64
 	// K is how many rows a query asks for. Each kind of marketplace search has its own.
 	K int
 	// Filter is what the queries filter by. It needs a Catalogue with Attributes.
@@ -61,7 +63,7 @@ func (l Load) SoakDuration(rows int) time.Duration {
 }
 
 func (l Load) validate() error {
-	if l.Rate <= 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 || l.FullReads < 0 {
+	if l.Rate <= 0 || l.EditRate < 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 || l.FullReads < 0 {
 		return fmt.Errorf("rate, k, duration and interval must be positive, and nothing negative: %+v", l)
 	}
 	return checkWaivers(l.Waive)
@@ -107,6 +109,11 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	}
 	if load.Filter.Kind != "" && b.market != nil {
 		return nil, errors.New("the marketplace workload has filters of its own")
+	}
+	if load.EditRate > 0 {
+		if err := b.driver.addEditedField(ctx); err != nil {
+			return nil, fmt.Errorf("adding the field that edits change: %w", err)
+		}
 	}
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
@@ -261,6 +268,8 @@ func (r *run) perform(ctx context.Context, c call) {
 	}
 	if c.kind.isQuery() {
 		r.query(callCtx, c)
+	} else if c.kind == editCall {
+		r.edit(callCtx, c)
 	} else if len(c.rows) > 0 {
 		r.write(callCtx, c)
 	}

@@ -34,11 +34,12 @@ const (
 	insertCall
 	replaceCall
 	deleteCall
+	editCall
 	kinds
 )
 
 func (k kind) String() string {
-	return [...]string{"strong", "session", "bounded", "insert", "upsert", "delete"}[k]
+	return [...]string{"strong", "session", "bounded", "insert", "upsert", "delete", "edit"}[k]
 }
 
 func (k kind) isQuery() bool { return k <= boundedQuery }
@@ -62,7 +63,7 @@ type call struct {
 	aim   aim
 
 	write writeNumber
-	rows  []uint32 // that it puts or ends
+	rows  []uint32 // that it puts or ends, or the IDs that it edits
 }
 
 // A schedule draws a run's calls as a Poisson process, and enters its writes
@@ -94,6 +95,7 @@ func newSchedule(b *Bench, load Load) *schedule {
 		insertCall:   puts * (1 - replaceShare),
 		replaceCall:  puts * replaceShare,
 		deleteCall:   load.Rate * deletesPerQuery / rowsPerCall,
+		editCall:     load.EditRate / float64(b.part.Count) / rowsPerCall,
 	}
 	if load.Soak {
 		s.rates[deleteCall] = s.rates[insertCall]
@@ -101,7 +103,7 @@ func newSchedule(b *Bench, load Load) *schedule {
 	for _, rate := range s.rates {
 		s.total += rate
 	}
-	b.ledger.begin(poissonBound((s.total - load.Rate) * (load.WarmUp + load.Duration).Seconds()))
+	b.ledger.begin(poissonBound((s.total - load.Rate - s.rates[editCall]) * (load.WarmUp + load.Duration).Seconds()))
 	for rank := range s.popular {
 		s.popular[rank] = s.anyID()
 	}
@@ -122,6 +124,10 @@ func (s *schedule) draw() call {
 	c := call{due: s.now, session: s.random.IntN(sessions)}
 	for u := s.random.Float64() * s.total; u >= s.rates[c.kind] && c.kind < kinds-1; c.kind++ {
 		u -= s.rates[c.kind]
+	}
+	if c.kind == editCall {
+		s.planEdit(&c)
+		return c
 	}
 	if !c.kind.isQuery() {
 		s.planWrite(&c)

@@ -153,6 +153,9 @@ func (r *Report) writeLatencies(w *tabwriter.Writer) {
 		{"strong", l.Strong}, {"session", l.Session}, {"bounded", l.Bounded}, {"inserts", l.Inserts}, {"deletes", l.Deletes},
 		{"acknowledged to visible", r.Visibility}, {"snapshot age", r.SnapshotAge}, {"generator lateness", r.Lateness},
 	}
+	if l.Edits.Count > 0 {
+		lines = append(lines, namedLatency{"edits", l.Edits})
+	}
 	if full := r.FullReads; full != nil {
 		lines = append(lines, namedLatency{"exact search", full.Exact}, namedLatency{fmt.Sprintf("query(limit=%d)", scanRows), full.Scan})
 	}

@@ -106,6 +106,7 @@ type Latencies struct {
 	// Inserts includes replacements.
 	Inserts Latency `json:"inserts"`
 	Deletes Latency `json:"deletes"`
+	Edits   Latency `json:"edits,omitzero"`
 }
 
 type histograms [kinds]*histogram
@@ -153,7 +154,7 @@ func latenciesOf(periods ...timingsByKind) Latencies {
 	return Latencies{
 		Strong: of(strongQuery), Session: of(sessionQuery), Bounded: of(boundedQuery),
 		Queries: of(strongQuery, sessionQuery, boundedQuery),
-		Inserts: of(insertCall, replaceCall), Deletes: of(deleteCall),
+		Inserts: of(insertCall, replaceCall), Deletes: of(deleteCall), Edits: of(editCall),
 	}
 }
 

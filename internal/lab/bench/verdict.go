@@ -56,11 +56,14 @@ var conditions = []struct {
 	{"bounded", func(t trial) (Verdict, string) { return within(t.Window.Latencies.Bounded, milliseconds(queryLimit)) }},
 	{"inserts", func(t trial) (Verdict, string) { return within(t.Window.Latencies.Inserts, milliseconds(writeLimit)) }},
 	{"deletes", func(t trial) (Verdict, string) { return within(t.Window.Latencies.Deletes, milliseconds(writeLimit)) }},
+	{"edits", trial.edits},
 	{"exact", trial.exact},
 	{"scans", trial.scans},
 	{"recall", trial.recall},
 	{"kinds", trial.kindRecall},
-	{"promises", func(t trial) (Verdict, string) { return t.none(duplicateID, unknownID, deletedRow, staleSnapshot) }},
+	{"promises", func(t trial) (Verdict, string) {
+		return t.none(duplicateID, unknownID, deletedRow, staleSnapshot, wrongEdit)
+	}},
 	{"takedowns", func(t trial) (Verdict, string) { return t.none(deletedRow, lateTakedown) }},
 	{"durability", trial.durability},
 	{"answers", func(t trial) (Verdict, string) {
