@@ -53,6 +53,9 @@ var allActions = []action{
 	{"vector index", 10, 0, (*caller).changeVectorIndex},
 	{"scalar index", 8, 0, (*caller).changeScalarIndex},
 	{"release", 3, 0, (*caller).releaseAndLoad},
+	{"add field", 2, 0, (*caller).addField},
+	{"time to live", 2, 0, (*caller).setTTL},
+	{"partition", 4, 0, (*caller).usePartition},
 	{"create again", 2, 0, (*caller).create},
 	{"describe", 6, 0, (*caller).describe},
 	{"describe indexes", 4, 0, (*caller).describeIndexes},
@@ -74,6 +77,7 @@ type caller struct {
 	token uint64 // the highest timestamp that this client has seen
 
 	background bool
+	partition  string // to which its upserts go
 
 	// Only a worker has these.
 	weights        []int // for each action

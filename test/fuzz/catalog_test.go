@@ -20,26 +20,15 @@ func (c *caller) create() error {
 	declared := &schemapb.CollectionSchema{AutoID: s.autoID, EnableDynamicField: s.dynamic}
 	var restFields []object
 	for _, f := range s.declaredFields() {
-		params := object{}
-		switch f.kind {
-		case schemapb.DataType_VarChar:
-			params["max_length"] = f.maxLength
-		case schemapb.DataType_FloatVector:
-			params["dim"] = s.dim
-		}
-		declared.Fields = append(declared.Fields, &schemapb.FieldSchema{
-			Name: f.name, DataType: f.kind, IsPrimaryKey: f.name == keyField, Nullable: f.nullable, DefaultValue: f.toDefault(), TypeParams: pairs(params),
-		})
-		restFields = append(restFields, object{
-			"fieldName": f.name, "dataType": f.kind.String(), "isPrimary": f.name == keyField, "nullable": f.nullable,
-			"defaultValue": f.defaultValue, "elementTypeParams": params,
-		})
+		grpcField, restField := s.declare(f)
+		declared.Fields, restFields = append(declared.Fields, grpcField), append(restFields, restField)
 	}
 	return c.require(call{
 		text: fmt.Sprint("create ", s), route: "collections/create",
 		body: object{
-			"schema": object{"autoId": s.autoID, "enableDynamicField": s.dynamic, "fields": restFields},
-			"params": object{"shardsNum": s.shards, "consistencyLevel": s.level.String()},
+			"schema":     object{"autoId": s.autoID, "enableDynamicField": s.dynamic, "fields": restFields},
+			"params":     object{"shardsNum": s.shards, "consistencyLevel": s.level.String()},
+			"properties": s.properties,
 		},
 		grpc: func(ctx context.Context, api stub) (any, error) {
 			encoded, err := proto.Marshal(declared)
@@ -47,10 +36,32 @@ func (c *caller) create() error {
 				return nil, err
 			}
 			return api.CreateCollection(ctx, &milvuspb.CreateCollectionRequest{
-				CollectionName: m.name, Schema: encoded, ShardsNum: int32(s.shards), ConsistencyLevel: s.level,
+				CollectionName: m.name, Schema: encoded, ShardsNum: int32(s.shards), ConsistencyLevel: s.level, Properties: pairs(s.properties),
 			})
 		},
 	})
+}
+
+// declare returns a field as each protocol declares it.
+func (s *spec) declare(f field) (*schemapb.FieldSchema, object) {
+	params := object{}
+	if f.kind == schemapb.DataType_VarChar || f.element == schemapb.DataType_VarChar {
+		params["max_length"] = f.maxLength
+	}
+	if f.kind == schemapb.DataType_Array {
+		params["max_capacity"] = maxCapacity
+	}
+	if f.name == vectorField {
+		params["dim"] = s.dim
+	}
+	declared := &schemapb.FieldSchema{
+		Name: f.name, DataType: f.kind, ElementType: f.element, IsPrimaryKey: f.name == keyField, Nullable: f.nullable,
+		DefaultValue: f.toDefault(), TypeParams: pairs(params),
+	}
+	return declared, object{
+		"fieldName": f.name, "dataType": f.kind.String(), "elementDataType": f.element.String(), "isPrimary": f.name == keyField,
+		"nullable": f.nullable, "defaultValue": f.defaultValue, "elementTypeParams": params,
+	}
 }
 
 func (s *spec) declaredFields() []field {

@@ -32,6 +32,8 @@ type spec struct {
 	autoID, dynamic bool
 	dim, shards     int
 	level           commonpb.ConsistencyLevel
+	vectorType      schemapb.DataType
+	properties      object
 
 	keyspace  int         // how many different keys are written
 	centroids [][]float32 // around which vectors are drawn
@@ -42,18 +44,19 @@ type spec struct {
 type field struct {
 	name         string
 	kind         schemapb.DataType
+	element      schemapb.DataType // of an Array
 	maxLength    int
 	nullable     bool
 	defaultValue any
 }
 
 func (s *spec) String() string {
-	return fmt.Sprintf("key=%v autoID=%v dim=%d shards=%d level=%v dynamic=%v keyspace=%d scale=%g unusual=%g fields=%v",
-		s.key.kind, s.autoID, s.dim, s.shards, s.level, s.dynamic, s.keyspace, s.scale, s.unusual, s.fields)
+	return fmt.Sprintf("%v key=%v autoID=%v dim=%d shards=%d level=%v dynamic=%v keyspace=%d scale=%g unusual=%g fields=%v",
+		s.vectorType, s.key.kind, s.autoID, s.dim, s.shards, s.level, s.dynamic, s.keyspace, s.scale, s.unusual, s.fields)
 }
 
 func (f field) String() string {
-	return fmt.Sprintf("(%s %v nullable=%v default=%.40s)", f.name, f.kind, f.nullable, encodeJSON(f.defaultValue))
+	return fmt.Sprintf("(%s %v %v nullable=%v default=%.40s)", f.name, f.kind, f.element, f.nullable, encodeJSON(f.defaultValue))
 }
 
 var scalarTypes = []schemapb.DataType{
@@ -76,19 +79,35 @@ func randomSpec(r *rand.Rand) *spec {
 	// bound the cost of a call.
 	s.keyspace = min(pick(r, 5, 60, 500, 3000, 3000, 6000, 24000), 1_000_000/s.dim)
 	for i := range pick(r, 0, 1, 3, 5, 12) {
-		f := field{name: fmt.Sprint("f", i), kind: pick(r, scalarTypes...), maxLength: pick(r, 16, 200, 65535), nullable: oneIn(r, 3)}
-		if oneIn(r, 4) {
-			f.defaultValue = f.random(r)
-		}
-		if text, ok := f.defaultValue.(string); ok && len(text) > maxDefaultBytes {
-			f.defaultValue = text[:maxDefaultBytes]
-		}
-		s.fields = append(s.fields, f)
+		s.fields = append(s.fields, randomField(r, i))
+	}
+	s.vectorType = schemapb.DataType_FloatVector
+	if oneIn(r, 4) {
+		s.vectorType = pick(r, schemapb.DataType_Float16Vector, schemapb.DataType_BFloat16Vector, schemapb.DataType_Int8Vector)
 	}
 	for range pick(r, 1, 4, 40) {
 		s.centroids = append(s.centroids, gaussian(r, make([]float32, s.dim), s.scale))
 	}
 	return s
+}
+
+// randomField draws a collection's nth field.
+func randomField(r *rand.Rand, n int) field {
+	f := field{name: fmt.Sprint("f", n), kind: pick(r, scalarTypes...), maxLength: pick(r, 16, 200, 65535), nullable: oneIn(r, 3)}
+	switch r.IntN(10) {
+	case 0, 1:
+		f.kind, f.element = schemapb.DataType_Array, pick(r, scalarTypes[:len(scalarTypes)-1]...)
+		return f
+	case 2:
+		f.kind = pick(r, schemapb.DataType_Timestamptz, schemapb.DataType_Geometry)
+	}
+	if oneIn(r, 4) {
+		f.defaultValue = f.random(r)
+	}
+	if text, ok := f.defaultValue.(string); ok && len(text) > maxDefaultBytes {
+		f.defaultValue = text[:maxDefaultBytes]
+	}
+	return f
 }
 
 // field returns the declared field with a name. Any other name is a dynamic field.
@@ -97,7 +116,7 @@ func (s *spec) field(name string) field {
 		return s.key
 	}
 	if name == vectorField {
-		return field{name: name, kind: schemapb.DataType_FloatVector}
+		return field{name: name, kind: s.vectorType}
 	}
 	if i := slices.IndexFunc(s.fields, func(f field) bool { return f.name == name }); i >= 0 {
 		return s.fields[i]
@@ -161,7 +180,7 @@ func norm(v []float32) float64 {
 
 // randomRow returns a row as it is sent: without a key, and without some optional fields.
 func (s *spec) randomRow(r *rand.Rand) object {
-	row := object{vectorField: s.randomVector(r)}
+	row := object{vectorField: s.narrow(s.randomVector(r))}
 	for _, f := range s.fields {
 		if optional := f.nullable || f.defaultValue != nil; !optional || !oneIn(r, 3) {
 			row[f.name] = f.random(r)
@@ -204,6 +223,12 @@ func (f field) random(r *rand.Rand) any {
 		return randomString(r)
 	case schemapb.DataType_JSON:
 		return randomJSON(r)
+	case schemapb.DataType_Array:
+		return f.randomArray(r)
+	case schemapb.DataType_Timestamptz:
+		return randomTime(r)
+	case schemapb.DataType_Geometry:
+		return randomPoint(r)
 	}
 	return randomInteger(r, integerBits[f.kind])
 }

@@ -67,7 +67,17 @@ func (s *spec) fromREST(rows []restRow) []object {
 
 func (f field) fromREST(text []byte) any {
 	switch f.kind {
-	case schemapb.DataType_FloatVector:
+	case schemapb.DataType_Float16Vector, schemapb.DataType_BFloat16Vector:
+		var packed []byte
+		if json.Unmarshal(text, &packed) == nil {
+			return unpackHalves(f.kind, packed)
+		}
+	case schemapb.DataType_Array:
+		var items []json.RawMessage
+		if json.Unmarshal(text, &items) == nil && items != nil {
+			return convert(items, func(item json.RawMessage) any { return f.elementField().fromREST(item) })
+		}
+	case schemapb.DataType_FloatVector, schemapb.DataType_Int8Vector:
 		var v []float32
 		if json.Unmarshal(text, &v) == nil {
 			return v
@@ -103,8 +113,8 @@ func (s *spec) toColumns(rows []object) []*schemapb.FieldData {
 		vector, _ := row[vectorField].([]float32) // A patch may have none.
 		floats = append(floats, vector...)
 	}
-	columns := []*schemapb.FieldData{{FieldName: vectorField, Type: schemapb.DataType_FloatVector, Field: &schemapb.FieldData_Vectors{
-		Vectors: &schemapb.VectorField{Dim: int64(s.dim), Data: &schemapb.VectorField_FloatVector{FloatVector: &schemapb.FloatArray{Data: floats}}},
+	columns := []*schemapb.FieldData{{FieldName: vectorField, Type: s.vectorType, Field: &schemapb.FieldData_Vectors{
+		Vectors: packVectors(s.vectorType, s.dim, floats),
 	}}}
 	for _, f := range append([]field{s.key}, s.fields...) {
 		var values []any
@@ -151,7 +161,12 @@ func (f field) toColumn(values []any) *schemapb.FieldData {
 		column.Data = &schemapb.ScalarField_FloatData{FloatData: &schemapb.FloatArray{Data: convert(values, func(v any) float32 { return float32(v.(float64)) })}}
 	case schemapb.DataType_Double:
 		column.Data = &schemapb.ScalarField_DoubleData{DoubleData: &schemapb.DoubleArray{Data: convert(values, as[float64])}}
-	case schemapb.DataType_VarChar:
+	case schemapb.DataType_Array:
+		arrays := convert(values, func(v any) *schemapb.ScalarField { return f.elementField().toColumn(v.([]any)).GetScalars() })
+		column.Data = &schemapb.ScalarField_ArrayData{ArrayData: &schemapb.ArrayArray{Data: arrays, ElementType: f.element}}
+	case schemapb.DataType_Geometry:
+		column.Data = &schemapb.ScalarField_GeometryWktData{GeometryWktData: &schemapb.GeometryWktArray{Data: convert(values, as[string])}}
+	case schemapb.DataType_VarChar, schemapb.DataType_Timestamptz:
 		column.Data = &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: convert(values, as[string])}}
 	case schemapb.DataType_JSON:
 		column.Data = &schemapb.ScalarField_JsonData{JsonData: &schemapb.JSONArray{Data: convert(values, encodeJSON)}}
@@ -173,7 +188,7 @@ func (f field) toDefault() *schemapb.ValueField {
 		return &schemapb.ValueField{Data: &schemapb.ValueField_FloatData{FloatData: float32(v.(float64))}}
 	case f.kind == schemapb.DataType_Double:
 		return &schemapb.ValueField{Data: &schemapb.ValueField_DoubleData{DoubleData: v.(float64)}}
-	case f.kind == schemapb.DataType_VarChar:
+	case f.kind == schemapb.DataType_VarChar || f.kind == schemapb.DataType_Timestamptz || f.kind == schemapb.DataType_Geometry:
 		return &schemapb.ValueField{Data: &schemapb.ValueField_StringData{StringData: v.(string)}}
 	case f.kind == schemapb.DataType_JSON:
 		return &schemapb.ValueField{Data: &schemapb.ValueField_BytesData{BytesData: encodeJSON(v)}}
@@ -205,8 +220,8 @@ func fromColumns(columns []*schemapb.FieldData) (rows []object, err error) {
 func fromColumn(column *schemapb.FieldData) (values []any) {
 	scalars := column.GetScalars()
 	switch column.Type {
-	case schemapb.DataType_FloatVector:
-		floats, dim := column.GetVectors().GetFloatVector().GetData(), int(column.GetVectors().GetDim())
+	case schemapb.DataType_FloatVector, schemapb.DataType_Float16Vector, schemapb.DataType_BFloat16Vector, schemapb.DataType_Int8Vector:
+		floats, dim := unpackVectors(column.Type, column.GetVectors()), int(column.GetVectors().GetDim())
 		for ; dim > 0 && len(floats) >= dim; floats = floats[dim:] {
 			values = append(values, floats[:dim])
 		}
@@ -219,7 +234,13 @@ func fromColumn(column *schemapb.FieldData) (values []any) {
 		return convert(scalars.GetFloatData().GetData(), func(x float32) any { return float64(x) })
 	case schemapb.DataType_Double:
 		return convert(scalars.GetDoubleData().GetData(), boxed)
-	case schemapb.DataType_VarChar:
+	case schemapb.DataType_Array:
+		return convert(scalars.GetArrayData().GetData(), func(array *schemapb.ScalarField) any {
+			return fromColumn(&schemapb.FieldData{Type: scalars.GetArrayData().ElementType, Field: &schemapb.FieldData_Scalars{Scalars: array}})
+		})
+	case schemapb.DataType_Geometry:
+		return convert(scalars.GetGeometryWktData().GetData(), boxed)
+	case schemapb.DataType_VarChar, schemapb.DataType_Timestamptz:
 		return convert(scalars.GetStringData().GetData(), boxed)
 	case schemapb.DataType_JSON:
 		return convert(scalars.GetJsonData().GetData(), decodeJSON)

@@ -237,7 +237,11 @@ func isNumber(t schemapb.DataType) bool {
 }
 
 func (b *filterBuilder) leaf() condition {
-	for o := b.operand(); ; {
+	o := b.operand()
+	if leaf, ok := b.typedLeaf(o); ok {
+		return leaf
+	}
+	for {
 		if kind := pick(b.Rand, leafKinds...); kind.takes(o.kind) {
 			return kind.draw(b, o)
 		}

@@ -21,7 +21,8 @@ const maxLimit = 16384
 type selection struct {
 	filter        filter
 	fields        []string
-	limit, offset int // a limit of zero is none
+	partitions    []string // only for a query
+	limit, offset int      // a limit of zero is none
 
 	level      commonpb.ConsistencyLevel
 	useDefault bool   // level is the collection's, and is not sent
@@ -97,7 +98,7 @@ func (s selection) checkSnapshot(o *outcome) error {
 
 // restBody returns the members that REST's reads share.
 func (s selection) restBody() object {
-	body := object{"filter": s.filter.text, "exprParams": s.filter.templates, "outputFields": s.fields}
+	body := object{"filter": s.filter.text, "exprParams": s.filter.templates, "outputFields": s.fields, "partitionNames": s.partitions}
 	if !s.useDefault {
 		body["consistencyLevel"] = s.level.String()
 	}
@@ -122,7 +123,7 @@ func (c *caller) queryCall(s selection) (call, func() ([]object, error)) {
 	k := call{text: fmt.Sprint("query ", s), body: s.restBody(), reply: &reply, grpc: func(ctx context.Context, api stub) (_ any, err error) {
 		result, err = api.Query(ctx, &milvuspb.QueryRequest{
 			CollectionName: m.name, Expr: s.filter.text, ExprTemplateValues: toTemplates(s.filter.templates), OutputFields: s.fields,
-			QueryParams: s.pairs(), ConsistencyLevel: s.level, UseDefaultConsistency: s.useDefault, GuaranteeTimestamp: s.guarantee,
+			PartitionNames: s.partitions, QueryParams: s.pairs(), ConsistencyLevel: s.level, UseDefaultConsistency: s.useDefault, GuaranteeTimestamp: s.guarantee,
 		})
 		return result, err
 	}}

@@ -104,10 +104,10 @@ func (c *caller) putRows(verb string, rows []object) *outcome {
 	var result *milvuspb.MutationResult
 	var reply data[map[string]json.RawMessage]
 	o := c.write(call{
-		text: text, route: "entities/" + verb, body: object{"data": rows}, reply: &reply,
+		text: text, route: "entities/" + verb, body: object{"data": rows, "partitionName": c.partition}, reply: &reply,
 		grpc: func(ctx context.Context, api stub) (_ any, err error) {
 			if verb == "upsert" {
-				result, err = api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: m.name, FieldsData: s.toColumns(rows), NumRows: uint32(len(rows))})
+				result, err = api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: m.name, PartitionName: c.partition, FieldsData: s.toColumns(rows), NumRows: uint32(len(rows))})
 			} else {
 				result, err = api.Insert(ctx, &milvuspb.InsertRequest{CollectionName: m.name, FieldsData: s.toColumns(rows), NumRows: uint32(len(rows))})
 			}
