@@ -47,7 +47,7 @@ func (c *Collection[K]) Edit(ctx context.Context, options EditOptions, rows ...R
 	if err != nil {
 		return Edited[K]{}, err
 	}
-	request := &milvuspb.UpsertRequest{CollectionName: c.name, FieldsData: columns, NumRows: uint32(len(rows)), PartialUpdate: true}
+	request := &milvuspb.UpsertRequest{CollectionName: c.name, PartitionName: c.partition, FieldsData: columns, NumRows: uint32(len(rows)), PartialUpdate: true}
 	for _, name := range options.Append {
 		request.FieldOps = append(request.FieldOps, &schemapb.FieldPartialUpdateOp{FieldName: name, Op: schemapb.FieldPartialUpdateOp_ARRAY_APPEND})
 	}

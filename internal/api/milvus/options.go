@@ -222,7 +222,8 @@ func (c *collection) freshness(r readRequest, o options) (shardclient.Freshness,
 	default:
 		return f, invalid("there is no consistency level %d", level)
 	}
-	if f.Level == shardclient.Bounded && f.Bound == 0 {
+	// In an old snapshot, a partition that is being dropped may still have rows that were moved out of it.
+	if f.Level == shardclient.Bounded && f.Bound == 0 || len(c.DroppedPartitions) > 0 {
 		f.Level = shardclient.Strong
 	}
 	if r.GetTravelTimestamp() != 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -30,12 +31,13 @@ const (
 	isolationProperty   = "partitionkey.isolation"
 	mmapProperty        = "mmap.enabled"
 	lazyProperty        = "lazyload.enabled"
+	offsetsProperty     = "indexoffsetcache.enabled"
 )
 
 // isHint reports whether a property of a collection, a field or an index only tunes how Milvus
 // keeps its data. Those change no answer, so they are recorded and described back.
 func isHint(key string) bool {
-	return key == mmapProperty || key == lazyProperty || key == isolationProperty || isWarmup(key)
+	return key == mmapProperty || key == lazyProperty || key == offsetsProperty || key == isolationProperty || isWarmup(key)
 }
 
 func isWarmup(key string) bool {
@@ -44,7 +46,7 @@ func isWarmup(key string) bool {
 
 // checkValues refuses a value that its property cannot have.
 func checkValues(properties []*commonpb.KeyValuePair) error {
-	switches := []string{banProperty, dynamicProperty, givenKeysProperty, isolationProperty, mmapProperty, lazyProperty}
+	switches := []string{banProperty, dynamicProperty, givenKeysProperty, isolationProperty, mmapProperty, lazyProperty, offsetsProperty}
 	for _, p := range properties {
 		if slices.Contains(switches, p.Key) && !isOff(p.Value) && !strings.EqualFold(p.Value, "true") {
 			return invalid("the property %s must be true or false, not %.40q", p.Key, p.Value)
@@ -102,8 +104,13 @@ func withPairs(old, set []*commonpb.KeyValuePair, drop []string) []*commonpb.Key
 
 func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
 
-// takeProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
+// takeProperties is applyProperties for a new collection.
 func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema) error {
+	return applyProperties(def, declared, failpoint.Wall())
+}
+
+// applyProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
+func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, logTime time.Time) error {
 	def.Properties.DeletesAreBans = isOn(declared.Properties, banProperty)
 	if def.Properties.DeletesAreBans {
 		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
@@ -124,7 +131,7 @@ func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema
 	if err != nil {
 		return err
 	}
-	return def.SetTTL(ttl, failpoint.Wall())
+	return def.SetTTL(ttl, failpoint.Wall(), logTime)
 }
 
 func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
@@ -162,11 +169,21 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		return nil, err
 	}
 	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
+	logTime := failpoint.Wall()
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, check) })
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, logTime, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
+		c, err := s.collection(ctx, r.CollectionName)
+		if err != nil {
+			return nil, err
+		}
+		newest, err := s.gateway.Now(ctx, c.ID)
+		if err != nil {
+			return nil, err
+		}
+		logTime = newest.Time()
 		request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
 		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 	case isOn(r.Properties, banProperty):
@@ -175,14 +192,14 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
 }
 
-func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, check func(*collection, catalog.Removal) error) error {
+func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime time.Time, check func(*collection, catalog.Removal) error) error {
 	_, setsDynamic := propertyIn(r.Properties, dynamicProperty)
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
 	before := c.Properties
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
-	err := takeProperties(c.Collection, c.declared)
+	err := applyProperties(c.Collection, c.declared, logTime)
 	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
 		err = check(c, catalog.BanPropertyDrop)
 	}

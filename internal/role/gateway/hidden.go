@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 )
 
 // This file is what a write does about its rows' hidden fields: the time of writing, and the partition.
@@ -73,6 +74,9 @@ func sendUnder(ctx context.Context, c *serving.Collection, def *catalog.Collecti
 		if droppable {
 			w.Retry.BeforeEpoch = def.Epoch + 1
 		}
+	}
+	if err := failpoint.Hit("partition/checked"); err != nil {
+		return 0, nil, err
 	}
 	return c.Logs.Write(ctx, w)
 }

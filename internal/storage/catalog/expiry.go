@@ -34,7 +34,8 @@ func (t TTL) cutoff(now time.Time) (field string, through int64) {
 
 // SetTTL changes when rows expire. Those that have expired by now stay so. Rows that were written
 // before the collection first had a TTL have no time of their own, and count as written then.
-func (c *Collection) SetTTL(ttl TTL, now time.Time) error {
+// It takes the time by the caller's clock and by the logs', so that one wrong clock expires no row early.
+func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	if ttl == c.Properties.TTL {
 		return nil
 	}
@@ -44,12 +45,14 @@ func (c *Collection) SetTTL(ttl TTL, now time.Time) error {
 	if i := c.Schema.Attr(ttl.Field); ttl.Field != "" && (i < 0 || c.Schema.Attrs[i].Type != schema.Timestamp || c.Schema.Attrs[i].Hidden()) {
 		return failure.Invalid.Errorf("the ttl_field %.80q is not a Timestamptz field of the collection", ttl.Field)
 	}
-	if field, through := c.Properties.TTL.cutoff(now); field != "" {
+	// An idle log is up to a second behind.
+	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(time.Second).UnixMicro()))
+	if field, through := c.Properties.TTL.cutoff(ended); field != "" {
 		c.Expired = maps.Collect(maps.All(c.Expired))
 		c.Expired[field] = max(c.Expired[field], through)
 	}
 	c.Properties.TTL = ttl
-	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, now.UnixMicro())
+	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, max(now.UnixMicro(), logTime.UnixMicro()))
 	return nil
 }
 
