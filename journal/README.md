@@ -56,6 +56,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [When a search stops](search/stopping-rule.md), which replaced [one nprobe for all](search/recall-tuning.md)
 - [Probing fewer cells](search/fewer-cells.md)
 - [A layout for filters: lists by value](search/filter-layout.md), which replaced most of [filtered search, and ranges](search/filters.md)
+- [Indexing arrays and points](search/indexing-arrays.md)
 - [Get by ID](search/get-by-id.md)
 - [Exact search by error bounds](search/exact-search.md)
 - [A read is a source, a filter, a collector and a projection](search/collector.md)
@@ -90,6 +91,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Pruning the catalog](cluster/catalog-pruning.md)
 - [Forgetting the catalog's past](cluster/catalog-archive.md)
 - [Fields and types that can be added](api/field-ids.md)
+- [Partitions as a hidden field](api/partitions.md), and [expiry as a filter and then a delete](api/time-to-live.md)
+- [Narrow vectors](api/narrow-vectors.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
 - [Waiting only when processors are scarce](cluster/waiting-under-pressure.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)

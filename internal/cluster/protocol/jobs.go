@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -9,9 +10,10 @@ import (
 // Job is what every job for an index node states. A job writes only to
 // the object store, and changes nothing until a view names its files.
 type Job struct {
-	Dim      int
-	Metric   vector.Metric
-	CellRows int // the mean size of a new cell
+	Dim       int
+	Precision schema.Precision `json:",omitempty"`
+	Metric    vector.Metric
+	CellRows  int // the mean size of a new cell
 	// A new region has at most about RegionRows rows, and RegionBytes bytes of keys, vectors and fields.
 	RegionRows, RegionBytes int
 	// Prefix begins the name of each file that this attempt writes.

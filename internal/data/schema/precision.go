@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/x448/float16"
 
@@ -48,6 +49,11 @@ func (p Precision) Round(v []float32) error {
 	return nil
 }
 
+// Holds reports whether Pack would keep every bit of v.
+func (p Precision) Holds(v []float32) bool {
+	return p == Float32Vector || !slices.ContainsFunc(v, func(x float32) bool { return math.Float32bits(p.nearest(x)) != math.Float32bits(x) })
+}
+
 func (p Precision) nearest(x float32) float32 {
 	switch p {
 	case Float16Vector:
@@ -77,7 +83,7 @@ func (p Precision) Pack(dst []byte, v []float32) []byte {
 			dst = append(dst, byte(int8(x)))
 		}
 	default:
-		dst = append(dst, codec.FloatBytes(v)...)
+		dst = codec.Append(dst, codec.FloatBytes(v))
 	}
 	return dst
 }

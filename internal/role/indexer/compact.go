@@ -53,6 +53,7 @@ func (w *Worker) Compact(ctx context.Context, job protocol.CompactJob) (result p
 		part.Lineage = ivf.Lineage{Horizon: uint32(v.LastRegion), Sibling: uint32(i), Moves: before.Table.Trace(part.Centres, job.Dim)}
 	}
 	remnant := &segment.Region{Block: evicted}
+	remnant.Precision = job.Precision
 
 	result.Dropped = holding.Dropped
 	result.Remnant = view.Region{ID: input.ID, File: job.Prefix + ".remnant", Base: v.Frontier, Rows: remnant.Len(), Bytes: remnant.Size()}

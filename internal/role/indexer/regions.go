@@ -87,6 +87,7 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 			File: view.BaseFile(job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
 			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(cellmap.Middle(part.Centres, job.Dim)),
 		}
+		part.Precision = job.Precision
 		writes.Go(func() error {
 			return cpu.Run(cpu.Compaction, func() error { return segment.WriteBase(ctx, w.store, r.File, part) })
 		})

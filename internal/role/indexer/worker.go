@@ -58,8 +58,9 @@ func (w *Worker) writeDelta(ctx context.Context, job protocol.Job, delta view.De
 		delta.Bytes += len(c.Key.Str) + 8
 		delta.Earliest = min(cmp.Or(delta.Earliest, c.Time), c.Time)
 	}
-	for _, s := range sections {
-		delta.Bytes += s.Size()
+	for i := range sections {
+		sections[i].Precision = job.Precision
+		delta.Bytes += sections[i].Size()
 	}
 	return delta, segment.WriteDelta(ctx, w.store, delta.File, changed, sections)
 }

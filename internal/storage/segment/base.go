@@ -96,6 +96,6 @@ func (b *Base) decoder(visit func(*Block, Origin) error) func(part, *codec.Reade
 		if err := b.file.finish(r); err != nil {
 			return err
 		}
-		return visit(block, inBase|Origin(p.offset+rowsHeader))
+		return visit(block, inBase|Origin(block.Precision)<<offsetBits|Origin(p.offset+rowsHeader))
 	}
 }

@@ -14,6 +14,8 @@ import (
 type Block struct {
 	schema.Rows
 	Cells []uint32 // as long as Keys
+	// Precision is how the vectors were stored or, if that loses nothing, how they are to be.
+	Precision schema.Precision
 }
 
 // Add appends a row. It copies the vector and shares the attributes.
@@ -72,7 +74,7 @@ func (b *Block) truncate(n, dim int) {
 // Slice returns the rows from i up to j. It shares their memory, but none beyond them.
 func (b *Block) Slice(i, j int) Block {
 	dim := b.Dim()
-	return Block{schema.Rows{Keys: b.Keys[i:j:j], Vectors: b.Vectors[i*dim : j*dim : j*dim], Attrs: b.Attrs[i:j:j]}, b.Cells[i:j:j]}
+	return Block{schema.Rows{Keys: b.Keys[i:j:j], Vectors: b.Vectors[i*dim : j*dim : j*dim], Attrs: b.Attrs[i:j:j]}, b.Cells[i:j:j], b.Precision}
 }
 
 // addCopy is Add for a row whose memory must not be kept.
@@ -106,14 +108,15 @@ func (b *Block) byCell() []int32 {
 }
 
 func (b *Block) encode(w *codec.Writer, order []int32) {
-	encodeRows(w, len(order), b.Dim(), func(i int) schema.Row { return b.Row(int(order[i])) })
+	encodeRows(w, len(order), b.Dim(), b.Precision, func(i int) schema.Row { return b.Row(int(order[i])) })
 	for _, i := range order {
 		w.Uint(uint64(b.Cells[i]))
 	}
 }
 
 func decodeBlock(r *codec.Reader) *Block {
-	b := &Block{Rows: decodeRows(r)}
+	n, dim, precision := decodeRowsHeader(r)
+	b := &Block{Rows: decodeRowsBody(r, n, dim, precision), Precision: precision}
 	b.Cells = make([]uint32, b.Len())
 	for i := range b.Cells {
 		b.Cells[i] = uint32(r.Uint())
@@ -122,11 +125,16 @@ func decodeBlock(r *codec.Reader) *Block {
 }
 
 // encodeRows puts the vectors first, where they are aligned.
-func encodeRows(w *codec.Writer, n, dim int, row func(int) schema.Row) {
+func encodeRows(w *codec.Writer, n, dim int, precision schema.Precision, row func(int) schema.Row) {
+	for i := 0; i < n && precision != schema.Float32Vector; i++ {
+		if !precision.Holds(row(i).Vector) {
+			precision = schema.Float32Vector
+		}
+	}
 	w.Uint32(uint32(n))
-	w.Uint32(uint32(dim))
+	w.Uint32(uint32(dim) | uint32(precision)<<dimBits)
 	for i := range n {
-		w.Buf = codec.Append(w.Buf, codec.FloatBytes(row(i).Vector))
+		w.Buf = precision.Pack(w.Buf, row(i).Vector)
 	}
 	for i := range n {
 		r := row(i)
@@ -135,21 +143,47 @@ func encodeRows(w *codec.Writer, n, dim int, row func(int) schema.Row) {
 	}
 }
 
+// dimBits is where a block's precision lies above its dimension.
+const dimBits = 24
+
+func decodeRowsHeader(r *codec.Reader) (n, dim int, precision schema.Precision) {
+	count, shape := r.Uint32(), r.Uint32()
+	precision = schema.Precision(shape >> dimBits)
+	if !precision.Known() {
+		r.Fail("the vectors are of an unknown type")
+		return 0, 0, schema.Float32Vector
+	}
+	return int(count), int(shape & (1<<dimBits - 1)), precision
+}
+
 func decodeRows(r *codec.Reader) schema.Rows {
-	n, dim := int(r.Uint32()), int(r.Uint32())
+	n, dim, precision := decodeRowsHeader(r)
+	return decodeRowsBody(r, n, dim, precision)
+}
+
+func decodeRowsBody(r *codec.Reader, n, dim int, precision schema.Precision) schema.Rows {
 	if n == 0 {
 		return schema.Rows{}
 	}
-	if dim == 0 || dim > schema.MaxDim || n > r.Len()/(4*dim) {
+	if dim == 0 || dim > schema.MaxDim || n > r.Len()/(precision.Size()*dim) {
 		r.Fail("the rows exceed their part")
 		return schema.Rows{}
 	}
-	rows := schema.Rows{Vectors: floats(r.Take(4 * n * dim)), Keys: make([]schema.Key, n), Attrs: make([][]byte, n)}
+	rows := schema.Rows{Vectors: unpack(r.Take(precision.Size()*n*dim), precision), Keys: make([]schema.Key, n), Attrs: make([][]byte, n)}
 	for i := range n {
 		rows.Keys[i].Decode(r)
 		rows.Attrs[i] = r.Bytes()
 	}
 	return rows
+}
+
+func unpack(b []byte, precision schema.Precision) []float32 {
+	if precision == schema.Float32Vector {
+		return floats(b)
+	}
+	v := make([]float32, len(b)/precision.Size())
+	precision.Unpack(v, b)
+	return v
 }
 
 // floats returns b as numbers, copying only if b is not aligned for them.

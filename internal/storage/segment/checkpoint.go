@@ -101,8 +101,12 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 		return c, nil, err
 	}
 	var shares []*rawShare
+	var precision schema.Precision // that of the deltas
 	err = newReplay(regions).read(ctx, store, deltas, func(s *rawShare) error {
 		shares = append(shares, s)
+		for i := range s.sections {
+			precision = max(precision, s.sections[i].Precision)
+		}
 		return nil
 	})
 	if err != nil {
@@ -130,7 +134,7 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 	}
 	b, orders, summaries := newBuilder(checkpointFile, partsPerRun*len(regions), size), make([][]int32, len(regions)), make([]Summary, len(regions))
 	for i, r := range regions {
-		orders[i] = runs[i].byCell()
+		orders[i], runs[i].Precision = runs[i].byCell(), precision
 		b.add(uint32(r.ID), func(w *codec.Writer) { runs[i].encode(w, orders[i]) })
 	}
 	for i, r := range regions {

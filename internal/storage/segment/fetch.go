@@ -30,6 +30,9 @@ type Origin uint64
 // inBase marks an offset. No timestamp is that large.
 const inBase Origin = 1 << 63
 
+// offsetBits is where the vector's precision lies above such an offset.
+const offsetBits = 61
+
 // DeltaOrigin returns the origin of the rows that a delta adds.
 func DeltaOrigin(d view.Delta) Origin { return Origin(d.Through) }
 
@@ -39,7 +42,7 @@ func (o Origin) Run(b *Block) []Origin {
 	for i := range origins {
 		origins[i] = o
 		if o&inBase != 0 {
-			o += Origin(4 * b.Dim())
+			o += Origin(b.Precision.Size() * b.Dim())
 		}
 	}
 	return origins
@@ -160,7 +163,7 @@ func (f *Fetcher) Fetch(ctx context.Context, wants []Want) error {
 			}
 			rows := make([]located, len(group))
 			for i, w := range group {
-				rows[i] = located{w, int64(w.Origin &^ inBase)}
+				rows[i] = located{w, int64(w.Origin & (1<<offsetBits - 1)), schema.Precision(w.Origin &^ inBase >> offsetBits)}
 			}
 			requests = append(requests, rangedReads(&file{store: f.store, name: from.file}, rows)...)
 		}
@@ -213,14 +216,15 @@ func runAll(ctx context.Context, requests []func(context.Context) error) error {
 // located is a wanted row whose offset in a file is known.
 type located struct {
 	*Want
-	offset int64
+	offset    int64
+	precision schema.Precision
 }
 
-func (l located) end() int64 { return l.offset + 4*int64(len(l.Vector)) }
+func (l located) end() int64 { return l.offset + int64(l.precision.Size()*len(l.Vector)) }
 
 // take accepts the bytes of a vector if they are the wanted ones.
-func (w *Want) take(data []byte) bool {
-	copy(codec.FloatBytes(w.Vector), data)
+func (w *Want) take(data []byte, precision schema.Precision) bool {
+	precision.Unpack(w.Vector, data)
 	w.found = vector.Hash(w.Vector) == w.Hash
 	return w.found
 }
@@ -242,7 +246,7 @@ func rangedReads(f *file, rows []located) (requests []func(context.Context) erro
 				return err
 			}
 			for _, row := range span {
-				matches := row.take(data[row.offset-start:])
+				matches := row.take(data[row.offset-start:], row.precision)
 				if !matches && row.Origin&inBase != 0 {
 					return f.damaged("the vector at offset %d does not match its hash", row.offset)
 				}
@@ -290,7 +294,7 @@ func (f *file) readWholeSection(ctx context.Context, section part, wants []*Want
 		}
 		for i, key := range rows.Keys {
 			for _, w := range wanted[key] {
-				w.take(codec.FloatBytes(rows.Row(i).Vector))
+				w.take(codec.FloatBytes(rows.Row(i).Vector), schema.Float32Vector)
 			}
 		}
 		return nil
@@ -303,7 +307,8 @@ func (f *file) readSectionByRanges(ctx context.Context, section part, wants []*W
 	if err != nil {
 		return err
 	}
-	n, rowBytes := int64(codec.NewReader(header).Uint32()), 4*int64(len(wants[0].Vector))
+	count, _, precision := decodeRowsHeader(codec.NewReader(header))
+	n, rowBytes := int64(count), int64(precision.Size()*len(wants[0].Vector))
 	vectors := section.offset + rowsHeader
 	keys := vectors + n*rowBytes
 	if keys >= section.end() {
@@ -320,7 +325,7 @@ func (f *file) readSectionByRanges(ctx context.Context, section part, wants []*W
 		key.Decode(r)
 		r.Bytes()
 		for _, w := range wanted[key] {
-			rows = append(rows, located{w, vectors + i*rowBytes})
+			rows = append(rows, located{w, vectors + i*rowBytes, precision})
 		}
 	}
 	return runAll(ctx, rangedReads(f, rows))

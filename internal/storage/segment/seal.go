@@ -32,7 +32,7 @@ func WriteSeal(ctx context.Context, store blob.Store, name string, changes []*gr
 	b := newBuilder(sealFile, 2, size)
 	b.add(changedLabel, func(w *codec.Writer) { encodeChanged(w, changed) })
 	b.add(0, func(w *codec.Writer) {
-		encodeRows(w, len(rows), dim, func(i int) schema.Row { return rows[i] })
+		encodeRows(w, len(rows), dim, schema.Float32Vector, func(i int) schema.Row { return rows[i] })
 		schema.EncodeTags(w, tags)
 	})
 	return b.put(reserveIfFewRows(ctx, size-changedSize*len(changed)), store, name)

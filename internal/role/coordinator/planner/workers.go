@@ -156,7 +156,7 @@ func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
 // job returns the common part of a new attempt at a job that began under view born.
 func (w *workerPool) job(createdIn view.Number) protocol.Job {
 	return protocol.Job{
-		Dim: w.collection.Schema.Dim, Metric: w.collection.Metric,
+		Dim: w.collection.Schema.Dim, Precision: w.collection.Schema.Precision, Metric: w.collection.Metric,
 		CellRows: w.policy.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
 		Prefix: w.filePrefix(createdIn),
 		// A store that can be measured is a folder, and the page cache already holds its new files.
