@@ -1,6 +1,6 @@
 # Bug 231: a leader that alone lacks the object store never changes its shard's members
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's core.
 
@@ -16,13 +16,14 @@ The followers know the new catalog, but tell the leader only the floor, as in [b
 
 ## Fix
 
-None was attempted. The leader should hand over to a follower that has the store, and the coordinator must then not hand the lead back. That must not move leads while the store is down or slow for every node,
-and it touches the balancing of leads, so it was judged too risky for a late fix of an outage. Until then, mend the node's store or stop the node. Another replica then leads and makes the change.
+Each stream node's report says for how long it has been unable to read the store. After 10 s, if its log's voters differ from the catalog's members,
+the coordinator [moves its lead](../../internal/role/coordinator/planner/storeless.go) to a member whose reads have been prompt for three surveys. The balancing of leads gives it none back meanwhile.
+No lead moves while the store is down or slow for every node, or while there is no change to make.
 
 ## Tests
 
-`test_dead_replica_is_replaced_while_the_leader_lacks_the_store` and `test_drain_of_a_leader_that_lacks_the_store`, which are expected to fail.
+`test_dead_replica_is_replaced_while_the_leader_lacks_the_store`, `test_drain_of_a_leader_that_lacks_the_store` and `TestOnlyANodeThatAloneLacksTheStoreIsRelieved`.
 
 ## Cost
 
-None.
+One hand-over for each such shard.

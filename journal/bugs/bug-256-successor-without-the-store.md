@@ -1,6 +1,6 @@
 # Bug 256: a spare that lacks the object store is chosen as a successor, and never joins
 
-State: open
+State: fixed
 
 Found by: an independent tester of the fixes of bugs 230 to 237.
 
@@ -16,12 +16,12 @@ Since the fix of [bug 237](bug-237-drain-runs-ahead-of-the-log.md), such a succe
 
 ## Fix
 
-None was attempted. A time limit on joining would also replace a successor that is only slow to copy a large log, and would do so again and again while the store is down for every node.
-Stream nodes should instead tell the coordinator whether they can read the store. Until then, mend the successor's store, or stop or drain that node.
+The planner [passes over](../../internal/role/coordinator/planner/storeless.go) a spare that reports 10 s without the store, provided that another spare has it. It also replaces such a node if it was chosen and has not joined.
+A time limit on joining was rejected. It would also replace a successor that is only slow to copy a large log, again and again while the store is down for every node.
 
 ## Tests
 
-`test_dead_replica_is_replaced_while_one_spare_lacks_the_store`, which is expected to fail.
+`test_dead_replica_is_replaced_while_one_spare_lacks_the_store` and `TestOnlyANodeThatAloneLacksTheStoreIsRelieved`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bug 257: a stream node that is cut off from its leader alone, or in one direction, says that it is ready
 
-State: open
+State: fixed
 
 Found by: an independent tester of the fixes of bugs 230 to 237.
 
@@ -16,13 +16,13 @@ The fix of [bug 232](bug-232-cut-off-stream-node-is-ready.md) makes a node [unre
 
 ## Fix
 
-None was attempted. One failing link does not show which of its ends is behind, and going by it could make a healthy replica unready during an election. The node should ask a peer that it reaches
-whether the log has a leader. Until then, look for `peers_unreachable` on all of a shard's nodes before stopping one.
+A replica that hears no leader [asks its peers](../../internal/role/stream/leftout.go) for their reports once a second. If three checks in a row find that one of them hears a leader, the node is unready.
+Going by one failing link was rejected, since that does not show which of its ends is behind.
 
 ## Tests
 
-`test_stream_node_that_is_cut_off_from_its_leader_alone_is_not_ready`, which is expected to fail.
+`test_stream_node_that_is_cut_off_from_its_leader_alone_is_not_ready`.
 
 ## Cost
 
-None.
+One call a second to each peer, while some log has no leader.

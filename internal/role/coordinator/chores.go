@@ -36,6 +36,7 @@ func (s *Server) repairReplicas(ctx context.Context, catalogChanged wait.Signal,
 		case said := <-surveys:
 			replicas.Observe(said)
 			s.setVoters(replicas.Voters())
+			s.relieveLeaders(ctx, replicas.StalledLeads(s.node.State.Catalog()))
 		case <-soon:
 		case <-ctx.Done():
 			return

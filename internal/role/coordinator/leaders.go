@@ -27,12 +27,26 @@ func (s *Server) spreadLeaders(ctx context.Context) {
 	for wait.Sleep(ctx, surveyEvery) == nil {
 		said := map[transport.Addr][]protocol.Standing{}
 		for node, standings := range s.standings(ctx) {
-			said[node] = standings.Replicas
+			if !planner.LacksStore(standings) { // Its collections then count as unsettled, so it is given no lead.
+				said[node] = standings.Replicas
+			}
 		}
 		if move, due := leaders.Review(time.Now(), s.node.State.Catalog(), said); due {
 			err := s.handOver(ctx, move)
 			leaders.Done(time.Now(), move, err == nil)
 			s.node.Log.Info("asked a leader to hand over", "shard", move.Shard, "from", move.From, "to", move.To, "error", err)
+		}
+	}
+}
+
+// relieveLeaders moves some leads from nodes that have lost the object store. The next survey repeats any that fails.
+func (s *Server) relieveLeaders(ctx context.Context, moves []planner.Succession) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	for _, move := range moves {
+		if ctx.Err() == nil {
+			err := s.handOver(ctx, move)
+			s.node.Log.Info("asked a leader that lacks the object store to hand over", "shard", move.Shard, "from", move.From, "to", move.To, "error", err)
 		}
 	}
 }

@@ -14,13 +14,13 @@ import (
 const cedeEvery = 3 * time.Millisecond
 
 func (s *Server) standings(context.Context, struct{}) (protocol.Standings, error) {
-	standings := protocol.Standings{DiskFailed: s.diskFailed()}
+	standings := protocol.Standings{DiskFailed: s.diskFailed(), StoreWait: s.State.CatalogWait(time.Now())}
 	for id, r := range s.all() {
 		last := r.report()
 		if !last.serving || !last.voter || last.diskFailed {
 			continue
 		}
-		standing := protocol.Standing{Shard: id, Term: last.term, Leading: last.leading}
+		standing := protocol.Standing{Shard: id, Term: last.term, Leading: last.leading, Led: last.leader != ""}
 		for _, m := range last.members {
 			if last.leading && m.Voter {
 				standing.Voters = append(standing.Voters, m.Addr)

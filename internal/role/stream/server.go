@@ -42,6 +42,7 @@ type Server struct {
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
 	gateways     atomic.Pointer[[]transport.Addr] // whose links are watched
+	leftOut      atomic.Bool                      // see watchForLeftOut
 	room         atomic.Int64                     // see roomForInserts
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
@@ -144,6 +145,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.Net.WatchLinks(ctx, s.peersToWatch) })
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
+	workers.Go(func() { s.watchForLeftOut(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
 	go s.mendLastWrites(ctx)    // Nor for these.
 	go s.followHorizon(ctx)
@@ -265,7 +267,7 @@ func (s *Server) Ready() bool {
 			if r == nil || !r.report().serving || !r.report().voter || awaitsRemoval(r.report().members, s.Net.Self(), len(placed.Members)) {
 				return false
 			}
-			if r.report().loadingBans || r.report().leader == "" && s.cutOffFrom(r.report().members) {
+			if r.report().loadingBans || r.report().leader == "" && (s.leftOut.Load() || s.cutOffFrom(r.report().members)) {
 				return false
 			}
 		}

@@ -40,7 +40,9 @@ type Replicas struct {
 	voters  map[catalog.ShardID][]transport.Addr // as each shard's leader last reported them
 	leaders map[catalog.ShardID]transport.Addr
 	working map[catalog.ShardID][]transport.Addr // whose replicas last said that they serve, vote and can write
-	heard   map[transport.Addr]bool              // which answered the last survey
+	terms   map[catalog.ShardID]uint64           // of the leaders
+	store   storeAccess
+	heard   map[transport.Addr]bool // which answered the last survey
 
 	unreached map[transport.Addr]int       // surveys in a row in which no leader of its shards reached it
 	isolated  map[transport.Addr]time.Time // when each last counted as dead for that
@@ -63,6 +65,8 @@ func (r *Replicas) Observe(said map[transport.Addr]protocol.Standings) {
 			}
 		}
 	}
+	r.terms = terms
+	r.store.observe(said)
 	r.countUnreached(said)
 }
 
@@ -173,6 +177,10 @@ func (r *Replicas) Review(now time.Time, c *catalog.Catalog, members []meta.Memb
 			dead := slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return slices.Contains(voting, m) })
 			spares := slices.DeleteFunc(slices.Clone(live), func(m transport.Addr) bool { return slices.Contains(shard.Members, m) || emptying(m) })
 			leaving := slices.Concat(dead, slices.DeleteFunc(slices.Clone(shard.Members), func(m transport.Addr) bool { return !emptying(m) }))
+			spares, someAble := r.store.able(spares)
+			if someAble {
+				leaving = append(leaving, r.cannotJoin(id, shard.Members)...)
+			}
 			failing = slices.DeleteFunc(failing, func(m transport.Addr) bool { return !slices.Contains(shard.Members, m) })
 			// Without a majority the log cannot change its members, and needs the dead back.
 			// After a forced recovery its voters are fewer than the catalog's members.
