@@ -161,3 +161,9 @@ func (s *State) set(ctx context.Context, c *catalog.Catalog, views map[catalog.I
 		f(ctx)
 	}
 }
+
+// CatalogBehind reports whether a newer catalog has been announced than this node has read.
+func (s *State) CatalogBehind() bool {
+	heard, _ := s.notices.Notices()
+	return heard[catalogTopic] > s.Catalog().Version
+}

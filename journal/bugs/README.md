@@ -256,24 +256,24 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [235](bug-235-retry-id-across-a-recovery.md) | A write with a retry ID applied twice across a restore, a new collection or a forced recovery | fixed |
 | [211](bug-211-import-of-wide-deltas.md) | Import stored wrong numbers from a 32-bit column that DuckDB had delta-encoded | fixed |
 | [212](bug-212-bad-folder-stops-other-repairs.md) | One bad folder stopped the repair of its node's other shards | fixed |
-| [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | open |
+| [213](bug-213-iterator-after-a-paused-gateway.md) | An iterator fails after its gateway has been paused or cut off for a few seconds | fixed |
 | [215](bug-215-import-overwrote-auto-ids.md) | An import overwrote rows that were inserted with auto IDs while it ran | fixed |
 | [216](bug-216-failback-lost-a-row-silently.md) | A restore from another cluster left out live rows, and said that they were deleted since | fixed |
 | [217](bug-217-original-in-another-cluster-ignored.md) | A restore of a copy ignores the takedowns of its original in another cluster | fixed |
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | fixed |
-| [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | open |
-| [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | open |
+| [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | fixed |
+| [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | fixed |
 | [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
-| [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | open |
+| [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | fixed |
 | [232](bug-232-cut-off-stream-node-is-ready.md) | A stream node that was cut off from its peers said that it was ready | partly fixed |
 | [233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) | A gateway with an outdated catalog refused every call and said that it was ready | partly fixed |
-| [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | partly fixed |
+| [234](bug-234-gateway-without-query-nodes-is-ready.md) | A gateway that is cut off from the query nodes says that it is ready | fixed |
 | [255](bug-255-drain-without-word-from-the-leader.md) | A drain stalled while the coordinator could not reach the shard's leader | fixed |
-| [256](bug-256-successor-without-the-store.md) | A spare that lacks the object store is chosen as a successor, and never joins | open |
-| [257](bug-257-stream-node-cut-off-from-its-leader-is-ready.md) | A stream node that is cut off from its leader alone, or in one direction, says that it is ready | open |
-| [258](bug-258-gateway-that-lacks-a-new-collection-is-ready.md) | A gateway without the object store refuses a new collection's calls, and says that it is ready | open |
+| [256](bug-256-successor-without-the-store.md) | A spare that lacks the object store is chosen as a successor, and never joins | fixed |
+| [257](bug-257-stream-node-cut-off-from-its-leader-is-ready.md) | A stream node that is cut off from its leader alone, or in one direction, says that it is ready | fixed |
+| [258](bug-258-gateway-that-lacks-a-new-collection-is-ready.md) | A gateway without the object store refuses a new collection's calls, and says that it is ready | fixed |
 | [245](bug-245-second-import-overwrote-auto-ids.md) | A second import overwrote rows that had been inserted with auto IDs since the first | fixed |
 | [241](bug-241-prompt-retry-across-an-upgrade.md) | A pymilvus delete that was resent across the upgrade from 624ed7e erased a later listing | fixed |
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |

@@ -1,6 +1,6 @@
 # Bug 213: an iterator fails after its gateway has been paused or cut off for a few seconds
 
-State: open
+State: fixed
 
 Found by: an independent tester who checked recorded histories against the promises.
 
@@ -19,18 +19,16 @@ It cannot tell whether they held deletes, so it gives up the snapshot.
 
 ## Fix
 
-There is none yet, and none has been tried. Keeping the snapshot without those deletes would show rows that have been taken down. Holding back the logs for a silent gateway would break the
-promise that an iterator never holds up their trimming.
+A gateway that lacks an iterator's snapshot [forwards the page](../../internal/cluster/serving/iterator.go) to the other read replicas in turn, with the call that stateless gateways use.
+The replica that answers checks its own leases, so the page honours every acknowledged delete. This also serves an iterator whose gateway has restarted.
 
-Another gateway usually still has the snapshot, with every delete. A fix could forward the page to it, or fetch the missing deletes from it. Either needs a new message between gateways, and a mistake
-in it could show a deleted row, which is worse than this error. Neither helps a cluster with one gateway.
-
-A client can start a new iterator after the last key that it received, as the error says. The remaining rows then come from a later snapshot.
+Keeping the snapshot without the missed deletes would show rows that were taken down, and holding back the logs would let an iterator stop their trimming.
+So an iterator still fails if every replica has lost its snapshot, as when a cluster's only gateway is paused.
 
 ## Tests
 
-`test_iterator_after_a_pause_of_its_gateway` is expected to fail.
+`test_iterator_after_a_pause_of_its_gateway`.
 
 ## Cost
 
-None.
+Each such page takes two round trips more.

@@ -1,6 +1,6 @@
 # Bug 234: a gateway that is cut off from the query nodes says that it is ready
 
-State: partly fixed
+State: fixed
 
 Found by: an independent tester of the cluster's core.
 
@@ -15,20 +15,18 @@ It reported `peers_unreachable`, and said that it was ready. That breaks P66 of 
 
 ## Fix
 
-A gateway that has been unable for 6 s to connect to any owner of some region, and whose test read fails, asks the others as in [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md). It is unready while one of them can read the collection.
+A gateway tests a collection with a read of its own in two cases: its reads have failed for a second with no success between, or it has been unable for 6 s to connect to any owner of some region.
+While the test fails it asks the others, as in [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md), and is unready if one of them can read the collection. The tests go on until one succeeds, with or without clients.
 Query nodes that are down for every gateway make none unready.
 
-It is still ready for about the first 8 s, where P66 allows 2 s. It also stays ready if it can connect but gets no answers, or if the other gateways lack the object store.
-A quicker sign, such as a failed read, also appears on a gateway that is merely busy, and turning its clients away would overload the next one.
-
-An independent tester then found that a quiet gateway stays ready for as long as the cut lasts. With one search every 5 s, all failed and it was ready for the whole 31 s.
-[Dialling](../../internal/net/transport/network.go) stops 2 s after the last send, and the next send starts the 6 s afresh.
+The first fix had only the second case. It took 8 s, and an independent tester found that it never acted on a quiet gateway, because dialling stops 2 s after the last send.
+A failed read had been rejected as a sign, since a busy gateway has those too. But a busy gateway also has successes.
 
 ## Tests
 
-`test_gateway_without_query_nodes_is_unready_only_while_another_has_them` shows the fix. `test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready` shows the first seconds,
-and `test_quiet_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready` shows the quiet gateway. Those two are expected to fail.
+`test_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready`, `test_quiet_gateway_that_is_cut_off_from_the_query_nodes_is_not_ready`
+and `test_gateway_without_query_nodes_is_unready_only_while_another_has_them`.
 
 ## Cost
 
-A gateway in this state looks up one key in each such collection about twice a second, and the others do as in bug 233.
+A gateway in this state looks up one key in each such collection about twice a second, and the others do as in bug 233. It stays ready if the other gateways lack the object store.

@@ -1,6 +1,6 @@
 # Bug 238: a slow gateway delays the relistings of other gateways' clients
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's behaviour under faults.
 
@@ -16,15 +16,15 @@ Each operation on them waits 250 ms for that gateway before it falls back on the
 
 ## Fix
 
-There is none yet, and none has been tried. A gateway could pass over a peer that has lately been slow. But gateways would then disagree for longer about where a client's records are, also after the peer
-had recovered, and a call whose attempts reach different gateways could be refused. These records also decide whether a write may undo a takedown, so the change needs more testing than there was time for.
+A gateway passes over a client's home while the health tracker finds it slow, as in [bug 239](bug-239-iterator-beside-a-slow-gateway.md), and keeps the records itself, as it does when the home is dead.
+A request whose records it has already lodged at the home goes on there, since a call whose record is lost may be refused. A lost record never lets a retry pass.
 
-Stopping the slow gateway ends the delay.
+The 10 ms by which a query node counts as slow was rejected as the limit. A busy machine reaches that, and its clients' records would then move back and forth.
 
 ## Tests
 
-`test_relisting_beside_a_slow_gateway` is expected to fail. It passes by luck about once in 4,000 runs, when the slow gateway keeps the records of at most one of its clients.
+`test_relisting_beside_a_slow_gateway`.
 
 ## Cost
 
-None.
+The first call that meets the slow gateway still waits. While gateways disagree about a home, a new call whose attempts reach different ones can be refused, as it can when a gateway dies.

@@ -1,6 +1,6 @@
 # Bug 239: a slow gateway delays the first page of every iterator on the other gateways
 
-State: open
+State: fixed
 
 Found by: an independent tester of the cluster's behaviour under faults.
 
@@ -16,16 +16,14 @@ and nothing remembers that one of them is slow.
 
 ## Fix
 
-There is none yet, and none has been tried. The wait is how a first page learns that a seal has overtaken its snapshot on another gateway, which would refuse the later pages.
-Not waiting for a gateway that missed the last timeout would leave any delay under 250 ms as it is. A limit low enough for the promise would also pass over healthy gateways on busy machines,
-and so turn some slow iterators into failed ones. A full fix would let a gateway that lacks the snapshot forward the page, which [bug 213](bug-213-iterator-after-a-paused-gateway.md) needs too.
-
-Stopping the slow gateway ends the delay.
+A call that a gateway can do without now [reports to the health tracker](../../internal/cluster/fanout/optional.go). If it takes over 50 ms, the link is measured, as a query node's is.
+While the link's delay is 50 ms or more, and for a second after a timeout, a first page sends that gateway its pin and does not wait for the answer.
+If the pin comes too late, that gateway forwards the later pages, as in [bug 213](bug-213-iterator-after-a-paused-gateway.md).
 
 ## Tests
 
-`test_iterator_beside_a_slow_gateway` is expected to fail.
+`test_iterator_beside_a_slow_gateway`.
 
 ## Cost
 
-None.
+The first page that meets the slow gateway still waits, for up to 250 ms. A delay under 50 ms is always waited for.

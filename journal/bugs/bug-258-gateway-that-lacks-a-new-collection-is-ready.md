@@ -1,6 +1,6 @@
 # Bug 258: a gateway without the object store refuses a new collection's calls, and says that it is ready
 
-State: open
+State: fixed
 
 Found by: an independent tester of the fixes of bugs 230 to 237.
 
@@ -15,13 +15,13 @@ The fix of [bug 233](bug-233-gateway-with-an-outdated-catalog-is-ready.md) [asks
 
 ## Fix
 
-None was attempted. The gateway would have to ask the others for names that it does not know, which changes a message, or keep the names that its clients were refused.
-Until then, mend or stop the gateway that reports the store's error.
+A gateway that has heard of a newer catalog, and has been unable to read it for a second, [asks the others](../../internal/cluster/serving/isolation.go) which collections were created since its own.
+It is unready while one of them can read any of those.
 
 ## Tests
 
-`test_gateway_that_cannot_learn_of_a_new_collection_is_not_ready`, which is expected to fail.
+`test_gateway_that_cannot_learn_of_a_new_collection_is_not_ready`.
 
 ## Cost
 
-None.
+One more call to each gateway, four times a second, from a gateway in this state.

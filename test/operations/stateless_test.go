@@ -40,11 +40,10 @@ func TestOneGatewayTooManyMovesTheReadReplicasWithoutAFailedCall(t *testing.T) {
 
 	var claimed ports.Claims
 	t.Cleanup(claimed.Release)
-	free := func(n int) int { return claimed.Take(n, func(int) bool { return false }) }
-	extra, port := *s.WithRole("gateway")[0], free(4)
+	extra, port := *s.WithRole("gateway")[0], claimed.Take(5, func(int) bool { return false })
 	extra.Name, extra.Addr, extra.Dir = "gateway-extra", ports.Loopback(port), filepath.Join(s.Dir, "extra")
 	extra.StatusURL = "https://" + ports.Loopback(port+1) + "/status"
-	extra.Argv = slices.Concat(extra.Argv, []string{"--name", extra.Name, "--addr", extra.Addr, "--dir", extra.Dir, "--api", ports.Loopback(free(1))})
+	extra.Argv = slices.Concat(extra.Argv, []string{"--name", extra.Name, "--addr", extra.Addr, "--dir", extra.Dir, "--api", ports.Loopback(port + 4)})
 	s.Nodes = append(s.Nodes, &extra)
 	s.launch(&extra)
 

@@ -27,6 +27,7 @@ type Peer struct {
 	storeNotice  atomic.Int64 // when it last said that it was waiting for the object store, or 0
 	measuring    atomic.Bool  // its link is being measured, or is about to be
 	slowLink     atomic.Bool  // set only while it is
+	tooSlowUntil atomic.Int64 // see TooSlow
 	probationEnd atomic.Int64 // until when its slow reads are hedged early; see noteOvertaken
 
 	small    atomic.Bool   // it has one core; the rest are kept only if so

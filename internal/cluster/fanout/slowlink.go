@@ -64,6 +64,9 @@ func (c *Client) measureLink(ctx context.Context, p *Peer) {
 		if p.slowLink.Load() {
 			limit /= 2
 		}
+		if link.Delay >= max(optionalDelay, 2*limit) {
+			p.noteTooSlow()
+		}
 		slow := link.Delay >= limit
 		p.slowLink.Store(slow)
 		if slow {

@@ -57,6 +57,8 @@ var (
 	// ProveReadMethod takes names of collections. It returns one that the receiver has
 	// just read from the query nodes under the newest catalog, or none.
 	ProveReadMethod = Control[[]string, []string](KindProveRead)
+	// NewCollectionsMethod names the collections that were created after a version of the catalog.
+	NewCollectionsMethod = Control[uint64, []string](KindNewCollections)
 	// ChangedKeysMethod is from a query node.
 	ChangedKeysMethod = Binary[AskChangedKeys, ChangedKeys](KindChangedKeys, transport.Bulk)
 	// ReachMethod is from the coordinator. It fails unless the stream node at that address answers the gateway.

@@ -100,7 +100,7 @@ func (c *Client) Run(ctx context.Context, hosts func() []transport.Addr) {
 				c.hear(n, 0, c.open(), nil)
 			default:
 				n.polling.Store(true)
-				polls.Go(func() { c.poll(ctx, n) })
+				polls.Go(func() { c.poll(ctx, n, c.open()) })
 			}
 		}
 		if wait.Sleep(ctx, urgentPollEvery) != nil {
@@ -115,10 +115,9 @@ func (c *Client) Run(ctx context.Context, hosts func() []transport.Addr) {
 	}
 }
 
-func (c *Client) poll(ctx context.Context, n *node) {
+func (c *Client) poll(ctx context.Context, n *node, open []*Collection) {
 	defer n.polling.Store(false)
 	var poll replicarpc.Poll
-	open := c.open()
 	for _, collection := range open {
 		poll.Collections = append(poll.Collections, collection.id)
 		if collection.keepers.Load() > 0 {

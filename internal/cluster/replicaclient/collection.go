@@ -1,27 +1,31 @@
 package replicaclient
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // Collection is one collection's replicas. It takes the place of a shardclient.Follower
 // and of a readreplica.Replica, which document its methods. It is safe for concurrent use.
 type Collection struct {
-	client  *Client
-	id      catalog.ID
-	windows windows
-	deletes deleteRecord
-	keepers atomic.Int32 // see KeepChanges
+	client    *Client
+	id        catalog.ID
+	windows   windows
+	deletes   deleteRecord
+	keepers   atomic.Int32       // see KeepChanges
+	stopPolls context.CancelFunc // set only by Visit
 
 	mu       sync.Mutex // guards the fields below, and those of the replicas
 	replicas []*replica
@@ -62,7 +66,7 @@ func (r *replica) fitness() fitness {
 
 // Open starts to poll for a collection's replicas.
 func (c *Client) Open(def *catalog.Collection) *Collection {
-	collection := &Collection{client: c, id: def.ID, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
+	collection := c.newCollection(def)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.collections[def.ID] = collection
@@ -70,8 +74,43 @@ func (c *Client) Open(def *catalog.Collection) *Collection {
 	return collection
 }
 
+func (c *Client) newCollection(def *catalog.Collection) *Collection {
+	return &Collection{client: c, id: def.ID, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
+}
+
+// Visit is Open for a few calls by a gateway that has a replica of its own, and so polls nobody as a
+// rule. It returns once each of some nodes has answered a poll or fallen silent.
+func (c *Client) Visit(ctx context.Context, def *catalog.Collection, nodes []transport.Addr) *Collection {
+	collection := c.newCollection(def)
+	ctx, collection.stopPolls = context.WithCancel(ctx)
+	polled := make(chan struct{}, len(nodes))
+	for _, peer := range c.health.Resolve(nodes) {
+		go func() {
+			n, only := &node{Peer: peer}, []*Collection{collection}
+			c.poll(ctx, n, only)
+			polled <- struct{}{}
+			for wait.Sleep(ctx, pollEvery) == nil {
+				c.poll(ctx, n, only)
+			}
+		}()
+	}
+	late := time.After(silentAfter)
+	for left := len(nodes); left > 0 && (late != nil || !collection.Ready()); {
+		select {
+		case <-polled:
+			left--
+		case <-late:
+			late = nil
+		}
+	}
+	return collection
+}
+
 // Close ends the polls, and fails the calls that are waiting for a replica.
 func (c *Collection) Close() {
+	if c.stopPolls != nil {
+		c.stopPolls()
+	}
 	c.client.mu.Lock()
 	if c.client.collections[c.id] == c {
 		delete(c.client.collections, c.id)

@@ -67,6 +67,7 @@ type Collection struct {
 	supersededAt atomic.Pointer[time.Time]
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
+	outage       readOutage
 	catchUp      catchUp
 
 	changing  sync.Mutex

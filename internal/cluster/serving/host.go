@@ -56,7 +56,7 @@ type Host struct {
 	readers   *reader.Host
 	pins      pinTable
 	fanout    *fanout.Client
-	holders   fanout.Tracker // other gateways
+	peers     fanout.Tracker // other gateways and replicas
 	keeper    *keydir.Keeper
 	metrics   *metrics
 	readiness readiness
@@ -98,6 +98,7 @@ func NewHost(node cluster.Node) *Host {
 	protocol.PinSnapshotMethod.Serve(node.Net, maxPinCalls, h.servePin)
 	protocol.AvailableMethod.Serve(node.Net, maxAvailableCalls, h.serveAvailable)
 	protocol.UpToDateMethod.Serve(node.Net, maxAvailableCalls, h.serveUpToDate)
+	protocol.NewCollectionsMethod.Serve(node.Net, maxAvailableCalls, h.serveNewCollections)
 	protocol.ProveReadMethod.Serve(node.Net, maxAvailableCalls, h.serveProveRead)
 	node.Net.Handle(protocol.KindRenewSnapshot, h.serveRenewal)
 	protocol.ReachMethod.Serve(node.Net, maxReaches, h.reach)
@@ -336,4 +337,16 @@ func (h *Host) Explain(id catalog.ID, err error) error {
 		return ErrDropped
 	}
 	return err
+}
+
+// CallPeer makes a call that the caller can do without, to another gateway or replica. See fanout.Client.CallOptional.
+func (h *Host) CallPeer(ctx context.Context, addr transport.Addr, timeout time.Duration, call func(context.Context) error) error {
+	return h.fanout.CallOptional(ctx, h.peer(addr), timeout, call)
+}
+
+// TooSlow reports whether such calls to a node are not worth waiting for.
+func (h *Host) TooSlow(addr transport.Addr) bool { return h.peer(addr).TooSlow() }
+
+func (h *Host) peer(addr transport.Addr) *fanout.Peer {
+	return h.peers.Resolve([]transport.Addr{addr})[0]
 }

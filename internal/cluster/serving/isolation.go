@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -22,6 +23,10 @@ func (h *Host) watchIsolation(ctx context.Context) {
 		for _, c := range h.outdatedCollections() {
 			h.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
+		}
+		if h.State.CatalogWait(time.Now()) >= RefreshTimeout && h.State.CatalogBehind() {
+			h.State.Poll()
+			names = append(names, h.unknownCollections(ctx)...)
 		}
 		if len(askNodes(ctx, h, h.OtherGateways(), protocol.ProveReadMethod, names)) > 0 {
 			h.readiness.isolatedChecks.Add(1)
@@ -44,18 +49,52 @@ func (h *Host) outdatedCollections() (outdated []*Collection) {
 	return outdated
 }
 
-// unreachableCollections returns those that have a region to none of whose owners this gateway has been able to connect for several seconds.
+// unknownCollections names those that other gateways have, and that are newer than this gateway's catalog.
+func (h *Host) unknownCollections(ctx context.Context) []string {
+	names := gather(ctx, h, h.OtherGateways(), protocol.NewCollectionsMethod, h.State.Catalog().Version)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (h *Host) serveNewCollections(_ context.Context, version uint64) (names []string, _ error) {
+	for _, def := range h.State.Catalog().Collections {
+		if uint64(def.ID) > version {
+			names = append(names, def.Name)
+		}
+	}
+	return names, nil
+}
+
+// readOutage notes for how long a collection's reads have only failed, for want of a query node. A
+// gateway that is merely busy still answers some, and turning its clients away would overload the next.
+type readOutage struct{ since atomic.Int64 }
+
+// readOutageAfter outlasts a failover between two owners of a region.
+const readOutageAfter = time.Second
+
+func (o *readOutage) note(err error) {
+	if fanout.Retryable(err) && !fanout.IsStoreFailure(err) {
+		o.since.CompareAndSwap(0, wait.Elapsed())
+	} else if err == nil && o.since.Load() != 0 {
+		o.since.Store(0)
+	}
+}
+
+func (o *readOutage) lasting() bool {
+	since := o.since.Load()
+	return since != 0 && wait.Elapsed()-since >= int64(readOutageAfter)
+}
+
+// unreachableCollections returns those whose reads all fail, and those that have a region
+// to none of whose owners this gateway has been able to connect for several seconds.
 func (h *Host) unreachableCollections() (cutOff []*Collection) {
 	unreachable := h.Net.Unreachable()
-	if len(unreachable) == 0 {
-		return nil
-	}
 	reachable := func(p *fanout.Peer) bool { return !slices.Contains(unreachable, p.Addr) }
 	lost := func(region fanout.Part) bool {
 		return len(region.Owners) > 0 && !slices.ContainsFunc(region.Owners, reachable)
 	}
 	for _, c := range *h.open.Load() {
-		if held := c.views(); len(held) > 0 && slices.ContainsFunc(held[0].Parts, lost) {
+		if held := c.views(); c.outage.lasting() || len(unreachable) > 0 && len(held) > 0 && slices.ContainsFunc(held[0].Parts, lost) {
 			cutOff = append(cutOff, c)
 		}
 	}
@@ -74,6 +113,7 @@ func failingReads(ctx context.Context, collections []*Collection) (names []strin
 	}
 	reads.Wait()
 	for i, c := range collections {
+		c.outage.note(errs[i])
 		if errs[i] != nil {
 			names = append(names, c.name)
 		}

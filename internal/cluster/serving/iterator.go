@@ -21,7 +21,7 @@ import (
 
 const (
 	// pinCallTimeout is how long a first page waits for the other replicas to pin its snapshot.
-	// One that misses it refuses the later pages.
+	// One that misses it may have to forward the later pages.
 	pinCallTimeout = 250 * time.Millisecond
 	// pinAttempts is how many snapshots a first page tries, if some other replica is past each.
 	pinAttempts = 3
@@ -90,20 +90,42 @@ func (c *Collection) pin(at hlc.Timestamp) error {
 // pinElsewhere has the other replicas pin a snapshot. It returns false if a seal overtook
 // the snapshot on one of them, in which case a newer snapshot will do better.
 func (c *Collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
-	ctx, cancel := context.WithTimeout(ctx, pinCallTimeout)
-	defer cancel()
 	var calls sync.WaitGroup
 	var overtaken atomic.Bool
-	for _, addr := range c.host.otherReplicas() {
-		calls.Go(func() {
-			_, err := protocol.PinSnapshotMethod.Call(ctx, c.host.Net, addr, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at})
+	h, pin := c.host, protocol.SnapshotPin{Collection: c.Def().ID, Snapshot: at}
+	for _, addr := range h.otherReplicas() {
+		ask := func(ctx context.Context) {
+			err := h.CallPeer(ctx, addr, pinCallTimeout, func(ctx context.Context) error {
+				_, err := protocol.PinSnapshotMethod.Call(ctx, h.Net, addr, pin)
+				return err
+			})
 			if errors.Is(err, failure.NotServed) {
 				overtaken.Store(true)
 			}
-		})
+		}
+		if h.TooSlow(addr) {
+			go ask(context.Background())
+		} else {
+			calls.Go(func() { ask(ctx) })
+		}
 	}
 	calls.Wait()
 	return !overtaken.Load()
+}
+
+// forwardPage has another replica answer a page whose snapshot this one lacks, as it does after a restart or a gap in its
+// feeds. That replica checks its own leases, so the page honours every delete. It returns lacking if no other has the snapshot.
+func (c *Collection) forwardPage(ctx context.Context, q Query, lacking error) (Answer, error) {
+	others := c.host.otherReplicas()
+	if len(others) == 0 {
+		return Answer{}, lacking
+	}
+	replicas := c.host.remotes.Visit(ctx, c.Def(), others)
+	defer replicas.Close()
+	if !replicas.Ready() {
+		return Answer{}, lacking
+	}
+	return c.forward(ctx, replicas, q)
 }
 
 // OtherGateways lists the live gateways but this node.

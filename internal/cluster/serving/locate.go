@@ -79,7 +79,7 @@ func (h *Host) locate(ctx context.Context, m protocol.Locate) ([]view.RegionID, 
 	var parts []fanout.Part
 	for p := range holders {
 		if others.Holds(uint64(p)) {
-			parts = append(parts, fanout.Part{ID: view.RegionID(p), Owners: h.holders.Resolve(holders[p])})
+			parts = append(parts, fanout.Part{ID: view.RegionID(p), Owners: h.peers.Resolve(holders[p])})
 		}
 	}
 	more, err := h.askHolders(ctx, m, parts)
@@ -95,7 +95,7 @@ func (h *Host) askHolders(ctx context.Context, m protocol.Locate, parts []fanout
 		}
 		within(m, asked).Encode(w)
 	}}
-	replies, err := s.Ask(ctx, parts, h.holders.Resolve([]transport.Addr{h.Net.Self()}))
+	replies, err := s.Ask(ctx, parts, h.peers.Resolve([]transport.Addr{h.Net.Self()}))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		var found protocol.Located
 		err = codec.Unmarshal(replies[i], &found)

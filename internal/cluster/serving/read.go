@@ -57,11 +57,14 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error)
 		return Answer{}, err
 	}
 	if c.remote != nil && !q.onlySearches() {
-		return c.forward(ctx, q)
+		return c.forward(ctx, c.remote, q)
 	}
 	answer, err := c.read(ctx, q)
 	if errors.Is(err, readreplica.ErrNeedsMirrors) {
-		return c.forward(ctx, q)
+		return c.forward(ctx, c.remote, q)
+	}
+	if errors.Is(err, failure.NotPinned) && h.modes.gateway {
+		return c.forwardPage(ctx, q, err)
 	}
 	return answer, err
 }
@@ -93,6 +96,7 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 		if err := at.Await(ctx); err != nil {
 			return Answer{}, h.Explain(id, err)
 		}
+		c.outage.note(err)
 		if err == nil && c.Logs.Check(at.Snapshot) != nil {
 			// The read takes longer than its bound, as an exact search may. A snapshot
 			// from after it arrived satisfies any bound, however long it takes.

@@ -166,13 +166,18 @@ func askNodes[ID catalog.ID | string](ctx context.Context, h *Host, others []tra
 	if len(ids) == 0 {
 		return nil
 	}
+	return gather(ctx, h, others, method, ids)
+}
+
+// gather puts one question to some nodes, and joins their answers.
+func gather[Question, ID any](ctx context.Context, h *Host, others []transport.Addr, method protocol.Method[Question, []ID], question Question) []ID {
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
 	replies := make([][]ID, len(others))
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = method.Call(ctx, h.Net, addr, ids) })
+		calls.Go(func() { replies[i], _ = method.Call(ctx, h.Net, addr, question) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -31,17 +32,17 @@ func (q *Query) onlySearches() bool {
 }
 
 // forward has a replica's node answer a query.
-func (c *Collection) forward(ctx context.Context, q Query) (Answer, error) {
+func (c *Collection) forward(ctx context.Context, replicas *replicaclient.Collection, q Query) (Answer, error) {
 	c.host.metrics.forwardedReads.Inc()
 	m := replicarpc.Read{Freshness: q.Freshness, Recall: q.Recall, Requests: q.Requests}
 	if q.Page != nil {
 		m.Paged, m.Snapshot = true, q.Page.Snapshot
 	}
-	answer, err := c.remote.Read(ctx, m, q.Reserve)
+	answer, err := replicas.Read(ctx, m, q.Reserve)
 	if err != nil {
 		return Answer{}, c.host.Explain(c.Def().ID, err)
 	}
-	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: c.remote.Epoch()}, nil
+	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: replicas.Epoch()}, nil
 }
 
 // usableViews returns the views that a read should try, in order. It is empty if no remote replica holds any.

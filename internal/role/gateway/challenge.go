@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -27,21 +28,46 @@ const (
 )
 
 // Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's
-// hash, keeps a client's records. If it does not answer, each gateway keeps those that it made.
+// hash, keeps a client's records. If it is slow or does not answer, each gateway keeps those that it made.
 func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
-	began, home := time.Now(), g.homeOf(ask.Client)
-	if home == g.Net.Self() || g.challenges.has(ask, began) {
+	began, home, key := time.Now(), g.homeOf(ask.Client), challengeKey{ask.Client, ask.Request}
+	if home == g.Net.Self() || g.challenges.has(ask, began) || g.TooSlow(home) && !g.lodged.has(key, began) {
 		return g.challenges.Answer(ctx, ask)
 	}
-	short, cancel := context.WithTimeout(ctx, challengeCallTimeout)
-	defer cancel()
-	found, err := protocol.ChallengeMethod.Call(short, g.Net, home, ask)
+	var found protocol.ChallengeFound
+	err := g.CallPeer(ctx, home, challengeCallTimeout, func(ctx context.Context) (err error) {
+		found, err = protocol.ChallengeMethod.Call(ctx, g.Net, home, ask)
+		return err
+	})
+	if err == nil && (found.Found || ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling) {
+		g.lodged.add(key, began)
+	}
 	if err == nil || ctx.Err() != nil || ask.Op != protocol.PutChallenge && ask.Op != protocol.AwaitRuling {
 		return found
 	}
 	ask.Ago += time.Since(began)
 	ask.Challenge.Elapsed += time.Since(began)
 	return g.challenges.Answer(ctx, ask)
+}
+
+// lodgedRequests remembers which requests this gateway knows to have records on another. Their
+// calls go on there even if that gateway turns slow, since a call whose record is lost may be refused.
+type lodgedRequests struct {
+	mu   sync.Mutex
+	last bounded.Map[challengeKey, time.Time]
+}
+
+func (l *lodgedRequests) add(key challengeKey, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.last.Put(key, now)
+}
+
+func (l *lodgedRequests) has(key challengeKey, now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at, ok := l.last.Get(key)
+	return ok && now.Sub(at) < protocol.ChallengeLife
 }
 
 // homeOf picks a gateway by rendezvous hashing, so that few clients move when one comes or goes.

@@ -19,6 +19,7 @@ type Gateway struct {
 	logReplicas int
 	versions    versionHistory
 	challenges  ChallengeTable
+	lodged      lodgedRequests
 }
 
 // These are the types of a gateway's reads.
