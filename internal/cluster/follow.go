@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -141,6 +142,7 @@ func (s *State) Run(ctx context.Context) error {
 	q := newQueues()
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
+	ticks := rand.Int64N(maxPollStride)
 	// Turn counts the routine polls. One that was asked for reads everything.
 	for poll, routine, turn := true, false, 0; ; {
 		if _, _, err := s.catalogFollower.state(); errors.Is(err, compat.ErrUnsupported) {
@@ -182,12 +184,23 @@ func (s *State) Run(ctx context.Context) error {
 		case <-s.wake:
 			poll, routine = true, false
 		case <-ticker.C:
-			poll, routine, turn = true, true, turn+1
+			ticks++
+			poll, routine = ticks%max(s.pollStride.Load(), 1) == 0 || s.CatalogWait(time.Now()) > 0, true
+			if poll {
+				turn++
+			}
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
+
+// maxPollStride keeps routine polls within half a minute of each other.
+const maxPollStride = 20
+
+// PollLessOften has the node make only one routine poll of the store in so many. It is for a node that
+// learns from others when it is behind, and then calls Poll. Announced changes are still read at once.
+func (s *State) PollLessOften(stride int) { s.pollStride.Store(int64(min(stride, maxPollStride))) }
 
 // consider asks for a read if the node is known to be behind, or if it is time to poll. A node
 // that follows the meta nodes spares the store its polls, but still finishes a read that has failed.

@@ -45,14 +45,15 @@ func IsDroppedTopic(topic string, c *catalog.Catalog) bool {
 
 // State follows the catalog and the views. Its getters never block.
 type State struct {
-	store    blob.Store
-	catalogs *catalog.Ledger
-	notices  Notices
-	log      *slog.Logger
-	wake     wait.Signal
-	known    atomic.Pointer[known]
-	lastRead atomic.Pointer[time.Time] // when the catalog was last read
-	asker    *asker                    // or nil
+	store      blob.Store
+	catalogs   *catalog.Ledger
+	notices    Notices
+	log        *slog.Logger
+	wake       wait.Signal
+	known      atomic.Pointer[known]
+	lastRead   atomic.Pointer[time.Time] // when the catalog was last read
+	pollStride atomic.Int64              // see PollLessOften
+	asker      *asker                    // or nil
 
 	ledgers         sync.Map // of *view.Ledger, by catalog.ID
 	followers       sync.Map // of *follower, by catalog.ID; only Run changes it

@@ -75,7 +75,14 @@ func (m *modeChooser) choose(layout cluster.ReplicaLayout, self transport.Addr, 
 
 // chooseMode brings the node's mode up to date, and reports whether that changed it.
 func (h *Host) chooseMode() bool {
-	return h.modes.choose(h.ReadReplicas(), h.Net.Self(), wait.Elapsed())
+	changed := h.modes.choose(h.ReadReplicas(), h.Net.Self(), wait.Elapsed())
+	stride := 1
+	if h.modes.mode() == modeRemote && len(h.Meta.Self().Roles) == 1 {
+		// The replicas poll the store, and their replies show when this gateway is behind.
+		stride = len(h.OtherGateways()) / cluster.MaxEmbeddedReplicas
+	}
+	h.State.PollLessOften(stride)
+	return changed
 }
 
 // awaitMembers keeps every gateway of a large cluster from taking leases as it starts, only to give them up.

@@ -81,6 +81,9 @@ func (c *Collection) oldestShared(held []*heldView) view.Number {
 // checkRemoteView is limitBacklog for a gateway without mirrors. Once the replicas have let go of its newest view it
 // can only forward its searches, so clients are better off at another gateway.
 func (c *Collection) checkRemoteView() {
+	if c.remote.Ready() && len(c.usableViews()) == 0 || c.supersededAt.Load() != nil {
+		c.host.State.Poll() // A notice may have been lost.
+	}
 	if held := c.views(); len(held) > 0 && held[0].outdated.Load() && len(c.usableViews()) == 0 && c.remote.Ready() {
 		held[0].givenUp.Store(true)
 	}
