@@ -82,6 +82,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## The cluster
 
 - [The read replica's call](cluster/read-replica-call.md)
+- [Stateless gateways](cluster/stateless-gateways.md)
 - [The object store, and ledgers in it](cluster/object-store.md)
 - [Retries to S3, and what check-store proves](cluster/s3-retries.md)
 - [An etcd that can be thrown away](cluster/metadata.md)

@@ -14,7 +14,7 @@ An idle shard still has heartbeats, ticks and leases, which take [about 0.3% of 
 
 ## Fix
 
-A new collection is [refused](../../internal/cluster/serving/catalog.go) if a stream node that is chosen for it would hold over 128 replicas for each of its cores,
+A new collection is [refused](../../internal/role/gateway/catalog.go) if a stream node that is chosen for it would hold over 128 replicas for each of its cores,
 or if a live gateway would follow over 512 shards for each of its own. The check is part of the catalog's update, so concurrent calls cannot pass it together.
 The error names the node and the limit. Idle shards cost what they did: quiescing them would raise the limits, but not remove the need for them.
 

@@ -1,6 +1,6 @@
 # The read replica's call
 
-`cluster/readreplica` is built, and every read goes through it, inside the gateway's process. Everything from "On the wire" onward is the agreed design for moving it to other nodes, and is not built.
+Partly superseded by [Stateless gateways](stateless-gateways.md), which says how the design from "On the wire" onward was built, and where it changed.
 
 ## The problem
 

@@ -30,7 +30,7 @@ again, and refuses calls for that collection until it has. A search or query com
 has its snapshot, and starts again by itself if a change overtook it.
 
 A drop is the highest epoch. A log that has it refuses every write, and a gateway that hears of it
-stops following the collection. The [steps](../../internal/cluster/serving/catalog.go) are:
+stops following the collection. The [steps](../../internal/role/gateway/catalog.go) are:
 
 1. Fence the present epoch, which changes nothing. If a shard has no majority, the drop is refused here.
 2. Mark the collection in the catalog. From now on the drop cannot be undone.

@@ -1,5 +1,6 @@
-// Package shardclient is a gateway's side of a collection's logs: it sends writes
-// to them, follows their feeds, and chooses the timestamp at which each query reads.
+// Package shardclient is a read replica's side of a collection's logs: it sends writes
+// to them, follows their feeds, and chooses the timestamp at which each query reads. To a shard, any
+// node that does so is a gateway. A gateway without a replica uses only Ticket, Remote and Forwarding.
 //
 // Invariant: no level ever answers early. A snapshot is handed out only when
 // every shard's feed is gapless through it, and it is as fresh as was asked.

@@ -1,0 +1,45 @@
+# Stateless gateways
+
+[The read replica's call](read-replica-call.md) has the problem and the design. This entry has what building it changed, and the measurements.
+
+## Who runs a replica
+
+| Option | Why not |
+|---|---|
+| A sixth role | Operators would have to know about it, and one who forgot would have the old limit |
+| Always on stream nodes | Two gateways would pay a round trip and more messages for nothing: see the first two rows below |
+| The coordinator chooses, and the catalog records it | A dead host could not be replaced while the store or the coordinator is down |
+| **Each node computes it from the members** | Chosen. No answer depends on agreement, and a stream node that is polled starts its replicas whatever it computed |
+
+The limit is six because six lease holders had passed at the full load. Dead gateways count, or one failure in a cluster of seven would move every replica twice.
+A gateway waits 10 s before it takes a replica back, since every cluster looks small while etcd is being rebuilt.
+
+## Forwarding a write
+
+The design said only that a write's retry ID and age must survive the hop. Sending those two is not enough.
+
+| Option | What goes wrong |
+|---|---|
+| The gateway writes to the leaders itself, without a lease | It must probe every leader for its clock, so a leader's messages still grow with the gateways |
+| Send the age | The time in a paused replica's socket is not counted, so a delayed insert undoes a takedown |
+| Let each replica choose the expiry, as for its own writes | A late copy gets a fresh expiry, and applies again once the shard has forgotten the first |
+| Never send a second copy | Every write through a paused replica waits for its timeout, against promise 9 |
+| **The gateway fixes the name and each shard's expiry, and dates the call by the replica's clock** | Chosen |
+
+The price of a fixed expiry is that a write under way when a log's clock leaps forward is refused by that shard. If another shard has applied its part, the outcome is unknown.
+
+## Where the design changed
+
+- **`force-recover` would have been less safe.** The design said to ask the replicas instead of the gateways. But replicas on stream nodes die with the log's majority, which is just when their mirrors are needed.
+  Keeping one gateway as a witness would let that gateway delay deletes. Instead each gateway remembers the unsealed deletes that it forwarded. That knows nothing of lost inserts, so the report counts fewer.
+- **A `Finish` with a ticket is not hedged.** Moving it would change the snapshot under a call's other requests. The read starts again once a poll is 200 ms late. Asking for the ticket is hedged, so only reads already under way wait that long.
+- **Writes and long reads are not hedged either.** To the hedging policy a node that has answered nothing for 250 ms has stopped, so one exact search on an idle cluster would have run on every replica.
+- **Challenges stayed on the gateways.** They need no mirror, and each client's are already kept on one gateway only.
+- **The replica checks for bans.** Only a lease holder knows that a collection has had none. A gateway going by its last poll would let half of a write through, just after the first ban.
+- **Gateways poll**, where the design had replicas announce. A poll that is late is also the sign that a replica has stopped.
+- The simulator runs the messages, tickets and forwarding rules, but not the client's choice of replica. It chooses at random, sends copies to several replicas, and takes tickets to the wrong one.
+
+## What the checks found
+
+The fuzzer found a panic within 5 s: a forwarded dry run had keys but no attributes. After that, the quick fault suite passed unchanged with stateless gateways, in 55 faults and 156,800 calls.
+With a leader killed, paused or cut off, and its replica with it, the longest waits were 0.61 s for a strong query or an insert, 0.18 s for a bounded query, and 1.24 s for a delete.
