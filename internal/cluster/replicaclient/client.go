@@ -120,12 +120,10 @@ func (c *Client) poll(ctx context.Context, n *node, open []*Collection) {
 	var poll replicarpc.Poll
 	for _, collection := range open {
 		poll.Collections = append(poll.Collections, collection.id)
-		if collection.keepers.Load() > 0 {
-			poll.Keep = append(poll.Keep, collection.id)
+		for _, stamp := range collection.inUse() {
+			poll.InUse = append(poll.InUse, replicarpc.ViewInUse{Collection: collection.id, Stamp: stamp})
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	asked := c.now()
 	late := time.AfterFunc(silentAfter, func() {
 		n.silent.Store(true)
@@ -133,7 +131,12 @@ func (c *Client) poll(ctx context.Context, n *node, open []*Collection) {
 			collection.wakeCalls()
 		}
 	})
-	polled, _ := replicarpc.PollMethod.Call(ctx, c.net, n.Addr, poll) // A node that cannot be reached has no replicas.
+	// A node that cannot be reached has no replicas. One that is late has its link measured, so that writes too avoid it.
+	var polled replicarpc.Polled
+	_ = c.fanout.CallOptional(ctx, n.Peer, pollTimeout, func(ctx context.Context) (err error) {
+		polled, err = replicarpc.PollMethod.Call(ctx, c.net, n.Addr, poll)
+		return err
+	})
 	late.Stop()
 	n.silent.Store(false)
 	c.hear(n, asked, open, polled.Replicas)

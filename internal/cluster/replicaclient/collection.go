@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -24,7 +23,7 @@ type Collection struct {
 	id        catalog.ID
 	windows   windows
 	deletes   deleteRecord
-	keepers   atomic.Int32       // see KeepChanges
+	inUse     func() []uint64
 	stopPolls context.CancelFunc // set only by Visit
 
 	mu       sync.Mutex // guards the fields below, and those of the replicas
@@ -64,9 +63,9 @@ func (r *replica) fitness() fitness {
 	return connected
 }
 
-// Open starts to poll for a collection's replicas.
-func (c *Client) Open(def *catalog.Collection) *Collection {
-	collection := c.newCollection(def)
+// Open starts to poll for a collection's replicas. They keep the views whose stamps inUse returns.
+func (c *Client) Open(def *catalog.Collection, inUse func() []uint64) *Collection {
+	collection := c.newCollection(def, inUse)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.collections[def.ID] = collection
@@ -74,14 +73,14 @@ func (c *Client) Open(def *catalog.Collection) *Collection {
 	return collection
 }
 
-func (c *Client) newCollection(def *catalog.Collection) *Collection {
-	return &Collection{client: c, id: def.ID, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
+func (c *Client) newCollection(def *catalog.Collection, inUse func() []uint64) *Collection {
+	return &Collection{client: c, id: def.ID, inUse: inUse, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
 }
 
 // Visit is Open for a few calls by a gateway that has a replica of its own, and so polls nobody as a
 // rule. It returns once each of some nodes has answered a poll or fallen silent.
 func (c *Client) Visit(ctx context.Context, def *catalog.Collection, nodes []transport.Addr) *Collection {
-	collection := c.newCollection(def)
+	collection := c.newCollection(def, func() []uint64 { return nil })
 	ctx, collection.stopPolls = context.WithCancel(ctx)
 	polled := make(chan struct{}, len(nodes))
 	for _, peer := range c.health.Resolve(nodes) {
@@ -234,13 +233,6 @@ func (c *Collection) Clock() (latest hlc.Timestamp) {
 		}
 	}
 	return latest
-}
-
-// KeepChanges has the replicas' mirrors keep their changes until release is called.
-func (c *Collection) KeepChanges() (release func()) {
-	c.keepers.Add(1)
-	c.client.hurry.Raise()
-	return func() { c.keepers.Add(-1) }
 }
 
 // errEnded returns why the collection takes no more calls, or nil.

@@ -16,26 +16,36 @@ var PollMethod = protocol.Binary[Poll, Polled](protocol.KindPollReplica, transpo
 type Poll struct {
 	// Collections are those that the gateway has open.
 	Collections []catalog.ID
-	// Keep lists those whose changes the mirrors should keep for now, as for a long read.
-	Keep []catalog.ID
+	// InUse lists the views that its reads are using. The replicas keep those, as they do for long reads of their own.
+	InUse []ViewInUse
+}
+
+// ViewInUse names one view.
+type ViewInUse struct {
+	Collection catalog.ID
+	Stamp      uint64
 }
 
 // Encode implements codec.Encoder.
 func (m *Poll) Encode(w *codec.Writer) {
-	for _, ids := range [][]catalog.ID{m.Collections, m.Keep} {
-		w.Count(len(ids))
-		for _, id := range ids {
-			w.Uint(uint64(id))
-		}
+	w.Count(len(m.Collections))
+	for _, id := range m.Collections {
+		w.Uint(uint64(id))
+	}
+	w.Count(len(m.InUse))
+	for _, v := range m.InUse {
+		w.Uint(uint64(v.Collection))
+		w.Uint64(v.Stamp)
 	}
 }
 
 // Decode implements codec.Decoder.
 func (m *Poll) Decode(r *codec.Reader) {
-	for _, ids := range []*[]catalog.ID{&m.Collections, &m.Keep} {
-		for range r.Count(1) {
-			*ids = append(*ids, catalog.ID(r.Uint()))
-		}
+	for range r.Count(1) {
+		m.Collections = append(m.Collections, catalog.ID(r.Uint()))
+	}
+	for range r.Count(8) {
+		m.InUse = append(m.InUse, ViewInUse{catalog.ID(r.Uint()), r.Uint64()})
 	}
 }
 

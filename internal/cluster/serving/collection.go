@@ -52,7 +52,6 @@ type Collection struct {
 	remote         *replicaclient.Collection
 	successor      atomic.Pointer[Collection] // see followMode
 	firstAvailable time.Time                  // of a successor; followMode's own
-	kept           keptView
 
 	host      *Host
 	reader    *reader.Reader
@@ -82,6 +81,7 @@ type heldView struct {
 	*reader.Routes
 	adopted     int64        // when
 	replaced    atomic.Int64 // when the next was adopted, or 0
+	usedUntil   atomic.Int64 // until when some other node's gateway counts as reading it
 	lease       viewLease    // keepViews' own
 	givenUp     atomic.Bool  // the mirrors or the query nodes no longer keep what it needs
 	outdated    atomic.Bool  // the gateway has for some time been unable to adopt a newer one
@@ -177,7 +177,9 @@ func (c *Collection) release(budget int) int {
 		return 0
 	}
 	oldest := min(held[0].Oldest, c.oldestLocatable(held), c.oldestShared(held))
-	held = slices.DeleteFunc(held, func(h *heldView) bool { return h.Number < oldest && h.Readers.Load() == 0 })
+	held = slices.DeleteFunc(held, func(h *heldView) bool {
+		return h.Number < oldest && h.Readers.Load() == 0 && h.usedUntil.Load() < wait.Elapsed()
+	})
 	left, bytes := limitLongReads(held, oldest, mirrors, budget)
 	c.host.metrics.evictedViews.Add(float64(len(held) - len(left)))
 	clear(held[len(left):])

@@ -88,3 +88,13 @@ func (c *Collection) checkRemoteView() {
 		held[0].givenUp.Store(true)
 	}
 }
+
+// viewsInUse returns the stamps of the views that reads, samples and KeepChanges are using.
+func (c *Collection) viewsInUse() (stamps []uint64) {
+	for _, v := range c.views() {
+		if v.Readers.Load() > 0 {
+			stamps = append(stamps, v.Stamp)
+		}
+	}
+	return stamps
+}

@@ -76,7 +76,7 @@ func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted b
 	c.def.Store(def)
 	var finisher readreplica.Finisher
 	if h.modes.mode() == modeRemote {
-		c.remote = h.remotes.Open(def)
+		c.remote = h.remotes.Open(def, c.viewsInUse)
 		c.Logs, finisher = c.remote, c.remote
 	} else {
 		c.replica, c.logs = h.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
@@ -105,7 +105,6 @@ func (c *Collection) maintain(ctx context.Context, id catalog.ID, budget *memory
 	if c.host.modes.gateway {
 		c.takeOverCatchUp(ctx, adoptions)
 	}
-	c.kept.expire(wait.Elapsed())
 	budget.longReads -= c.release(budget.longReads)
 	if c.remote != nil {
 		c.checkRemoteView()

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -31,8 +29,6 @@ const (
 	maxForwardedBytes = 2 * read.MaxBytes
 	// maxAnnouncedViews is more than a gateway would fall back through.
 	maxAnnouncedViews = 8
-	// keepLease is how long one poll has the mirrors keep their changes.
-	keepLease = 5 * time.Second
 )
 
 var errNoReplica = failure.NotServed.Errorf("this node has no read replica of the collection")
@@ -160,12 +156,20 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 		}
 		polled.Replicas = append(polled.Replicas, replica)
 	}
-	for _, id := range poll.Keep {
-		if c := h.localReplica(id); c != nil {
-			c.kept.extend(c.views(), now+int64(keepLease))
+	for _, v := range poll.InUse {
+		if c := h.localReplica(v.Collection); c != nil {
+			c.keepView(v.Stamp, now+int64(remoteViewGrace))
 		}
 	}
 	return polled, nil
+}
+
+func (c *Collection) keepView(stamp uint64, until int64) {
+	for _, v := range c.views() {
+		if v.Stamp == stamp {
+			v.usedUntil.Store(until)
+		}
+	}
 }
 
 func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ replicarpc.Message, err error) {
@@ -217,31 +221,4 @@ func (s *memoryShare) reserve(bytes int64) error {
 		return failure.Overloaded.Errorf("a read replica has too many large results under way; retry later")
 	}
 	return nil
-}
-
-// keptView is KeepChanges on behalf of other nodes. The zero value keeps nothing.
-type keptView struct {
-	mu    sync.Mutex
-	view  *heldView
-	until int64
-}
-
-// extend begins with the oldest of some views, because the gateway asked a moment ago.
-func (k *keptView) extend(held []*heldView, until int64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.view == nil {
-		k.view = held[len(held)-1]
-		k.view.Readers.Add(1)
-	}
-	k.until = until
-}
-
-func (k *keptView) expire(now int64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.view != nil && now > k.until {
-		k.view.Readers.Add(-1)
-		k.view = nil
-	}
 }
