@@ -43,3 +43,15 @@ The price of a fixed expiry is that a write under way when a log's clock leaps f
 
 The fuzzer found a panic within 5 s: a forwarded dry run had keys but no attributes. After that, the quick fault suite passed unchanged with stateless gateways, in 55 faults and 156,800 calls.
 With a leader killed, paused or cut off, and its replica with it, the longest waits were 0.61 s for a strong query or an insert, 0.18 s for a bounded query, and 1.24 s for a delete.
+
+A reading of the code then found that a search which outlasted a replaced view's 2 s could never finish. Polls now name the views in use.
+
+## Sampling recall
+
+| Option | Why not |
+|---|---|
+| Replicas take the samples, and send gateways the calibration | Reference searches would run on the nodes that deletes wait for, and the whole calibrator would need a format |
+| Each of N gateways samples N/6 times less | Each would take N/6 times as long to notice a change |
+| **The same, but each learns from every sample** | Chosen. A sample is about 60 bytes, and reaches every gateway in two polls |
+
+N counts the gateways that have taken a sample in the last ten minutes, so one that has all the traffic is not slowed by idle ones.

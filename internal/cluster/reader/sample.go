@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/index/recall"
 )
 
 // A gateway measures recall by taking some of the answers that it really gave, and comparing each with
@@ -95,8 +96,10 @@ func (h *Host) TakeSamples(ctx context.Context) {
 }
 
 // timeFor multiplies a time for each cell of 128 dimensions by some cells of the sample's collection.
+// It is longer where many gateways pool their samples.
 func (x sample) timeFor(cells int, each time.Duration) time.Duration {
-	return time.Duration(cells*vector.Breadth(x.reference.view.Schema.Dim)) * each
+	slowdown := x.reference.calibrator.Slowdown(time.Duration(wait.Elapsed()))
+	return time.Duration(slowdown*float64(cells*vector.Breadth(x.reference.view.Schema.Dim))) * each
 }
 
 // take runs the sample's references, and returns how many cells they searched.
@@ -174,3 +177,6 @@ func missed(hits, truth []read.Hit, limit int) float64 {
 	}
 	return float64(max(lacking, 0)) / float64(wanted)
 }
+
+// Calibrator returns what learns from the samples.
+func (r *Reader) Calibrator() *recall.Calibrator { return &r.calibrator }

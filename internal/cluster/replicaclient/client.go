@@ -119,10 +119,7 @@ func (c *Client) poll(ctx context.Context, n *node, open []*Collection) {
 	defer n.polling.Store(false)
 	var poll replicarpc.Poll
 	for _, collection := range open {
-		poll.Collections = append(poll.Collections, collection.id)
-		for _, stamp := range collection.inUse() {
-			poll.InUse = append(poll.InUse, replicarpc.ViewInUse{Collection: collection.id, Stamp: stamp})
-		}
+		poll.Collections = append(poll.Collections, collection.use(n))
 	}
 	asked := c.now()
 	late := time.AfterFunc(silentAfter, func() {

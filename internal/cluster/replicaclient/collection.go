@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
@@ -23,15 +24,25 @@ type Collection struct {
 	id        catalog.ID
 	windows   windows
 	deletes   deleteRecord
-	inUse     func() []uint64
+	user      User               // nil after Visit
 	stopPolls context.CancelFunc // set only by Visit
 
-	mu       sync.Mutex // guards the fields below, and those of the replicas
-	replicas []*replica
-	epoch    catalog.Epoch
-	wasReady bool
-	closed   bool
-	changed  chan struct{} // closed when waiting calls should look again, or nil
+	mu          sync.Mutex // guards the fields below, and those of the replicas
+	replicas    []*replica
+	epoch       catalog.Epoch
+	nextSamples map[*fanout.Peer]uint64 // see replicarpc.Samples
+	wasReady    bool
+	closed      bool
+	changed     chan struct{} // closed when waiting calls should look again, or nil
+}
+
+// User is the gateway's side of a collection's polls.
+type User interface {
+	// ViewsInUse returns the stamps of the views that the replicas must keep.
+	ViewsInUse() []uint64
+	// ExportSamples returns the gateway's new samples of recall, and ImportSamples takes every gateway's.
+	ExportSamples() [][]byte
+	ImportSamples([][]byte)
 }
 
 // replica is what the gateway last heard of one.
@@ -63,24 +74,24 @@ func (r *replica) fitness() fitness {
 	return connected
 }
 
-// Open starts to poll for a collection's replicas. They keep the views whose stamps inUse returns.
-func (c *Client) Open(def *catalog.Collection, inUse func() []uint64) *Collection {
-	collection := c.newCollection(def, inUse)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.collections[def.ID] = collection
-	c.hurry.Raise()
-	return collection
+// Start begins to poll for the collection's replicas.
+func (c *Collection) Start(user User) {
+	c.client.mu.Lock()
+	defer c.client.mu.Unlock()
+	c.user, c.client.collections[c.id] = user, c
+	c.client.hurry.Raise()
 }
 
-func (c *Client) newCollection(def *catalog.Collection, inUse func() []uint64) *Collection {
-	return &Collection{client: c, id: def.ID, inUse: inUse, windows: newWindows(), deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
+// Open returns a Collection that knows of no replica until it is started.
+func (c *Client) Open(def *catalog.Collection) *Collection {
+	return &Collection{client: c, id: def.ID, windows: newWindows(), nextSamples: map[*fanout.Peer]uint64{},
+		deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
 }
 
-// Visit is Open for a few calls by a gateway that has a replica of its own, and so polls nobody as a
+// Visit is Open and Start for a few calls by a gateway that has a replica of its own, and so polls nobody as a
 // rule. It returns once each of some nodes has answered a poll or fallen silent.
 func (c *Client) Visit(ctx context.Context, def *catalog.Collection, nodes []transport.Addr) *Collection {
-	collection := c.newCollection(def, func() []uint64 { return nil })
+	collection := c.Open(def)
 	ctx, collection.stopPolls = context.WithCancel(ctx)
 	polled := make(chan struct{}, len(nodes))
 	for _, peer := range c.health.Resolve(nodes) {
@@ -121,8 +132,24 @@ func (c *Collection) Close() {
 	c.closed = true
 }
 
+// use returns what to tell a node in a poll. Each sample goes to one node, from which every gateway then gets it.
+func (c *Collection) use(n *node) replicarpc.Use {
+	use := replicarpc.Use{Collection: c.id}
+	if c.user == nil {
+		return use
+	}
+	use.Stamps, use.Samples.Samples = c.user.ViewsInUse(), c.user.ExportSamples()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	use.Samples.Next = c.nextSamples[n.Peer]
+	return use
+}
+
 // hear takes what a node says of its replica, which is nil if it has none.
 func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica) {
+	if said != nil && c.user != nil {
+		c.user.ImportSamples(said.Samples.Samples)
+	}
 	defer c.wakeCalls()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -139,7 +166,7 @@ func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica
 	}
 	r := c.replicas[slices.IndexFunc(c.replicas, onNode)]
 	r.remote.Hear(asked, c.client.now(), said.Status)
-	r.views = said.Views
+	r.views, c.nextSamples[n.Peer] = said.Views, said.Samples.Next
 	c.wasReady = c.wasReady || said.Status.Ready
 	c.deletes.trim(said.Views[len(said.Views)-1].Frontier)
 }

@@ -12,40 +12,40 @@ import (
 // PollMethod asks a node about its replicas. A stream node that is polled starts to run them, if it does not already.
 var PollMethod = protocol.Binary[Poll, Polled](protocol.KindPollReplica, transport.Fast)
 
-// Poll is from a gateway.
-type Poll struct {
-	// Collections are those that the gateway has open.
-	Collections []catalog.ID
-	// InUse lists the views that its reads are using. The replicas keep those, as they do for long reads of their own.
-	InUse []ViewInUse
-}
+// Poll is from a gateway, about the collections that it has open.
+type Poll struct{ Collections []Use }
 
-// ViewInUse names one view.
-type ViewInUse struct {
+// Use describes a gateway's use of one collection.
+type Use struct {
 	Collection catalog.ID
-	Stamp      uint64
+	// Stamps names the views that its reads are using. The replica keeps those, as it does for long reads of its own.
+	Stamps  []uint64
+	Samples Samples
 }
 
 // Encode implements codec.Encoder.
 func (m *Poll) Encode(w *codec.Writer) {
 	w.Count(len(m.Collections))
-	for _, id := range m.Collections {
-		w.Uint(uint64(id))
-	}
-	w.Count(len(m.InUse))
-	for _, v := range m.InUse {
-		w.Uint(uint64(v.Collection))
-		w.Uint64(v.Stamp)
+	for _, use := range m.Collections {
+		w.Uint(uint64(use.Collection))
+		w.Count(len(use.Stamps))
+		for _, stamp := range use.Stamps {
+			w.Uint64(stamp)
+		}
+		use.Samples.Encode(w)
 	}
 }
 
 // Decode implements codec.Decoder.
 func (m *Poll) Decode(r *codec.Reader) {
-	for range r.Count(1) {
-		m.Collections = append(m.Collections, catalog.ID(r.Uint()))
-	}
-	for range r.Count(8) {
-		m.InUse = append(m.InUse, ViewInUse{catalog.ID(r.Uint()), r.Uint64()})
+	m.Collections = make([]Use, r.Count(4))
+	for i := range m.Collections {
+		use := &m.Collections[i]
+		use.Collection = catalog.ID(r.Uint())
+		for range r.Count(8) {
+			use.Stamps = append(use.Stamps, r.Uint64())
+		}
+		use.Samples.Decode(r)
 	}
 }
 
@@ -57,6 +57,7 @@ type Replica struct {
 	Collection catalog.ID
 	Status     shardclient.Status
 	Views      []readreplica.ViewID // those in which it can finish a read, newest first
+	Samples    Samples
 }
 
 // Encode implements codec.Encoder.
@@ -65,6 +66,7 @@ func (m *Polled) Encode(w *codec.Writer) {
 	for _, replica := range m.Replicas {
 		w.Uint(uint64(replica.Collection))
 		replica.Status.Encode(w)
+		replica.Samples.Encode(w)
 		w.Count(len(replica.Views))
 		for _, v := range replica.Views {
 			encodeView(w, v)
@@ -79,6 +81,7 @@ func (m *Polled) Decode(r *codec.Reader) {
 		replica := &m.Replicas[i]
 		replica.Collection = catalog.ID(r.Uint())
 		replica.Status.Decode(r)
+		replica.Samples.Decode(r)
 		for range r.Count(16) {
 			replica.Views = append(replica.Views, decodeView(r))
 		}

@@ -67,6 +67,7 @@ type Collection struct {
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
 	outage       readOutage
+	samples      sampleRelay
 	catchUp      catchUp
 
 	changing  sync.Mutex

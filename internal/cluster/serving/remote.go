@@ -89,8 +89,8 @@ func (c *Collection) checkRemoteView() {
 	}
 }
 
-// viewsInUse returns the stamps of the views that reads, samples and KeepChanges are using.
-func (c *Collection) viewsInUse() (stamps []uint64) {
+// ViewsInUse implements replicaclient.User. It counts reads, samples and KeepChanges.
+func (c *Collection) ViewsInUse() (stamps []uint64) {
 	for _, v := range c.views() {
 		if v.Readers.Load() > 0 {
 			stamps = append(stamps, v.Stamp)

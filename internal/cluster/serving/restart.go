@@ -2,6 +2,7 @@ package serving
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -76,7 +77,7 @@ func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted b
 	c.def.Store(def)
 	var finisher readreplica.Finisher
 	if h.modes.mode() == modeRemote {
-		c.remote = h.remotes.Open(def, c.viewsInUse)
+		c.remote = h.remotes.Open(def)
 		c.Logs, finisher = c.remote, c.remote
 	} else {
 		c.replica, c.logs = h.replicas.Open(def, v.Floor, func(recovered any) { _ = c.abort("following the logs", recovered) })
@@ -86,6 +87,10 @@ func (h *Host) openCollection(def *catalog.Collection, v *view.View, restarted b
 		_ = c.abort(work, recovered)
 		c.Logs.Close()
 	})
+	if c.remote != nil {
+		c.reader.Calibrator().JoinPool(rand.Uint64() | 1)
+		c.remote.Start(c)
+	}
 	return c
 }
 

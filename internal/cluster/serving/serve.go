@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -138,13 +139,20 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 	if !h.HasReplica() {
 		h.wake.Raise()
 	}
-	for _, id := range poll.Collections {
+	for _, use := range poll.Collections {
+		id := use.Collection
 		replica := replicarpc.Replica{Collection: id}
 		switch c := h.localReplica(id); {
 		case c != nil:
 			replica.Status = c.logs.Status()
 			replica.Status.Ready = replica.Status.Ready && !c.stuck()
+			replica.Samples = c.samples.exchange(use.Samples)
 			held := c.views()
+			for _, v := range held {
+				if slices.Contains(use.Stamps, v.Stamp) {
+					v.usedUntil.Store(now + int64(remoteViewGrace))
+				}
+			}
 			for _, v := range held[:min(len(held), maxAnnouncedViews)] {
 				replica.Views = append(replica.Views, v.ID())
 			}
@@ -156,20 +164,7 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 		}
 		polled.Replicas = append(polled.Replicas, replica)
 	}
-	for _, v := range poll.InUse {
-		if c := h.localReplica(v.Collection); c != nil {
-			c.keepView(v.Stamp, now+int64(remoteViewGrace))
-		}
-	}
 	return polled, nil
-}
-
-func (c *Collection) keepView(stamp uint64, until int64) {
-	for _, v := range c.views() {
-		if v.Stamp == stamp {
-			v.usedUntil.Store(until)
-		}
-	}
 }
 
 func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ replicarpc.Message, err error) {

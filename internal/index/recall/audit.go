@@ -38,11 +38,7 @@ func (s *Search) NeedsAudit() bool {
 
 // AddAudit is AddSample for a search of which a near reference showed only the misses seen.
 func (s *Search) AddAudit(missed, seen float64) {
-	s.calibrator.mu.Lock()
-	s.class.audits.add(max(0, missed-seen))
-	s.kind.pooled.audits.add(max(0, missed-seen))
-	s.calibrator.mu.Unlock()
-	s.AddSample(missed)
+	s.add(sample{missed: missed, audited: true, unseen: max(0, missed-seen)})
 }
 
 // AddNearSample is AddSample for the misses that a near reference showed.

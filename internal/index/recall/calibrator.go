@@ -61,6 +61,7 @@ const (
 type Calibrator struct {
 	mu    sync.Mutex // guards the fields below, and everything that they point to
 	kinds map[Kind]*kind
+	pool  pool
 	begun uint64 // counts searches, and so orders the kinds by their last use
 }
 
@@ -90,13 +91,14 @@ type Search struct {
 
 	calibrator *Calibrator
 	kind       *kind
-	limit      uint8   // as in classKey
-	outlier    uint8   // likewise
-	firstClass *class  // as of the first call of Growth
-	class      *class  // as of the last
-	budget     float64 // the fraction of the neighbours that the class plans to miss
-	allowed    float64 // the prediction at which it stops, in order to miss that much
-	predicted  float64 // as of the last call of Growth
+	limit      uint8    // as in classKey
+	outlier    uint8    // likewise
+	firstClass *class   // as of the first call of Growth
+	class      *class   // as of the last
+	classKey   classKey // of class
+	budget     float64  // the fraction of the neighbours that the class plans to miss
+	allowed    float64  // the prediction at which it stops, in order to miss that much
+	predicted  float64  // as of the last call of Growth
 }
 
 // Begin starts a search of a collection that has so many cells.
@@ -158,7 +160,7 @@ func (s *Search) enter(key classKey) {
 	if k.classes[key] == nil {
 		k.classes[key] = &class{}
 	}
-	s.class = k.classes[key]
+	s.class, s.classKey = k.classes[key], key
 	if s.firstClass == nil {
 		s.firstClass = s.class
 	}
@@ -241,7 +243,9 @@ func (s *Search) BeginSample(now time.Duration) {
 }
 
 // AddSample records the fraction of the true neighbours that the search's answer lacked.
-func (s *Search) AddSample(missed float64) {
+func (s *Search) AddSample(missed float64) { s.add(sample{missed: missed}) }
+
+func (s *Search) add(taken sample) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
 	allowed := s.allowed
@@ -250,8 +254,9 @@ func (s *Search) AddSample(missed float64) {
 	if s.kind.sufficed >= oversizedAfter {
 		allowed = min(allowed, trustedOvershoot*s.predicted)
 	}
-	s.class.addSample(missed, allowed, s.budget)
-	s.kind.pooled.addSample(missed, allowed, s.budget)
+	taken.kind, taken.class, taken.allowed, taken.budget = s.kind.Kind, s.classKey, allowed, s.budget
+	s.kind.learn(s.class, &taken)
+	s.calibrator.pool.offer(&taken)
 }
 
 // Estimate describes the recent searches of one kind.

@@ -1,0 +1,127 @@
+package recall
+
+import (
+	"maps"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+)
+
+// Many gateways that each calibrated alone would each take all the samples that one needs, and each be slow to
+// notice a change. So they pool their samples: a calibrator learns from another's as from its own.
+
+const (
+	// fullSamplers is how many gateways' worth of sampling a pool does, however many are in it.
+	fullSamplers = 6
+	// samplerLife is how long a gateway counts as sampling after its last sample.
+	samplerLife = 10 * time.Minute
+	// maxUnshared bounds the samples that wait to be exported.
+	maxUnshared = 256
+)
+
+// pool is a Calibrator's part in one. The zero value is in none.
+type pool struct {
+	self     uint64
+	unshared [][]byte
+	samplers map[uint64]time.Duration // when each of the others was last heard from
+}
+
+// sample is what one search's check found.
+type sample struct {
+	origin                  uint64
+	kind                    Kind
+	class                   classKey
+	missed, allowed, budget float64
+	audited                 bool
+	unseen                  float64 // by the near reference, if it was audited
+}
+
+func (k *kind) learn(c *class, s *sample) {
+	for _, c := range [...]*class{c, &k.pooled} {
+		if s.audited {
+			c.audits.add(s.unseen)
+		}
+		c.addSample(s.missed, s.allowed, s.budget)
+	}
+}
+
+func (p *pool) offer(s *sample) {
+	if p.self != 0 && len(p.unshared) < maxUnshared {
+		s.origin = p.self
+		p.unshared = append(p.unshared, codec.Marshal(s))
+	}
+}
+
+// JoinPool has the calibrator keep its samples for Export. No other may have the ID, which is not zero.
+func (c *Calibrator) JoinPool(id uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pool = pool{self: id, samplers: map[uint64]time.Duration{}}
+}
+
+// Export returns the samples taken since the last call, encoded. It does no harm if some are lost.
+func (c *Calibrator) Export() (samples [][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	samples, c.pool.unshared = c.pool.unshared, nil
+	return samples
+}
+
+// Import learns from what the pool's calibrators have exported, leaving out its own samples.
+func (c *Calibrator) Import(samples [][]byte, now time.Duration) {
+	for _, encoded := range samples {
+		var s sample
+		if codec.Unmarshal(encoded, &s) == nil {
+			c.importOne(&s, now)
+		}
+	}
+}
+
+func (c *Calibrator) importOne(s *sample, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.kinds[s.kind]
+	if s.origin == c.pool.self || k == nil && len(c.kinds) == maxKinds {
+		return
+	}
+	if k == nil {
+		k = c.addKind(s.kind)
+	}
+	if k.classes[s.class] == nil {
+		k.classes[s.class] = &class{}
+	}
+	c.pool.samplers[s.origin] = now
+	k.sampled++
+	k.classes[s.class].sampledAt, k.pooled.sampledAt = now, now
+	k.learn(k.classes[s.class], s)
+}
+
+// Slowdown returns how many times longer than usual this gateway should rest between samples.
+func (c *Calibrator) Slowdown(now time.Duration) float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.pool.samplers, func(_ uint64, heard time.Duration) bool { return now-heard > samplerLife })
+	return max(1, float64(len(c.pool.samplers)+1)/fullSamplers)
+}
+
+// Encode implements codec.Encoder.
+func (s *sample) Encode(w *codec.Writer) {
+	w.Uint64(s.origin)
+	w.Text(s.kind.Metric)
+	w.Text(s.kind.Filter)
+	w.Uint(uint64(s.kind.Limit))
+	w.Float32(s.kind.Target)
+	w.Bool(s.class.ranked)
+	w.Raw([]byte{byte(s.class.depth), byte(s.class.slope), s.class.limit, s.class.outlier})
+	w.Bool(s.audited)
+	for _, x := range [...]float64{s.missed, s.allowed, s.budget, s.unseen} {
+		w.Float64(x)
+	}
+}
+
+// Decode implements codec.Decoder.
+func (s *sample) Decode(r *codec.Reader) {
+	s.origin, s.kind = r.Uint64(), Kind{r.Text(), r.Text(), int(r.Uint()), r.Float32()}
+	s.class, s.audited = classKey{r.Bool(), int8(r.Byte()), int8(r.Byte()), r.Byte(), r.Byte()}, r.Bool()
+	s.missed, s.allowed, s.budget, s.unseen = r.Float64(), r.Float64(), r.Float64(), r.Float64()
+}
