@@ -95,6 +95,7 @@ func TestSuspendedMachines(t *testing.T) {
 
 // TestStatelessGateways forwards writes of every kind to replicas chosen at random, and often to several.
 func TestStatelessGateways(t *testing.T) {
+	testVariant(t, variant{stateless: true, edits: true, bans: true, chunkBytes: 18}, editsMerged, bannedWritesRefused)
 	testVariant(t, variant{stateless: true, conditional: true}, copiesInDoubt, copiesResent, ticketsUsed, ticketsRefused, finishesHedged)
 }
 
@@ -109,7 +110,7 @@ func testVariant(t *testing.T, v variant, events ...string) {
 	}
 	enough := seeds >= 50
 	if v.stateless { // Its runs take longer, and each has its events many times over.
-		seeds = (seeds + 4) / 5
+		seeds = (seeds + 7) / 8
 	}
 	var trace io.Writer
 	if *seedCount == 1 {
