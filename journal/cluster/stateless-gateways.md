@@ -55,3 +55,11 @@ A reading of the code then found that a search which outlasted a replaced view's
 | **The same, but each learns from every sample** | Chosen. A sample is about 60 bytes, and reaches every gateway in two polls |
 
 N counts the gateways that have taken a sample in the last ten minutes, so one that has all the traffic is not slowed by idle ones.
+
+## Overload
+
+The first run with 32 gateways at 768 dimensions collapsed, twice: 145 and 205 of 500 queries a second were answered, and every kind of call had a median of 5 s, deletes too.
+The collection was so small that each search scanned every growing row, which took 2 ms, and four cores were not enough. Two faults made that worse than overload should be.
+
+- A replica ran every `Finish` at once, so its logs waited behind hundreds of goroutines, and it lost its leases. Finishes now share three quarters of its cores, and the excess is refused.
+- Without leases every query asked for a ticket of its own, hedged it on all three replicas, and woke every 20 ms. The gateways took 2.4 cores. Queries now share four requests for each freshness.

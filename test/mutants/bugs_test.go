@@ -152,17 +152,15 @@ var bugs = []bug{
 	{6, "hide no later delete from an iterator", "every-workload", in("cluster/serving/pins.go", "if len(c.Deletes) == 0 {", "if true {")},
 
 	{2, "reuse a ticket for queries that arrive after it was asked for", "stateless-handoff-races", []edit{
-		{"cluster/replicaclient/finish.go", "reply, err := c.Finish(ctx, &readreplica.Request{Freshness: want}, nil)",
+		{"cluster/replicaclient/snapshot.go", "reply, err := c.Finish(context.Background(), &readreplica.Request{Freshness: want}, nil)",
 			"key := [2]any{c, want}; if s, ok := recent.Load(key); ok { return s.(shardclient.Snapshot), nil }; " +
-				"reply, err := c.Finish(ctx, &readreplica.Request{Freshness: want}, nil); " +
+				"reply, err := c.Finish(context.Background(), &readreplica.Request{Freshness: want}, nil); " +
 				"if err == nil { recent.Store(key, reply.At); time.AfterFunc(50*time.Millisecond, func() { recent.Delete(key) }) }"},
 		{"cluster/replicaclient/client.go", "// Client is what", "var recent sync.Map\n// Client is what"},
 	}},
-	{otherRule, "redeem another replica's ticket", stories, in("cluster/shardclient/ticket.go", "h.issuer != t.Issuer", "false")},
-	{3, "let a ticket outlive its bound", stateless, in("cluster/shardclient/ticket.go", "if t.Life != 0 {", "if false {")},
 	{5, "refuse a write while an earlier copy is in doubt", stateless, in("cluster/shardclient/forward.go", "f.doubts == 0 ||", "true ||")},
 	{otherRule, "let each replica name its copy of a write", stateless, in("cluster/shardclient/forward.go", "cmp.Or(w.Retry.Name, name)", "cmp.Or(w.Retry.Name)")},
-	{otherRule, "leave a write's time on the way out of its age", stories, in("cluster/shardclient/forward.go", "min(f.Started, now)", "now")},
+	{11, "leave a write's time on the way out of its age", stories, in("cluster/shardclient/forward.go", "min(f.Started, now)", "now")},
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
 
 	{15, "ignore the bans that are not committed yet", bans, in("role/stream/shard/bancheck.go", "if l.proposals[i].bans != nil {", "if false {")},

@@ -24,6 +24,7 @@ type Collection struct {
 	id        catalog.ID
 	windows   windows
 	deletes   deleteRecord
+	snapshots snapshotQueue
 	user      User               // nil after Visit
 	stopPolls context.CancelFunc // set only by Visit
 

@@ -29,24 +29,6 @@ const (
 // a new snapshot. The error is not fanout.Retryable, because no other view would help.
 var ErrSnapshotLost = errors.New("the read replica that gave the snapshot has failed")
 
-// Acquire implements readreplica.Snapshots.
-func (c *Collection) Acquire(ctx context.Context, want shardclient.Freshness) (shardclient.Snapshot, error) {
-	reply, err := c.Finish(ctx, &readreplica.Request{Freshness: want}, nil)
-	return reply.At, err
-}
-
-// Request implements readreplica.Snapshots.
-func (c *Collection) Request(want shardclient.Freshness) shardclient.Pending {
-	pending, done := shardclient.NewPending()
-	c.RequestThen(want, done)
-	return pending
-}
-
-// RequestThen implements readreplica.Snapshots.
-func (c *Collection) RequestThen(want shardclient.Freshness, done func(shardclient.Snapshot, error)) {
-	go func() { done(c.Acquire(context.Background(), want)) }()
-}
-
 // Check implements readreplica.Snapshots.
 func (c *Collection) Check(s shardclient.Snapshot) error { return s.Check(c.client.ticketClock()) }
 

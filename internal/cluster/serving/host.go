@@ -27,6 +27,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -61,6 +62,7 @@ type Host struct {
 	metrics   *metrics
 	readiness readiness
 	following sync.Mutex // serialises follow
+	finishes  *admission.Queue
 	// forwardedBytes is the memory of the reads that other nodes have forwarded.
 	forwardedBytes atomic.Int64
 	// newCollections says that open may have gained some.
@@ -102,6 +104,7 @@ func NewHost(node cluster.Node) *Host {
 	protocol.ProveReadMethod.Serve(node.Net, maxAvailableCalls, h.serveProveRead)
 	node.Net.Handle(protocol.KindRenewSnapshot, h.serveRenewal)
 	protocol.ReachMethod.Serve(node.Net, maxReaches, h.reach)
+	h.finishes = admission.NewFinishQueue()
 	h.serveReplicas()
 	h.awaitMembers()
 	h.chooseMode()

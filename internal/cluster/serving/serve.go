@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -28,6 +30,8 @@ const (
 	maxReplicaCalls = 1 << 15
 	// maxForwardedBytes bounds the results of the whole reads that are under way.
 	maxForwardedBytes = 2 * read.MaxBytes
+	// maxFilteredSlotTime is how long a filtered search keeps its slot in Host.finishes. By then it has joined the slow reads.
+	maxFilteredSlotTime = 10 * time.Millisecond
 	// maxAnnouncedViews is more than a gateway would fall back through.
 	maxAnnouncedViews = 8
 )
@@ -120,6 +124,8 @@ func (h *Host) answerCall(ctx context.Context, call *replicarpc.Call, handler fu
 		return dropped, nil
 	case errors.Is(reply.Err, shardclient.ErrClosed):
 		return reply, errNoReplica
+	case errors.Is(reply.Err, failure.Overloaded):
+		return reply, reply.Err
 	}
 	return reply, nil
 }
@@ -171,8 +177,20 @@ func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ r
 	request := readreplica.Request{Freshness: m.Freshness, View: m.View, Reads: m.Reads}
 	if m.Ticket.Issuer != 0 {
 		request.At, err = c.logs.Redeem(m.Ticket)
-		if err != nil {
+	} else {
+		request.At, err = c.logs.Acquire(ctx, m.Freshness)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(m.Reads, func(q readreplica.Read) bool { return !q.Slow }) { // Slow reads have a queue of their own.
+		if err := c.host.finishes.Acquire(ctx, 0); err != nil {
 			return nil, err
+		}
+		release := sync.OnceFunc(c.host.finishes.Release)
+		defer release()
+		if slices.ContainsFunc(m.Reads, func(q readreplica.Read) bool { return q.Request.Filter != nil }) {
+			defer time.AfterFunc(maxFilteredSlotTime, release).Stop()
 		}
 	}
 	reply, err := c.replica.Finish(ctx, &request, nil)

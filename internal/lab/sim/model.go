@@ -165,6 +165,7 @@ func (m *model) extend(shard int, c *growing.Change) {
 	}
 	x.applied[shard] = c.Time
 	m.checkBans(x, shard, c)
+	m.checkAge(x, c)
 	if x.Condition.Set() {
 		m.checkCondition(x, shard, c)
 	}

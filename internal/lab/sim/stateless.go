@@ -10,12 +10,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -268,4 +270,14 @@ func (g *gatewayNode) serveFinish(m *replicarpc.Finish, fenced catalog.Epoch, re
 		g.counts[ticketsUsed]++
 	}
 	finish(at, err)
+}
+
+// checkAge checks that an insert whose age is guarded does not undo a delete that was sent well after it.
+func (m *model) checkAge(x *write, c *growing.Change) {
+	overtook := func(v version) bool { return v.deleted && v.write.made > x.made+3*protocol.RaceWindow/2 }
+	for _, key := range c.Rows.Keys {
+		if x.Age != 0 && slices.ContainsFunc(m.versions[key], overtook) {
+			m.w.fail("promise 11: write %d was delayed, and has brought back key %v", x.number, key)
+		}
+	}
 }
