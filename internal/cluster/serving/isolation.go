@@ -59,7 +59,7 @@ func (h *Host) unknownCollections(ctx context.Context) []string {
 func (h *Host) serveNewCollections(_ context.Context, version uint64) (names []string, _ error) {
 	for _, def := range h.State.Catalog().Collections {
 		if uint64(def.ID) > version {
-			names = append(names, def.Name)
+			names = append(names, def.RecordName())
 		}
 	}
 	return names, nil
