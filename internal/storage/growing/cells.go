@@ -115,7 +115,7 @@ func (x *Cells) Segment() *Segment { return x.segment }
 // through, and no farther than bound. Under a filter it may look in other cells
 // too, and nil means all of them.
 func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32, q *read.Request) (read.Result, error) {
-	if _, err := x.segment.Changes(x.frontier, through); err != nil {
+	if err := x.segment.checkHolds(x.frontier, through); err != nil {
 		return read.Result{}, err
 	}
 	x.readLockAt(through)

@@ -66,9 +66,7 @@ func newCodeQuery(q *read.Request) codeQuery {
 	}
 	// Each element is out by at most half a step. The margin covers float32 rounding.
 	const margin = 1.05
-	for _, x := range q.Vector {
-		cq.errorPerStep += margin / 2 * math.Float32frombits(math.Float32bits(x)&^(1<<31))
-	}
+	cq.errorPerStep = margin / 2 * kernel.SignDot(cq.padded, cq.padded)
 	return cq
 }
 

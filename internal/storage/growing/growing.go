@@ -129,11 +129,25 @@ func (s *Segment) DeleteMemory() int {
 func (s *Segment) Changes(after, through hlc.Timestamp) ([]*Change, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if after < s.floor || through > s.newest || after > through {
-		return nil, failure.NotServed.Errorf("asked for writes in (%v, %v] but holding (%v, %v]", after, through, s.floor, s.newest)
+	if err := s.checkHoldsLocked(after, through); err != nil {
+		return nil, err
 	}
 	end := s.countThrough(through)
 	return s.changes[s.countThrough(after):end:end], nil
+}
+
+// checkHolds returns the error that Changes would, without searching for the writes.
+func (s *Segment) checkHolds(after, through hlc.Timestamp) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkHoldsLocked(after, through)
+}
+
+func (s *Segment) checkHoldsLocked(after, through hlc.Timestamp) error {
+	if after < s.floor || through > s.newest || after > through {
+		return failure.NotServed.Errorf("asked for writes in (%v, %v] but holding (%v, %v]", after, through, s.floor, s.newest)
+	}
+	return nil
 }
 
 // Since returns the writes held that are later than t.
