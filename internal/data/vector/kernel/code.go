@@ -58,6 +58,8 @@ func quantize(dst []int8, v []float32, scale float32) (sum, squares float32) {
 		return quantizeAVX512(dst, v, scale)
 	case avx2:
 		return quantizeAVX2(dst, v, scale)
+	case neon:
+		return quantizeNEON(dst, v, scale)
 	}
 	for i, x := range v {
 		x = float32(math.RoundToEven(float64(x * scale)))
@@ -86,8 +88,11 @@ func CodeDot(v []float32, code []int8) (sum float32) {
 // Int8Dot returns the inner product of two codes from Encode, whose length is a multiple of 32.
 func Int8Dot(a, b []int8) float32 {
 	b = b[:len(a)]
-	if isa >= avx2 {
+	switch isa {
+	case avx512, avx2:
 		return int8DotAVX2(a, b)
+	case neon:
+		return int8DotNEON(a, b)
 	}
 	var sum int32
 	for i, x := range a {

@@ -65,6 +65,8 @@ func measure(v []float32) (squares, largest float32) {
 		return measureAVX512(v)
 	case avx2:
 		return measureAVX2(v)
+	case neon:
+		return dotNEON(v, v), largestNEON(v)
 	}
 	for _, x := range v {
 		squares += x * x
@@ -80,8 +82,12 @@ func measure(v []float32) (squares, largest float32) {
 // needs no power of two.
 func Mix(dst, src, weights []float32) {
 	dst, weights = dst[:len(src)], weights[:len(src)]
-	if isa >= avx2 {
+	switch isa {
+	case avx512, avx2:
 		mixAVX2(dst, src, weights)
+		return
+	case neon:
+		mixNEON(dst, src, weights)
 		return
 	}
 	half := len(src) / 2

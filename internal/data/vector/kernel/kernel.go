@@ -1,5 +1,5 @@
 // Package kernel holds the inner loops of search, each in plain Go, in AVX2 and,
-// for most, in AVX-512. Those of the scan and of routing are in NEON too. It chooses among them
+// for most, in AVX-512. Those of the scan, routing and reranks are in NEON too. It chooses among them
 // when the program starts. To test the NEON versions on another processor, run
 //
 //	GOARCH=arm64 go test -exec qemu-aarch64 ./internal/data/vector/...

@@ -32,6 +32,24 @@ func scanBlocksNEON(out []float32, blocks, ahead []*byte, tables []byte, base, b
 func int8DotsNEON(dots *[Lanes]int32, columns []byte, query []int8)
 
 //go:noescape
+func mixNEON(dst, src, weights []float32)
+
+//go:noescape
+func minimumNEON(v []float32) float32
+
+//go:noescape
+func largestNEON(v []float32) float32
+
+//go:noescape
+func quantizeNEON(dst []int8, v []float32, scale float32) (sum, squares float32)
+
+//go:noescape
+func int8DotNEON(a, b []int8) float32
+
+//go:noescape
+func planesDotNEON(query []int8, planes []byte) float32
+
+//go:noescape
 func prefetch(p *byte, n int)
 
 //go:noescape

@@ -8,6 +8,16 @@
 #define OP(code, d, n, m) WORD $(code | (m)<<16 | (n)<<5 | (d))
 #define FADD4(d, n, m) OP(0x4e20d400, d, n, m)
 #define FSUB4(d, n, m) OP(0x4ea0d400, d, n, m)
+#define FMUL4(d, n, m) OP(0x6e20dc00, d, n, m)
+#define FABS4(d, n) OP(0x4ea0f800, d, n, 0)
+#define FMAX4(d, n, m) OP(0x4e20f400, d, n, m)
+#define FMAXV(d, n) OP(0x6e30f800, d, n, 0) // across the lanes
+#define FMINNM4(d, n, m) OP(0x4ea0c400, d, n, m) // which passes over a NaN
+#define FMINNMV(d, n) OP(0x6eb0c800, d, n, 0)
+#define FCVTNS4(d, n) OP(0x4e21a800, d, n, 0)
+#define SQXTNH(d, n) OP(0x0e614800, d, n, 0) // words to the low 4 halfwords
+#define SQXTN2H(d, n) OP(0x4e614800, d, n, 0)
+#define SQXTNB(d, n) OP(0x0e214800, d, n, 0) // halfwords to the low 8 bytes
 #define FADDP4(d, n, m) OP(0x6e20d400, d, n, m)
 #define FCMGT4(d, n, m) OP(0x6ea0e400, d, n, m)
 #define SCVTF4(d, n) OP(0x4e21d800, d, n, 0)
@@ -379,3 +389,213 @@ TEXT ·prefetchEarly(SB), NOSPLIT, $0-16
 	MOVD p+0(FP), R0
 	MOVD n+8(FP), R1
 	PREFETCH(PLDL2KEEP)
+
+// HADAMARD transforms the four floats of a register. V16 and V17 hold the signs of the two stages.
+#define HADAMARD(x) \
+	VREV64 x.S4, V12.S4; \
+	VFMLA  V16.S4, x.S4, V12.S4; \
+	VEXT   $8, V12.B16, V12.B16, x.B16; \
+	VFMLA  V17.S4, V12.S4, x.S4
+
+TEXT ·mixNEON(SB), NOSPLIT, $0-72
+	MOVD  dst_base+0(FP), R3
+	MOVD  src_base+24(FP), R0
+	MOVD  src_len+32(FP), R2
+	MOVD  weights_base+48(FP), R1
+	ADD   R2<<1, R0, R4 // the upper halves
+	ADD   R2<<1, R1, R5
+	VMOVQ $0xbf8000003f800000, $0xbf8000003f800000, V16 // 1, -1, 1, -1
+	VMOVQ $0x3f8000003f800000, $0xbf800000bf800000, V17 // 1, 1, -1, -1
+	CBZ   R2, done
+
+loop:
+	VLD1.P 32(R0), [V4.S4, V5.S4]
+	VLD1.P 32(R4), [V6.S4, V7.S4]
+	VLD1.P 32(R1), [V8.S4, V9.S4]
+	VLD1.P 32(R5), [V10.S4, V11.S4]
+	FMUL4(4, 4, 8)
+	FMUL4(5, 5, 9)
+	FMUL4(6, 6, 10)
+	FMUL4(7, 7, 11)
+	HADAMARD(V4)
+	HADAMARD(V5)
+	HADAMARD(V6)
+	HADAMARD(V7)
+	FADD4(8, 4, 5)
+	FSUB4(9, 4, 5)
+	FADD4(10, 6, 7)
+	FSUB4(11, 6, 7)
+	FADD4(4, 8, 10)
+	FADD4(5, 9, 11)
+	FSUB4(6, 8, 10)
+	FSUB4(7, 9, 11)
+	VST1.P [V4.S4, V5.S4, V6.S4, V7.S4], 64(R3)
+	SUBS   $16, R2
+	BGT    loop
+
+done:
+	RET
+
+TEXT ·minimumNEON(SB), NOSPLIT, $0-28
+	MOVD v_base+0(FP), R0
+	MOVD v_len+8(FP), R2
+	MOVD $0x7f800000, R1 // +Inf
+	VDUP R1, V0.S4
+	CBZ  R2, done
+
+loop:
+	LOAD_A(R0)
+	FMINNM4(4, 4, 5)
+	FMINNM4(6, 6, 7)
+	FMINNM4(4, 4, 6)
+	FMINNM4(0, 0, 4)
+	SUBS $16, R2
+	BGT  loop
+
+done:
+	FMINNMV(0, 0)
+	FMOVS F0, ret+24(FP)
+	RET
+
+TEXT ·largestNEON(SB), NOSPLIT, $0-28
+	MOVD  v_base+0(FP), R0
+	MOVD  v_len+8(FP), R2
+	VMOVI $0, V0.B16
+	CBZ   R2, done
+
+loop:
+	LOAD_A(R0)
+	FABS4(4, 4)
+	FABS4(5, 5)
+	FABS4(6, 6)
+	FABS4(7, 7)
+	FMAX4(4, 4, 5)
+	FMAX4(6, 6, 7)
+	FMAX4(4, 4, 6)
+	FMAX4(0, 0, 4)
+	SUBS $16, R2
+	BGT  loop
+
+done:
+	FMAXV(0, 0)
+	FMOVS F0, ret+24(FP)
+	RET
+
+TEXT ·quantizeNEON(SB), NOSPLIT, $0-64
+	MOVD  dst_base+0(FP), R3
+	MOVD  v_base+24(FP), R0
+	MOVD  v_len+32(FP), R2
+	FMOVS scale+48(FP), F15
+	VDUP  V15.S[0], V15.S4
+	CLEAR_SUMS
+	CBZ   R2, done
+
+loop:
+	VLD1.P 32(R0), [V4.S4, V5.S4]
+	FMUL4(4, 4, 15)
+	FMUL4(5, 5, 15)
+	FCVTNS4(4, 4)
+	FCVTNS4(5, 5)
+	SQXTNH(6, 4)
+	SQXTN2H(6, 5)
+	SQXTNB(6, 6)
+	VST1.P [V6.B8], 8(R3)
+	SCVTF4(4, 4)
+	SCVTF4(5, 5)
+	FADD4(0, 0, 4)
+	FADD4(1, 1, 5)
+	VFMLA  V4.S4, V4.S4, V2.S4
+	VFMLA  V5.S4, V5.S4, V3.S4
+	SUBS   $8, R2
+	BGT    loop
+
+done:
+	FADD4(0, 0, 1)
+	FADD4(2, 2, 3)
+	FADDP4(0, 0, 2)
+	FADDP4(0, 0, 0)
+	VDUP  V0.S[1], V1.S4
+	FMOVS F0, sum+56(FP)
+	FMOVS F1, squares+60(FP)
+	RET
+
+// ADD_BYTE_PRODUCTS adds the products of the 16 bytes of V4 and V8 to the words of V0 and V1.
+#define ADD_BYTE_PRODUCTS \
+	SMULLB(12, 4, 8); \
+	SMULL2B(13, 4, 8); \
+	SADALPH(0, 12); \
+	SADALPH(1, 13)
+
+// INTEGER_TOTAL adds up the words of V0 and V1, as a float in F0.
+#define INTEGER_TOTAL \
+	VADD  V1.S4, V0.S4, V0.S4; \
+	VADDV V0.S4, V0; \
+	SCVTF4(0, 0)
+
+TEXT ·int8DotNEON(SB), NOSPLIT, $0-52
+	MOVD a_base+0(FP), R0
+	MOVD a_len+8(FP), R2
+	MOVD b_base+24(FP), R1
+	CLEAR_SUMS
+	CBZ  R2, done
+
+loop:
+	VLD1.P 16(R0), [V4.B16]
+	VLD1.P 16(R1), [V8.B16]
+	ADD_BYTE_PRODUCTS
+	SUBS   $16, R2
+	BGT    loop
+
+done:
+	INTEGER_TOTAL
+	FMOVS F0, ret+48(FP)
+	RET
+
+// SPREAD_BITS sets each byte of a register to 0 or -1, by the bits of the two bytes of V5 that an index picks.
+#define SPREAD_BITS(index, to) \
+	VTBL   index.B16, [V5.B16], to.B16; \
+	VCMTST V22.B16, to.B16, to.B16
+
+// ADD_PLANES adds the products of the next 16 bytes of the query with the code whose three planes those indexes pick.
+#define ADD_PLANES(high, low, sign) \
+	SPREAD_BITS(high, V8); \
+	SPREAD_BITS(low, V9); \
+	SPREAD_BITS(sign, V10); \
+	VAND   V25.B16, V8.B16, V8.B16; \
+	VAND   V24.B16, V9.B16, V9.B16; \
+	VORR   V9.B16, V8.B16, V8.B16; \
+	VEOR   V10.B16, V8.B16, V8.B16; \
+	VORR   V23.B16, V8.B16, V8.B16; \
+	VLD1.P 16(R0), [V4.B16]; \
+	ADD_BYTE_PRODUCTS
+
+TEXT ·planesDotNEON(SB), NOSPLIT, $0-52
+	MOVD  query_base+0(FP), R0
+	MOVD  query_len+8(FP), R2
+	MOVD  planes_base+24(FP), R1
+	ADD   R2>>2, R1, R3 // the signs
+	VMOVQ $0x8040201008040201, $0x8040201008040201, V22
+	VMOVI $1, V23.B16
+	VMOVI $2, V24.B16
+	VMOVI $4, V25.B16
+	VMOVQ $0, $0x0101010101010101, V16 // V16 to V21 pick the six pairs of bytes.
+	VADD  V24.B16, V16.B16, V17.B16
+	VADD  V24.B16, V17.B16, V18.B16
+	VADD  V24.B16, V18.B16, V19.B16
+	VADD  V24.B16, V19.B16, V20.B16
+	VADD  V24.B16, V20.B16, V21.B16
+	CLEAR_SUMS
+	CBZ   R2, done
+
+loop:
+	VLD1.P 8(R1), [V5.B8]
+	VLD1.P 4(R3), V5.S[2]
+	ADD_PLANES(V16, V18, V20)
+	ADD_PLANES(V17, V19, V21)
+	SUBS   $32, R2
+	BGT    loop
+
+done:
+	INTEGER_TOTAL
+	FMOVS F0, ret+48(FP)
+	RET

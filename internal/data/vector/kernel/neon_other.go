@@ -17,4 +17,10 @@ func belowNEON(dst []uint32, v []float32, limit float32) int              { pani
 func scanBlocksNEON(out []float32, blocks, ahead []*byte, tables []byte, base, biasWeight, slope, intercept float32) {
 	panic(noNEON)
 }
-func int8DotsNEON(dots *[Lanes]int32, columns []byte, query []int8) { panic(noNEON) }
+func int8DotsNEON(dots *[Lanes]int32, columns []byte, query []int8)              { panic(noNEON) }
+func mixNEON(dst, src, weights []float32)                                        { panic(noNEON) }
+func minimumNEON(v []float32) float32                                            { panic(noNEON) }
+func largestNEON(v []float32) float32                                            { panic(noNEON) }
+func quantizeNEON(dst []int8, v []float32, scale float32) (sum, squares float32) { panic(noNEON) }
+func int8DotNEON(a, b []int8) float32                                            { panic(noNEON) }
+func planesDotNEON(query []int8, planes []byte) float32                          { panic(noNEON) }

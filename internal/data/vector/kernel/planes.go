@@ -68,6 +68,8 @@ func PlanesDot(query []int8, planes []byte) float32 {
 		return planesDotAVX512(query, planes)
 	case avx2:
 		return planesDotAVX2(query, planes)
+	case neon:
+		return planesDotNEON(query, planes)
 	}
 	var sum int32
 	for i, x := range query {

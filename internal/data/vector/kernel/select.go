@@ -22,6 +22,8 @@ func Min(v []float32) float32 {
 		return minimumAVX512(v)
 	case avx2:
 		return minimumAVX2(v)
+	case neon:
+		return minimumNEON(v)
 	}
 	least := float32(math.Inf(1))
 	for _, x := range v {
