@@ -26,7 +26,7 @@ var (
 	signsAVX2                                  func(column []byte, v []float32, stride int)
 	setMagnitudesAVX2                          func(dst []byte, v []float32, scale float32)
 	expandAVX2, expandAVX512                   func(code []int8, planes []byte)
-	addSignsAVX2                               func(sum []float32, rest []float32, v []float32, weights []float32)
+	signDotAVX2                                func(signs []float32, v []float32) float32
 	planesDotAVX2, planesDotAVX512             func(query []int8, planes []byte) float32
 	int8DotAVX2                                func(a []int8, b []int8) float32
 	withinAVX2                                 func(set []uint32, marks []uint16, low uint32, width uint32)
