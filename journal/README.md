@@ -75,6 +75,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Cheaper recall samples](search/cheaper-samples.md)
 - [Fewer reranks](search/fewer-reranks.md)
 - [Cheaper routing and tagging](search/cheaper-routing.md)
+- [Filters that exclude the query's own neighbourhood](search/distant-filters.md)
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
 - [Zones: surviving the loss of a rack](cluster/zones.md)

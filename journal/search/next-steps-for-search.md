@@ -30,7 +30,8 @@ Deletes, counts, exact search and erasure go by that record, and need no change.
 Compaction should choose the cell and store it, since choosing at every load would cost about what it saves. We estimate a gain of 15 to 20% of the search and its routing.
 
 **Across regions they save half the cells and a quarter of the bytes,** but a row then has two records, perhaps on two nodes. The second would have to be marked, so that counts, scans and exact search skip it, and each delta would
-have to list the row for both regions. Memory would rise by half, beyond the quarter that is allowed. So build the first kind.
+have to list the row for both regions. Memory would rise by half, beyond the quarter that is allowed. So the first kind is the one to consider.
+We did not build it. A later profile put all the costs for each cell at about 100 µs a query, so it would save at most 30 of 1,870, less its further reranks. Rows that arrive between compactions would have no second cell, and the base file would need a new format.
 
 ## Routing as a matrix product
 

@@ -4,6 +4,8 @@
 Query nodes scan plain signs. The trainer has been deleted: commit 91741766 has it, and commit 01d786c shows how a query node trained and adopted axes.
 Only a bound that allows for the worst of the weak axes is safe. By calculation that needs the axes that hold 95% of the variance, which leaves no gain at 128 dimensions or on text.
 A search could instead widen its bounds when the rows that it finds break theirs, but it would not notice a lone neighbour that it had lost.
+Or the weak axes could get a few signs of their own, after a random rotation, and a length of their own. That is unbiased for any query. We calculate that it matches the error of plain signs with 96 bits in place of 128 on the usual narrow rows,
+290 in place of 384 on text, and 160 on the usual wide rows. So with its wider header it would pay only on the last, which flatter it.
 
 ## The problem
 
@@ -98,4 +100,4 @@ With axes, a search of 5M × 128 reads 450 KB of short codes, 45 KB of centroids
 so those bytes take 26 to 57 µs. The profile is flat: the scan is 20%, waiting on prefetches 17%, and routing a third. A much faster search must touch fewer bytes and pages.
 [The next steps](next-steps-for-search.md) are measured apart.
 
-On arm64 the scan, routing and the narrow rerank now have NEON kernels. They pass the tests under QEMU, and have never been timed. Rotation, rounding and the wide rerank are still plain Go there.
+On arm64 the scan, routing, rotation, rounding and both reranks now have NEON kernels. They pass the tests under QEMU, and have never been timed.
