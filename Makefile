@@ -1,5 +1,5 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
-# The tests of the Java SDK are skipped without a JDK and Maven.
+# The tests of the Java SDK are skipped without a JDK and Maven, and the chart's without Helm, which CI=1 builds.
 # Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
@@ -11,11 +11,14 @@ PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
 # The test cache cannot see the program that those run, so it is turned off.
 GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
 
-.PHONY: build check test race regression faults fuzz promises mutants vectordbbench lint tools clean
+.PHONY: build release check test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
 	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
+
+release: ## archives for Linux and macOS, in dist/
+	scripts/release.sh dist
 
 check: ## the inner loop: static checks and the short tests, of which those that no change touches are cached
 	go vet ./...
@@ -61,15 +64,19 @@ lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks,
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
-tools: $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 clean:
-	rm -rf bin $(TOOLS) test/sdk/node_modules
+	rm -rf bin dist $(TOOLS) test/sdk/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
 	CGO_ENABLED=0 go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
+	@touch $@
+
+$(TOOLS)/helm: tools/helm/go.mod
+	CGO_ENABLED=0 go -C tools/helm build -ldflags='-s -w' -o $@ helm.sh/helm/v4/cmd/helm
 	@touch $@
 
 $(TOOLS)/staticcheck: tools/staticcheck/go.mod

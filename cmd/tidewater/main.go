@@ -17,7 +17,9 @@ func main() {
 		Use:          "tidewater",
 		Short:        "A distributed vector database that stays fresh and fast under churn",
 		SilenceUsage: true,
+		Version:      describeThisBuild(),
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), horizonCommand(), forceCommand(), clusterVersionCommand())

@@ -50,6 +50,7 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 		conn.Authenticated()
 		mux.ServeHTTP(w, r.WithContext(auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))))
 	})))
+	handler = withProbes(func() bool { return n.status().Ready }, handler)
 	if n.loopbackOnly() {
 		handler = auth.RequireLoopbackHost(handler)
 	}
