@@ -195,7 +195,7 @@ func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K],
 			if column.FieldName == c.key.Name || len(column.ValidData) > 0 && !column.ValidData[i] {
 				continue
 			}
-			if err := hits[i].set(column, i, c.scalars); err != nil {
+			if err := hits[i].set(column, i); err != nil {
 				return nil, err
 			}
 		}
@@ -203,7 +203,7 @@ func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K],
 	return hits, nil
 }
 
-func (r *Row[K]) set(column *schemapb.FieldData, i int, declared []*schemapb.FieldSchema) error {
+func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
 	if vectors := column.GetVectors(); vectors != nil {
 		r.Vector = vectorAt(vectors, i)
 		return nil
@@ -239,7 +239,7 @@ func (r *Row[K]) set(column *schemapb.FieldData, i int, declared []*schemapb.Fie
 	case *schemapb.ScalarField_JsonData:
 		decoder := json.NewDecoder(bytes.NewReader(data.JsonData.Data[i]))
 		if decoder.UseNumber(); column.IsDynamic {
-			return r.addDynamic(decoder, declared)
+			return decoder.Decode(&r.Fields)
 		}
 		if err := decoder.Decode(&value); err != nil {
 			return err
@@ -247,15 +247,4 @@ func (r *Row[K]) set(column *schemapb.FieldData, i int, declared []*schemapb.Fie
 	}
 	r.Fields[column.FieldName] = value
 	return nil
-}
-
-// addDynamic adds a row's dynamic fields. A field that was added to the collection hides an older one of its name.
-func (r *Row[K]) addDynamic(decoder *json.Decoder, declared []*schemapb.FieldSchema) error {
-	var members map[string]any
-	err := decoder.Decode(&members)
-	for _, f := range declared {
-		delete(members, f.Name)
-	}
-	maps.Copy(r.Fields, members)
-	return err
 }

@@ -29,3 +29,6 @@ An added field's default uses the same backfill: a null is read as the default, 
 
 Lowering `max_length` would have made every backup of a longer row unrestorable, because a restore checks its rows. A field's limits therefore never fall, and a separate lowered limit binds only new values.
 The same trap lay in adding a field whose name older rows have as a dynamic field, which a restore refused.
+
+Such a name had two more traps. pymilvus's search results let the old dynamic value overwrite the field's own, so replies leave it out.
+And over REST the server sorts a row's members into fields, so a gateway without its leases reads the catalog before it takes any as dynamic.

@@ -9,7 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// No call adds a field yet. This is the definition that one would make: the new field follows the dynamic one.
+// An added field follows the dynamic one.
 func TestAFieldAfterTheDynamicField(t *testing.T) {
 	c, err := newCollection(&catalog.Collection{
 		Declared: `{"enableDynamicField": true, "fields": [{"name": "id", "isPrimaryKey": true, "dataType": "Int64"},

@@ -99,11 +99,12 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 		var id catalog.ID
 		err := s.alter(ctx, r.CollectionName, func(c *collection) error {
 			id = c.ID
+			p, _ := c.Partition(r.PartitionName)
 			found, err := c.DropPartition(r.PartitionName)
 			if !found {
 				return err
 			}
-			return attempt.record(c, catalog.PartitionDrop)
+			return attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn)
 		})
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.
 			return err

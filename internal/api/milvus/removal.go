@@ -90,7 +90,11 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.
 // The definition has only the last such call. It stands for all of them, and none is later than the last change.
 func (r removal) record(c *collection, kind catalog.Removal) error {
-	changed := max(uint64(c.ID), c.ChangedIn)
+	return r.recordOf(c, kind, max(uint64(c.ID), c.ChangedIn))
+}
+
+// recordOf is record for something that has not changed since a version of the catalog.
+func (r removal) recordOf(c *collection, kind catalog.Removal, changed uint64) error {
 	var earlier []catalog.Drop
 	if last, ok := c.LastRemovals[kind]; ok {
 		earlier = []catalog.Drop{{Name: c.Name, Version: changed, Call: last.Call}}
@@ -136,6 +140,7 @@ func (a addition) checkLast(c *collection, kind catalog.Removal) error {
 // alteration of any kind fills that in. Calls that are sent together then do not stop each other.
 func (c *collection) dateRemovals() {
 	changed := max(uint64(c.ID), c.ChangedIn)
+	c.DatePartitions(changed)
 	for kind, last := range c.LastRemovals {
 		last.Version = min(cmp.Or(last.Version, changed), changed) // A restored one has another catalog's version.
 		c.LastRemovals[kind] = last

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -107,7 +108,22 @@ func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	return restReply{Data: convert(reply.GetIndexDescriptions(), func(d *milvuspb.IndexDescription) record {
 		x := c.indexRecord(d.IndexName)
 		x["totalRows"], x["indexedRows"], x["pendingRows"] = d.TotalRows, d.IndexedRows, d.PendingIndexRows
+		x["indexParams"] = append(convert(d.Params, pairRecord), record{"key": "params", "value": buildParams(d.Params)})
 		x["indexState"], x["failReason"] = d.State.String(), ""
 		return x
 	})}, err
+}
+
+// buildParams returns an index's parameters, but for its type and metric, as the JSON object in which clients give them.
+func buildParams(params []*commonpb.KeyValuePair) string {
+	members := object{}
+	for _, p := range params {
+		members[p.Key] = json.RawMessage(p.Value)
+		if !json.Valid(members[p.Key]) {
+			members[p.Key], _ = json.Marshal(p.Value) // It cannot fail.
+		}
+	}
+	delete(members, "index_type")
+	delete(members, "metric_type")
+	return string(members.compact())
 }

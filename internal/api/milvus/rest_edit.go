@@ -54,7 +54,7 @@ func (s *server) restUpsert(ctx context.Context, r restUpsertRequest) (restReply
 	if !isEdit(request, condition) {
 		return s.restWrite(ctx, r.restPut, "upsert")
 	}
-	c, _, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
+	c, err := s.restTarget(ctx, r.restPut)
 	if err != nil {
 		return restReply{}, err
 	}

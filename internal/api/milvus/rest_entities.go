@@ -30,7 +30,7 @@ func (s *server) restInsert(ctx context.Context, r restPut) (restReply, error) {
 }
 
 func (s *server) restWrite(ctx context.Context, r restPut, verb string) (restReply, error) {
-	c, _, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
+	c, err := s.restTarget(ctx, r)
 	if err != nil {
 		return restReply{}, err
 	}

@@ -82,6 +82,15 @@ func (r *row) member(object, name []byte) (last []byte) {
 // SelectMembers returns a copy of a JSON object with only the members whose names are wanted.
 // It keeps their text as it is, so the copy is never longer than the object.
 func SelectMembers(object []byte, wanted map[string]bool) []byte {
+	return selectMembers(object, wanted, true)
+}
+
+// DropMembers is SelectMembers for the members whose names are not listed.
+func DropMembers(object []byte, unwanted map[string]bool) []byte {
+	return selectMembers(object, unwanted, false)
+}
+
+func selectMembers(object []byte, listed map[string]bool, keepListed bool) []byte {
 	var r row
 	defer r.release()
 	object, _ = nextJSON(object)
@@ -89,7 +98,7 @@ func SelectMembers(object []byte, wanted map[string]bool) []byte {
 	for key, rest := nextJSON(object[min(1, len(object)):]); key != nil; key, rest = nextJSON(rest) {
 		var item []byte
 		item, rest = nextJSON(rest)
-		if !wanted[string(r.fromJSON(key).Bytes)] {
+		if listed[string(r.fromJSON(key).Bytes)] != keepListed {
 			continue
 		}
 		if len(selected) > 1 {

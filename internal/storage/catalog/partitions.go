@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -26,6 +27,8 @@ type Partition struct {
 	// Under a partition key, it is the number of a bucket.
 	ID   int64  `json:"ID"`
 	Name string `json:"Name"`
+	// CreatedIn is the version of the catalog that created it. It is zero until the next change of the definition; see DatePartitions.
+	CreatedIn uint64 `json:"CreatedIn,omitempty"`
 	// Released leaves it out of reads until it is loaded.
 	Released bool `json:"Released,omitempty"`
 }
@@ -86,6 +89,15 @@ func (c *Collection) CreatePartition(name string, now time.Time) error {
 	c.Schema.AddHidden(schema.PartitionField, schema.Int64, 0)
 	c.Partitions = append(slices.Clip(all), Partition{ID: id, Name: name})
 	return nil
+}
+
+// DatePartitions fills in CreatedIn, given the version that last changed c. A restored partition has another catalog's version.
+func (c *Collection) DatePartitions(changed uint64) {
+	c.Partitions = slices.Clone(c.Partitions)
+	for i := range c.Partitions {
+		p := &c.Partitions[i]
+		p.CreatedIn = min(cmp.Or(p.CreatedIn, changed), changed)
+	}
 }
 
 // DropPartition hides a partition's rows, and reports whether there was such a partition. They are left to be purged.
