@@ -16,9 +16,6 @@ const maxVectorsSkipped = 1024
 func (s *search) answerAbove(ctx context.Context, target float64) (read.Result, error) {
 	asked := s.request
 	if s.request.Floor = (read.Bound{}); !asked.Floor.Set || asked.Metric == vector.L2 && asked.Floor.Distance <= 0 {
-		if s.gainsFromKeysFirst() {
-			return s.answerKeysFirst(ctx, target)
-		}
 		if s.gainsFromBound() {
 			return s.answerWithinBound(ctx, target)
 		}

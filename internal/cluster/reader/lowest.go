@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -21,35 +20,6 @@ const keysOnlyAsk = 4096
 // gainsFromKeysOnly reports whether the request is a scan whose later rounds should ask for keys alone.
 func (s *search) gainsFromKeysOnly() bool {
 	return !s.request.Ranked() && s.request.Order == nil && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
-}
-
-// gainsFromKeysFirst reports whether the request is a scan for many vectors, such as an iterator's page. Every
-// node would read and send a whole limit of them, though only one limit is wanted in all.
-func (s *search) gainsFromKeysFirst() bool {
-	return s.request.WantVector && s.request.Limit > quickVectors && s.gainsFromKeysOnly() && len(s.view.Parts) > 1 && s.replica.Local() != nil
-}
-
-// answerKeysFirst chooses a scan's rows by their keys alone, and then reads them.
-func (s *search) answerKeysFirst(ctx context.Context, target float64) (read.Result, error) {
-	wanted := s.request.Projection
-	s.request.Projection = read.Projection{}
-	chosen, err := s.answer(ctx, target)
-	s.request.Projection = wanted
-	if err != nil || len(chosen.Hits) == 0 {
-		return chosen, err
-	}
-	keys := make([]schema.Key, len(chosen.Hits))
-	for i := range keys {
-		keys[i] = chosen.Hits[i].Key
-	}
-	which := s.request.Filter
-	s.request.Filter = (*filter.Expr)(nil).Among(s.view.Schema, keys)
-	rows, err := s.answer(ctx, target)
-	s.request.Filter = which
-	if err != nil || len(rows.Hits) == len(keys) {
-		return rows, err
-	}
-	return s.answer(ctx, target) // One was taken down in between, and the page must not come back short.
 }
 
 // fillRows gives attributes and vectors to those hits that came from the sealed side without them.
