@@ -49,3 +49,54 @@ Two shoppers with one client and one query overwrite each other's record. Keepin
 
 The design put nulls last. Milvus puts them first when descending, as PostgreSQL does, so that was followed. A field is a filter's operand, so dynamic fields, JSON paths and the defaults of added fields needed no code of their own.
 The model test found at once that the scan which counts use had never been run without a filter, and panicked.
+
+Milvus orders a search's first `offset + limit` rows and then skips the offset. Each page then sorts a different set, so pages repeat rows. Here a page is chosen by distance and then ordered.
+
+## What it costs
+
+These are for 1M marketplace rows of 128 dimensions, with three query nodes, a gateway and one client sharing four cores of a busy machine, and no writes. Each figure is the processor time of those four
+processes for one call, over 1.2 s. Runs of one binary differed by up to 60%. One call at a time overstates fixed costs, so under load the ratios are probably higher.
+
+| Grouped search, groups × rows | ms, in three runs | Plain search of as many rows | Recall |
+|---|---|---|---|
+| By seller, 10 × 1 | 2.1, 2.0, 1.8 | 1.8, 2.2, 1.3 | 0.994 |
+| By seller, 100 × 1 | 3.6, 4.1, 3.5 | 2.4, 2.5, 2.1 | |
+| By seller, 10 × 3, giving 14 rows | 2.2, 2.4, 2.0 | 2.1, 1.8, 1.9 | 0.977 |
+| By seller, 10 × 3, strict | **7.3, 6.7, 7.5** | 2.1, 1.8, 1.9 | 0.982 |
+| By product, near one, 10 × 1 | **4.6, 4.4, 5.2** | 1.6, 1.6, 1.3 | 0.998 |
+| By category, 10 × 1 | **5.5, 4.0, 5.1** | 1.8, 2.2, 1.3 | |
+
+The recall of 10 × 1 is the benchmark's, by brute force under churn. That of 10 × 3 compares 60 searches with exact ones.
+
+**The target of twice a plain search is met only when one round is enough.** Asking the first round for 4 or 12 rows a group, and a strict round for 8 or 16 times its need, changed nothing beyond the noise.
+Part of the cost is in the question: a plain search that leaves out the query's own product takes 2.4 to 2.9 ms. The next thing to try is a strict round that reuses the first one's route and keeps a limit for each group at the nodes.
+
+| Other call | ms, in two runs |
+|---|---|
+| First page of 20; second; fifth | 1.7, 1.3; 5.7, 4.1; 6.2, 5.4 |
+| Search by ID | 2.8, 1.3 |
+| Ordered query of all rows; of one category | 197, 197; 21, 25 |
+| Four figures for each of 1,000 sellers, of all rows; of one category | 617, 710; 32, 40 |
+| A filtered count of all rows, for comparison | 138, 143 |
+
+Ordering and facets decode each row's attributes. Reading the scalar indexes in their place has not been tried.
+
+A plain search pays for a larger `Hit`. In five alternated pairs `BenchmarkAnswer` took 22.2, 22.9, 23.2, 20.8 and 21.5 µs before, and 21.2, 23.1, 22.1, 22.4 and 23.8 after. Both allocate 37 times: 6.3 kB, and now 6.9.
+
+## The speed of iterators
+
+The aim was five times the 10,000 to 15,000 rows a second of a query iterator. **It was missed.** These use pymilvus, pages of 1,000, and 30,000 rows of 384 dimensions, in thousands of rows a second.
+The builds ran one after another, not alternately, and the last on busier cores.
+
+| Iterator | Keys | Two fields | Every field | ms of processor time a page, first ten pages of 1M rows |
+|---|---|---|---|---|
+| Search, each page exact | 18 to 22 | 15 to 20 | 12 to 15 | 68, 74 |
+| Listing the next pages' keys too, and sorting finalists without reading keys | 29 to 37 | 26 to 34 | 16 to 20 | 91 |
+| **And bounding that list by the rows' spacing** | 40 to 44 | 33 to 41 | 19 to 20 | 35, 34 |
+| Query, unchanged | 53 to 80 | 35 to 47 | 9 to 12 | |
+
+Reading ahead was at first dearer at 1M rows, because every node scored a whole limit of rows.
+
+The guess that the server made query iterators slow was mostly wrong. With every field, pymilvus itself takes 1.8 s of the 2.5, so it cannot pass 17,000 rows a second. A REST page takes 100 ms, half of it in `strconv`, spelling floats.
+Each node does read a whole page of vectors, so choosing the rows by key first was built, in the commit "reader: try choosing a scan's rows by key before reading their vectors".
+In three alternated pairs a page of the 1M rows cost 45, 41 and 38 ms without it, and 41, 47 and 46 with it. It was taken out, but may win with a dozen query nodes.
