@@ -125,3 +125,4 @@ Steps 4 and 5 touch the files that checkpoints rewrite, so they come after those
   A part that has an attempt in doubt is never resent under a new ID, and ends as unknown.
 - `on_missing = insert` without every required field acts as `error`. Refusing it outright would have refused pymilvus's default form of a price feed.
 - It skips a banned key, where the design refused the call. In a test of a backfill beside a moderator, each resend of a batch of 16,000 met a new ban, for over a minute.
+- The guard covers only the keys that an edit writes, and not all that it names as the design had it. Otherwise every pymilvus batch with a deleted listing in it was challenged, although skipping that listing undoes nothing.

@@ -5,7 +5,7 @@ import pytest
 from pymilvus import DataType, MilvusException
 
 from conftest import eventually
-from scenarios import bare_schema
+from scenarios import bare_schema, metric
 from test_retries import Relay
 
 
@@ -69,6 +69,10 @@ def test_edits_and_their_retries(up):
     seller = k.client(url="http://" + relay.address)
     reprice = lambda price: seller.upsert("c", {"id": 4, "price": price}, partial_update=True, timeout=30)
     reprice(29)
+    attempts = lambda: metric(k, "gateway-1", "tidewater_api_seconds_count", 'method="Upsert"')
+    before = attempts()
+    seller.upsert("c", [{"id": key, "size": 3} for key in (3, 5, 6)], partial_update=True)
+    assert eventually(lambda: attempts() > before) and attempts() == before + 1, "an edit was challenged for a deleted key that it skips"
 
     def edit_again():
         assert eventually(lambda: stored(4)["price"] == 30), "set-up: the first attempt did not apply"
@@ -79,3 +83,10 @@ def test_edits_and_their_retries(up):
     assert eventually(lambda: reprice(30) and stored(4)["price"] == 30)
     relay.lose_reply(lambda: seller.upsert("c", {"id": 4, "tags": [7]}, timeout=30, **append), lambda: (eventually(lambda: stored(4)["tags"]), time.sleep(0.5)))
     assert stored(4)["tags"] == [7], "a resent append was applied twice"
+
+    def list_again():
+        assert eventually(lambda: stored(4)["price"] == 32), "set-up: the first attempt did not apply"
+        client.delete("c", ids=[4]), client.insert("c", listing(4))
+        time.sleep(0.5)
+    relay.lose_reply(lambda: reprice(32), list_again)
+    assert stored(4)["price"] == 10, "a resent edit changed a later listing of its key"

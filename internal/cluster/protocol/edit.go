@@ -49,14 +49,3 @@ func DecodeEdit(r *codec.Reader) *Edit {
 	e.ReadAt, e.Skipped, e.Missing = hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r), schema.DecodeKeys(r)
 	return e
 }
-
-// InsertedKeys returns the keys whose rows the attempt may write.
-func (a *Attempt) InsertedKeys() []schema.Key {
-	switch {
-	case a.Edit != nil:
-		return a.Edit.Patches.Keys
-	case a.Guard.DryRun && !a.Takedown:
-		return a.Write.Deletes
-	}
-	return a.Write.Rows.Keys
-}

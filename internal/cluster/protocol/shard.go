@@ -77,6 +77,14 @@ type Attempt struct {
 	Encoded []byte
 }
 
+// InsertedKeys returns the keys of the rows that the attempt writes or, in a dry run, would.
+func (a *Attempt) InsertedKeys() []schema.Key {
+	if a.Guard.DryRun && !a.Takedown {
+		return a.Write.Deletes
+	}
+	return a.Write.Rows.Keys
+}
+
 // Size returns roughly how many bytes the attempt's write, edit, condition and bans take when encoded.
 func (a *Attempt) Size() int {
 	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans)

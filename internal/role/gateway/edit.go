@@ -90,9 +90,8 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 		return 0, nil, refuseUnlessApplied(ctx, c, e, refusal)
 	}
 	w.Retry, w.BanMode = e.Retry, protocol.SkipBanned
-	keys := keysByShard(e.Patches.Keys, len(w.Parts))
-	if e.Retry.CheckFirst && shardclient.SpansShards(keys) {
-		if err := dryRun(ctx, c, keys, e.Retry, w.BanMode); err != nil {
+	if e.Retry.CheckFirst && shardclient.SpansShards(w.Parts) {
+		if err := dryRun(ctx, c, w.Parts, e.Retry, w.BanMode); err != nil {
 			return 0, nil, err
 		}
 	}

@@ -83,12 +83,9 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	return at, skipped, err
 }
 
-// keysOf returns the keys that a write may insert, and those that it deletes.
+// keysOf returns the keys that a write inserts, and those that it deletes.
 func keysOf(w *shardclient.Write) (inserted, deleted []schema.Key) {
-	for i, part := range w.Parts {
-		if w.Edits != nil && w.Edits[i] != nil {
-			part.Rows = w.Edits[i].Patches
-		}
+	for _, part := range w.Parts {
 		inserted, deleted = append(inserted, part.Rows.Keys...), append(deleted, part.Deletes...)
 	}
 	return inserted, deleted

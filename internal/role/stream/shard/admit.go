@@ -43,12 +43,13 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
 			late.past, late.needs = s.past, needs{}
-			outcome.Verdict, outcome.Skipped = l.judgeWithBans(s.Attempt, p, t, overfull, &late)
 			var edit rebasedEdit
-			if outcome.Verdict == protocol.Applied && s.Edit != nil {
-				edit, outcome.Verdict = late.rebaseEdit(s.Edit, p)
+			if s.Edit != nil {
+				edit, outcome.Verdict = late.judgeEdit(s.Attempt, p, t, overfull)
 				outcome.Skipped = edit.skipped
 				checked += edit.work
+			} else {
+				outcome.Verdict, outcome.Skipped = l.judgeWithBans(s.Attempt, p, t, overfull, &late)
 			}
 			if outcome.Verdict != protocol.Applied && late.needs.any && l.startLookup(s, late.needs) {
 				continue
@@ -74,7 +75,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					w.sent = s.Guard.Stated
 				}
 				if s.Edit != nil {
-					w.Write, w.skipped, w.amendment = edit.applyTo(s.Write), edit.skipped, new(edit.amendment)
+					w.Write, w.skipped, w.amendment = edit.write, edit.skipped, new(edit.amendment)
 				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {

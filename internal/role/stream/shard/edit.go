@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -26,6 +27,7 @@ type amendment struct {
 // rebasedEdit is what an edit does at its place in the log.
 type rebasedEdit struct {
 	amendment
+	write   schema.Write // amended
 	skipped []schema.Key // or, with a refusal, the keys that caused it
 	work    int          // in the units of maxCheckedKeys
 }
@@ -34,6 +36,32 @@ type rebasedEdit struct {
 type keyState struct {
 	row      schema.Row
 	presence schema.Presence
+}
+
+// judgeEdit is judgeWithBans for an edit. The guard looks only at the keys that it
+// would write, so a feed of prices is not challenged for each listing that has been taken down.
+func (c *lateCheck) judgeEdit(a *protocol.Attempt, p *proposal, t hlc.Timestamp, overfull bool) (rebasedEdit, protocol.Verdict) {
+	edit, verdict := c.rebaseEdit(a.Edit, p)
+	amended := *a
+	if verdict == protocol.Applied {
+		edit.write = edit.applyTo(a.Write)
+		amended.Write = edit.write
+	}
+	if guarded, keys := c.leader.judgeWithBans(&amended, p, t, overfull, c); guarded != protocol.Applied {
+		return rebasedEdit{skipped: keys, work: edit.work}, guarded
+	}
+	if c.past != nil && edit.addsKeyTo(&a.Write) { // The durable record was not asked about that key.
+		return rebasedEdit{work: edit.work}, protocol.Stale
+	}
+	return edit, verdict
+}
+
+// addsKeyTo reports whether the amendment writes a key that a write does not.
+func (a *amendment) addsKeyTo(w *schema.Write) bool {
+	if a.rows.Len() == 0 {
+		return false
+	}
+	return len(without(schema.Write{Deletes: a.rows.Keys}, w.Rows.Keys).Deletes) > 0
 }
 
 // rebaseEdit works out what an edit does as the next write of p.
