@@ -38,6 +38,8 @@ var coverageGoals = [...]coverageGoal{
 	{InheritedBans, "copies with bans", succeeded(func(c *Call) bool { return c.Kind == Restore })},
 	{Edits, "edits of some rows but not all", succeeded(func(c *Call) bool { return len(c.Written) > 0 && len(c.Written) < len(c.Keys) })},
 	{Edits, "reads of edited rows", succeeded(func(c *Call) bool { return len(c.Rows) > 0 && c.Rows[0].Edited[0] != 0 })},
+	{Aliases, "switches of an alias", succeeded(func(c *Call) bool { return c.Kind == Switch })},
+	{Aliases, "takedowns through an alias", succeeded(func(c *Call) bool { return c.Kind == Delete })},
 	{Backups, "restores", succeeded(func(c *Call) bool { return c.Kind == Restore })},
 	{SDKRetries, "writes resent by pymilvus", func(c *Call) bool { return c.Resent && (c.SDK == PythonClient || c.SDK == PythonORM) }},
 	{SDKRetries, "writes resent by Node", func(c *Call) bool { return c.Resent && c.SDK == NodeSDK }},

@@ -36,6 +36,8 @@ const (
 	InheritedBans Workload = "inherited bans"
 	// Edits changes different fields of the same rows at once, while some of them are taken down.
 	Edits Workload = "edits"
+	// Aliases switches an alias between two collections while rows are read and taken down through it.
+	Aliases Workload = "aliases"
 )
 
 // workloads holds each workload's loop, which runs until its context ends.
@@ -49,6 +51,7 @@ var workloads = map[Workload]func(*Recorder, context.Context){
 	Bans:           (*Recorder).banKeys,
 	InheritedBans:  (*Recorder).banAcrossCollections,
 	Edits:          (*Recorder).editRows,
+	Aliases:        (*Recorder).switchAliases,
 }
 
 // Episode is the record of all the calls to one collection other than the main one, and to

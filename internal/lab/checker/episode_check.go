@@ -38,6 +38,8 @@ func (e *Episode) check() []Violation {
 		return append(checkDefinitions(calls), checkReads(dropsAsDeletes(calls)).violations...)
 	case Bans:
 		return append(checkBans(calls), checkReads(bansAsDeletes(calls)).violations...)
+	case Aliases:
+		return checkAliases(calls)
 	case Edits:
 		return append(checkEdits(calls), checkReads(withoutEdits(calls)).violations...)
 	case InheritedBans:

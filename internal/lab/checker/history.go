@@ -48,6 +48,7 @@ const (
 	Ban     Kind = "ban"
 	Lift    Kind = "lift"
 	Edit    Kind = "edit"
+	Switch  Kind = "switch of the alias"
 )
 
 // Level is a read's consistency level.
