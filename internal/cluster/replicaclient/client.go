@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// pollEvery is the pause between polls of one node, and urgentPollEvery that while a call is waiting for news.
+	// pollEvery is the pause between polls of one node, and urgentPollEvery the first of those, which grow, while a call is waiting for news.
 	pollEvery, urgentPollEvery = 250 * time.Millisecond, 10 * time.Millisecond
 	// silentAfter is how long a poll may go unanswered before the calls that are waiting for its node turn to another.
 	silentAfter = 200 * time.Millisecond
@@ -85,7 +85,7 @@ func (c *Client) Run(ctx context.Context, hosts func() []transport.Addr) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	nodes := map[*fanout.Peer]*node{}
-	for {
+	for pause := urgentPollEvery; ; {
 		for _, peer := range c.health.Resolve(hosts()) {
 			if nodes[peer] == nil {
 				nodes[peer] = &node{Peer: peer}
@@ -103,12 +103,14 @@ func (c *Client) Run(ctx context.Context, hosts func() []transport.Addr) {
 				polls.Go(func() { c.poll(ctx, n, c.open()) })
 			}
 		}
-		if wait.Sleep(ctx, urgentPollEvery) != nil {
+		if wait.Sleep(ctx, pause) != nil {
 			return
 		}
 		select {
 		case <-c.hurry:
-		case <-time.After(pollEvery - urgentPollEvery):
+			pause = min(pause*3/2, pollEvery/2)
+		case <-time.After(pollEvery - pause):
+			pause = urgentPollEvery
 		case <-ctx.Done():
 			return
 		}

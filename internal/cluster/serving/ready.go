@@ -3,6 +3,7 @@ package serving
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	// outageChecks is how many checks in a row must agree. Gateways lose and regain a collection
 	// at slightly different moments, so a single check could blame whichever is the unluckiest.
 	outageChecks = 2
+	// maxPeersAsked keeps hundreds of gateways from all asking one another when a collection is down.
+	maxPeersAsked = 8
 	// maxAvailableCalls bounds the calls from other gateways that are handled at once.
 	maxAvailableCalls = 256
 )
@@ -169,8 +172,10 @@ func askNodes[ID catalog.ID | string](ctx context.Context, h *Host, others []tra
 	return gather(ctx, h, others, method, ids)
 }
 
-// gather puts one question to some nodes, and joins their answers.
+// gather puts one question to a sample of some nodes, which it reorders, and joins their answers.
 func gather[Question, ID any](ctx context.Context, h *Host, others []transport.Addr, method protocol.Method[Question, []ID], question Question) []ID {
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), maxPeersAsked)]
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
 	replies := make([][]ID, len(others))
