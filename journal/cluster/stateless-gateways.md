@@ -7,7 +7,7 @@
 | Option | Why not |
 |---|---|
 | A sixth role | Operators would have to know about it, and one who forgot would have the old limit |
-| Always on stream nodes | Two gateways would pay a round trip and more messages for nothing: see the first two rows below |
+| Always on stream nodes | Two gateways would pay a round trip and more messages for nothing: see the measurements below |
 | The coordinator chooses, and the catalog records it | A dead host could not be replaced while the store or the coordinator is down |
 | **Each node computes it from the members** | Chosen. No answer depends on agreement, and a stream node that is polled starts its replicas whatever it computed |
 
@@ -45,6 +45,7 @@ The fuzzer found a panic within 5 s: a forwarded dry run had keys but no attribu
 With a leader killed, paused or cut off, and its replica with it, the longest waits were 0.61 s for a strong query or an insert, 0.18 s for a bounded query, and 1.24 s for a delete.
 
 A reading of the code then found that a search which outlasted a replaced view's 2 s could never finish. Polls now name the views in use.
+Under the race detector, which made replicas slow enough to be left, the fuzzer saw a banned key's upsert end as unknown instead of refused. The gateway had cancelled the first copy, and so never heard its refusal. It now waits up to a second for that.
 
 ## Sampling recall
 
@@ -63,3 +64,26 @@ The collection was so small that each search scanned every growing row, which to
 
 - A replica ran every `Finish` at once, so its logs waited behind hundreds of goroutines, and it lost its leases. Finishes now share three quarters of its cores, and the excess is refused.
 - Without leases every query asked for a ticket of its own, hedged it on all three replicas, and woke every 20 ms. The gateways took 2.4 cores. Queries now share four requests for each freshness.
+
+With both changes, one run still answered only 214 queries a second, though the median delete was 0.29 s. The next answered 468 and refused the rest, with a median delete of 62 ms. So overload can still cost much more than the excess.
+
+## Measurements
+
+`tidewater up` had three stream nodes, and `tidewater bench --soak --shards 3 --rate 200` ran for 12 s on 20,000 rows of 128 dimensions, or 6,000 of 768. All processes and the load shared four cores of a machine that was otherwise overloaded, with folders in memory.
+Bytes and messages are what one stream node sends in all, by its transport's counters. **Each row is one run.** Bytes and messages were steady, but latency was not.
+
+| Dimensions | Gateways | kB/s | Messages/s | Delete median, p99 (ms) | CPU a query (ms), with the idle cluster's |
+|---|---|---|---|---|---|
+| 128 | 2, each with a replica | 349 | 903 | 8.8, 30 | 4.3 |
+| 128 | 2, stateless | 460 | 1,192 | 3.0, 8.5 | 4.8 |
+| 128 | 32, stateless | 488 | 1,306 | 3.3, 10.4 | 7.7 |
+| 768 | 2, each with a replica | 1,458 | 886 | 2.8, 12 | 5.1 |
+| 768 | 2, stateless | 1,909 | 1,133 | 3.0, 8.3 | 5.4 |
+| 768 | 32, stateless | 2,054 | 1,442 | 11.7, 103 | 8.7 |
+
+The goal was growth of at most a quarter from 2 gateways to 32. Between stateless layouts it is met at 128 dimensions. At 768 the bytes meet it, messages grew by 27%, and the p99 missed by far. Whether the machine or the layout caused that is not known.
+Going from two embedded replicas to stateless gateways costs a further 30% in bytes and messages, once.
+
+At 500 queries a second and 128 dimensions, a stream node sent 1.0 MB/s with either 2 or 32 stateless gateways, and 6.0 MB/s when all 32 had replicas. The median delete was 19, 21 and 166 ms.
+
+One of three gateways, which took no calls, was paused for 250 ms in every 2 s. The delete p99 was 189 ms if it had a replica, and 5.7 ms if it was stateless.

@@ -114,23 +114,42 @@ func choose(replicas []*replica) *replica {
 
 // call waits for one replica's reply, unless another becomes fitter for the need.
 func (c *Collection) call(ctx context.Context, r *replica, n need, lane transport.Lane, kind transport.Kind, body []byte) ([]byte, error) {
-	type result struct {
-		reply []byte
-		err   error
-	}
-	done, changed := make(chan result, 1), c.nextChange()
-	pending := c.client.net.Go(r.node.Addr, lane, kind, body, func(reply []byte, err error) { done <- result{reply, err} })
-	for {
+	call := c.start(r, lane, kind, body)
+	defer call.Cancel()
+	return c.await(ctx, call, n)
+}
+
+// openCall is a call to one replica. Whoever starts it must cancel it in the end.
+type openCall struct {
+	transport.Pending
+	to    *replica
+	asked time.Duration
+	done  chan callResult
+}
+
+type callResult struct {
+	reply []byte
+	err   error
+}
+
+func (c *Collection) start(r *replica, lane transport.Lane, kind transport.Kind, body []byte) *openCall {
+	call := &openCall{to: r, asked: c.client.now(), done: make(chan callResult, 1)}
+	call.Pending = c.client.net.Go(r.node.Addr, lane, kind, body, func(reply []byte, err error) { call.done <- callResult{reply, err} })
+	return call
+}
+
+// await returns errOvertaken, and leaves the call open, if another replica becomes fitter for the need.
+func (c *Collection) await(ctx context.Context, call *openCall, n need) ([]byte, error) {
+	for changed := c.nextChange(); ; {
 		select {
-		case result := <-done:
+		case result := <-call.done:
 			return result.reply, result.err
 		case <-ctx.Done():
-			pending.Cancel()
 			return nil, ctx.Err()
 		case <-changed:
 		}
 		changed = c.nextChange()
-		if others, best := c.fittest(n); best >= ready && !slices.Contains(others, r) && pending.Cancel() {
+		if others, best := c.fittest(n); best >= ready && !slices.Contains(others, call.to) && len(call.done) == 0 {
 			c.client.failovers.Inc()
 			return nil, errOvertaken
 		}

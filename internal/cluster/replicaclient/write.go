@@ -91,6 +91,7 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 	ctx, cancel := context.WithTimeout(ctx, f.Deadline()-c.client.now())
 	defer cancel()
 
+	var overtaken []*openCall
 	outcome := shardclient.Outcome{Err: errNoReplica}
 	for attempts := 0; c.client.now() < f.LastCopy(); attempts++ {
 		if err := c.errEnded(); err != nil {
@@ -98,8 +99,14 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 			break
 		}
 		if replicas, _ := c.fittest(need{enough: connected}); len(replicas) > 0 {
+			call := c.sendCopy(f, choose(replicas), window, bytes)
+			defer call.Cancel()
+			reply, err := c.await(ctx, call, need{enough: connected})
+			if errors.Is(err, errOvertaken) {
+				overtaken = append(overtaken, call)
+			}
 			var resend bool
-			outcome, resend = c.sendCopy(ctx, f, choose(replicas), window, bytes)
+			outcome, resend = c.settle(f, call, reply, err)
 			c.deletes.add(&w, &outcome)
 			if !resend {
 				break
@@ -109,20 +116,46 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 			break
 		}
 	}
+	if outcome.Err != nil && len(overtaken) > 0 && !w.Retry.DryRun {
+		outcome = c.settleOvertaken(ctx, f, overtaken, outcome)
+		c.deletes.add(&w, &outcome)
+	}
 	if outcome.Err != nil {
 		err = f.GiveUp(outcome.Err)
 	}
 	return outcome.Time(err), outcome.Skipped, err
 }
 
-// sendCopy sends a write to one replica, and reports whether to try again.
-func (c *Collection) sendCopy(ctx context.Context, f *shardclient.Forwarding, r *replica, window *window, bytes int) (outcome shardclient.Outcome, resend bool) {
+func (c *Collection) sendCopy(f *shardclient.Forwarding, r *replica, window *window, bytes int) *openCall {
 	c.mu.Lock()
 	call := replicarpc.Call{Collection: c.id, Body: f.Copy(&r.remote)}
 	c.mu.Unlock()
-	asked := c.client.now()
 	const overhead = 256
-	reply, err := c.call(ctx, r, need{enough: connected}, window.lane, window.kind, protocol.MarshalLarge(&call, bytes+overhead))
+	return c.start(r, window.lane, window.kind, protocol.MarshalLarge(&call, bytes+overhead))
+}
+
+// overtakenWait is how long a write that has been refused waits to hear of its earlier copies.
+const overtakenWait = time.Second
+
+// settleOvertaken waits for the copies whose replicas were left for being slow. If they are all
+// refused too, the client can be told so, and not that the outcome is unknown.
+func (c *Collection) settleOvertaken(ctx context.Context, f *shardclient.Forwarding, calls []*openCall, refusal shardclient.Outcome) shardclient.Outcome {
+	ctx, cancel := context.WithTimeout(ctx, overtakenWait)
+	defer cancel()
+	for _, call := range calls {
+		select {
+		case result := <-call.done:
+			if outcome, _ := c.settle(f, call, result.reply, result.err); outcome.Err == nil {
+				return outcome
+			}
+		case <-ctx.Done():
+		}
+	}
+	return refusal
+}
+
+// settle takes the end of one copy's call, and reports whether to send another.
+func (c *Collection) settle(f *shardclient.Forwarding, call *openCall, reply []byte, err error) (outcome shardclient.Outcome, resend bool) {
 	if err == nil {
 		err = c.unmarshal(reply, &outcome)
 	}
@@ -133,12 +166,12 @@ func (c *Collection) sendCopy(ctx context.Context, f *shardclient.Forwarding, r 
 	case failure.CodeOf(err) == failure.Overloaded || errors.Is(err, shardclient.ErrDropped):
 		return shardclient.Outcome{Err: err}, f.Failed(err)
 	case err != nil: // The copy remains in doubt.
-		return shardclient.Outcome{Err: failure.Unavailable.Errorf("forwarding the write to %s: %v", r.node.Addr, err)}, fanout.Retryable(err)
+		return shardclient.Outcome{Err: failure.Unavailable.Errorf("forwarding the write to %s: %v", call.to.node.Addr, err)}, fanout.Retryable(err)
 	}
 	if outcome.Status.Holder != 0 {
 		// This reading of the replica's clock puts the client's next call after this write.
 		c.mu.Lock()
-		r.remote.Hear(asked, c.client.now(), outcome.Status)
+		call.to.remote.Hear(call.asked, c.client.now(), outcome.Status)
 		c.mu.Unlock()
 	}
 	return outcome, outcome.Err != nil && f.Failed(outcome.Err)
