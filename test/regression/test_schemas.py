@@ -62,9 +62,11 @@ def test_a_dropped_partition_stays_down(up, tmp_path):
         """An insert whose gateway stops after it has found the partition."""
         replies = []
         k.failpoint([other], "partition/checked", "pause")
+        k.failpoint([other], "partition/send", "sleep 2s")
         writer = threading.Thread(target=lambda: replies.append(rest(k, 1, "entities/insert", collectionName="c", partitionName=partition, data=[row(key) for key in keys])))
         writer.start()
         assert eventually(lambda: "stopped" in k.proc(other, "status")), "set-up: the gateway did not stop"
+        assert not set(keys) & set(ids(client)), "set-up: the insert left before its gateway stopped"
         meanwhile()
         k.signal(other, signal.SIGCONT)
         writer.join()

@@ -75,7 +75,8 @@ func sendUnder(ctx context.Context, c *serving.Collection, def *catalog.Collecti
 			w.Retry.BeforeEpoch = def.Epoch + 1
 		}
 	}
-	if err := failpoint.Hit("partition/checked"); err != nil {
+	// A process that pauses itself runs on for a moment, so a test also delays the write at the second point.
+	if err := errors.Join(failpoint.Hit("partition/checked"), failpoint.Hit("partition/send")); err != nil {
 		return 0, nil, err
 	}
 	return c.Logs.Write(ctx, w)
