@@ -67,11 +67,21 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 			return err
 		}
 		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
-		if err := c.addIndex(cmp.Or(r.IndexName, r.FieldName), catalog.Index{Field: r.FieldName, Params: params}); err != nil {
+		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), catalog.Index{Field: r.FieldName, Params: params}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var pathSpeller = strings.NewReplacer("[", "/", "]", "", `"`, "", "'", "")
+
+// indexNameFor names an index after its field or, if another path into that field has the name, as in info/size/eu.
+func (c *collection) indexNameFor(field, path string) string {
+	if first, taken := c.Indexes[field]; !taken || path == "" || first.Params["json_path"] == path {
+		return field
+	}
+	return field + "/" + strings.TrimPrefix(pathSpeller.Replace(strings.TrimPrefix(path, field)), "/")
 }
 
 func (c *collection) addIndex(name string, x catalog.Index) (err error) {

@@ -122,3 +122,13 @@ func TestReadsAreStrongWhileAPartitionIsBeingDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralPathsIntoOneFieldCanBeIndexed(t *testing.T) {
+	g, s := newStub(t)
+	for _, path := range []string{"info['a']", "info['b'][0]", "info", "info['b'][0]"} {
+		mustPost(t, s, "indexes/create", `{@"indexParams": [{"fieldName": "info", "params": {"json_cast_type": "double", "json_path": "`+path+`"}}]}`)
+	}
+	if indexes := g.catalog.Named("items").Indexes; len(indexes) != 3 || indexes["info/b/0"].Field != "info" {
+		t.Errorf("the indexes are %v", indexes)
+	}
+}
