@@ -126,3 +126,11 @@ Steps 4 and 5 touch the files that checkpoints rewrite, so they come after those
 - `on_missing = insert` without every required field acts as `error`. Refusing it outright would have refused pymilvus's default form of a price feed.
 - It skips a banned key, where the design refused the call. In a test of a backfill beside a moderator, each resend of a batch of 16,000 met a new ban, for over a minute.
 - The guard covers only the keys that an edit writes, and not all that it names as the design had it. Otherwise every pymilvus batch with a deleted listing in it was challenged, although skipping that listing undoes nothing.
+
+## The cost of never inserting
+
+Many of Milvus's own tests load their rows with `partial_update=True`, and then find none here. In a trial build, a partial update with every field inserted the keys that had no delete on record.
+Of the 69 cases for pymilvus, about 53 fail for a difference in behaviour today, and 11 did in the trial. It was not kept, because promise 16 would then hold only within the horizon.
+The trial also found that a conditional insert of over 1 MiB of deleted keys was `Stale` for ever, since skipped patches counted against the leader's limit. That is fixed.
+
+The target of 20,000 edits a second at 10M rows has not been timed. `tidewater bench --workload marketplace --edit-rate 20000` does that.

@@ -102,7 +102,9 @@ func (e *Edit) Apply(current func(Key) (Row, Presence), maxBytes int) (result Ed
 			}
 		}
 		state, patch := &states[position], e.Patches.Row(i)
-		maxBytes -= state.row.Size() + patch.Size()
+		if state.presence != TakenDown {
+			maxBytes -= state.row.Size() + patch.Size()
+		}
 		switch {
 		case maxBytes < 0:
 			return Edited{}, ErrEditTooLarge

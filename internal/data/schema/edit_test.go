@@ -109,3 +109,13 @@ func FuzzEditAgainstAMap(f *testing.F) {
 		}
 	})
 }
+
+// Only the leader knows which keys are taken down. If they counted, no second read could get a large batch of them within its limit.
+func TestKeysThatAreTakenDownCostNothing(t *testing.T) {
+	edit := Edit{OnMissing: InsertMissing}
+	edit.Patches.Append(Row{Vector: make([]float32, 100)})
+	got, err := edit.Apply(func(Key) (Row, Presence) { return Row{}, TakenDown }, 0)
+	if err != nil || len(got.Skipped) != 1 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
