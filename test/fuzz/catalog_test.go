@@ -187,6 +187,9 @@ func (c *caller) changeScalarIndex() error {
 	if _, exists := c.model.settings().indexes[indexName(name)]; exists {
 		return c.dropIndex(name)
 	}
+	if s.field(name).kind == schemapb.DataType_Geometry {
+		return c.createIndex(index{name, pick(c.Rand, "AUTOINDEX", "RTREE")}, "")
+	}
 	return c.createIndex(index{name, pick(c.Rand, "AUTOINDEX", "INVERTED", "BITMAP", "STL_SORT")}, "")
 }
 
