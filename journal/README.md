@@ -73,6 +73,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Second cells, batched routing and cheaper samples: measured, not built](search/next-steps-for-search.md)
 - [What probing lineages costs](search/cost-of-lineages.md)
 - [Cheaper recall samples](search/cheaper-samples.md)
+- [Probing less on text embeddings](search/effort-on-text.md)
 - [Fewer reranks](search/fewer-reranks.md)
 - [Cheaper routing and tagging](search/cheaper-routing.md)
 - [Filters that exclude the query's own neighbourhood](search/distant-filters.md)

@@ -35,4 +35,4 @@ We expected to gain a third of the cells by bringing recall down from 0.97. So w
 | Cells | 191 | 155 | 103 | 96 | 91 |
 
 A fixed nprobe needs about 80 cells for the 0.9575 that a common class plans. So an eighth is left, of which the standard error, the easy classes and the rare ones each take a part. A client who checks 300 queries
-has a standard error of 0.004, so we left that slack alone. The cluster's 130 cells had [another cause](cost-of-lineages.md).
+has a standard error of 0.004, so we left that slack alone. The cluster's 130 cells had [another cause](cost-of-lineages.md). On [text](effort-on-text.md) the calibrator was to blame.

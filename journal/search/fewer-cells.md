@@ -1,4 +1,4 @@
-# Probing fewer cells
+# Probing fewer cells (superseded in part by [probing less on text](effort-on-text.md))
 
 ## The problem
 

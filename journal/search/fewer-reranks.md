@@ -22,6 +22,9 @@ Early settling was meant to keep centroids in the cache for their reranks. But a
 
 We expected the steady stream of prefetches to overlap with the arithmetic. It was slower at 128 dimensions, perhaps because misses of the TLB overlap only when they come close together.
 
+We also prefetched the short codes as non-temporal, so that they would not evict everything else. That changed nothing at 128 dimensions (99 µs), and saved 3% at 768, as did prefetching them to the first level.
+In a cluster at 128 dimensions, query nodes took 418 and 438 µs with it, and 399 and 442 without. It was not kept.
+
 ## Why 1.9
 
 A thousandth of recall costs about 1.5% more cells, so on these sets even 1.6 pays. But more cells cannot cure what the codes lose, and other data loses more. We tried noise, a variance that falls as 1/j, and rare attributes,

@@ -29,9 +29,8 @@ const (
 	// A class plans to use only part of the misses that its target allows, so that somebody
 	// else's sample of queries also finds the target met. A rare class uses less than a common
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
-	// keywords among whole listings, falls mostly in the rare classes. A class whose
-	// centroids are about equally near counts as rare for the same reason. So does one that the
-	// rule misjudges, since its recall swings with its penalty.
+	// keywords among whole listings, falls mostly in the rare classes. A class that the rule
+	// misjudges counts as rare too, since its recall swings with its penalty.
 	commonBudget, rareBudget = 0.85, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
@@ -43,6 +42,10 @@ const (
 	// A filter's selectivity varies from one search to the next, so a first round that suited
 	// nearly all would be far too large for most.
 	unfilteredReprobes, filteredReprobes = 0.06, 0.3
+	// A round costs about as much as a usual first round's cells. So where the first round is over hardFirstRound
+	// times the usual, as for text embeddings, the unfiltered fraction rises with its square, up to the filtered one.
+	// See journal/search/effort-on-text.md.
+	hardFirstRound = math.Sqrt2
 	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
 	firstRoundStep = 0.02
 	// The first round is taken to be too large until a search needs another, and again when
@@ -165,7 +168,7 @@ func (s *Search) enter(key classKey) {
 		s.firstClass = s.class
 	}
 	commonness := min(1, s.class.searches/(k.searches+youngKind)/commonShare) * s.class.recovery()
-	if key.flat() || s.class.misjudged() {
+	if s.class.misjudged() {
 		commonness = 0
 	}
 	s.budget = (1 - float64(k.Target)) * (rareBudget + (commonBudget-rareBudget)*commonness)
@@ -197,7 +200,8 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 // Otherwise a small class that needs many more cells would take all the second rounds, and
 // make the first far too large for everybody else.
 func (k *kind) adjustFirstRound(c *class, short bool) {
-	reprobes := unfilteredReprobes
+	excess := max(1, k.firstRound/hardFirstRound)
+	reprobes := min(unfilteredReprobes*excess*excess, filteredReprobes)
 	if k.Filter != "" {
 		reprobes = filteredReprobes
 	}

@@ -86,10 +86,10 @@ func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
 
 func TestSlopesSplitAClassOnlyWhereTheyAreFlat(t *testing.T) {
 	class := func(slope float64) classKey { return (&Progress{Slope: slope, Spread: 1}).class() }
-	if class(0.055) != class(0.5) || class(0.055).flat() {
+	if class(0.055) != class(0.5) || class(0.055).slope < 0 {
 		t.Errorf("steep slopes are in the classes %+v and %+v", class(0.055), class(0.5))
 	}
-	if !class(0.04).flat() || class(0.04) == class(0.02) {
+	if class(0.04).slope >= 0 || class(0.04) == class(0.02) {
 		t.Errorf("flat slopes are in the classes %+v and %+v", class(0.04), class(0.02))
 	}
 }

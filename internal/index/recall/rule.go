@@ -118,14 +118,10 @@ type classKey struct {
 	outlier uint8
 }
 
-// flatSlope is in Spreads. It must lie well below the slopes of ordinary searches, because a flat
-// class has a small budget. On data like SIFT descriptors, from 4 to 300 million rows, their
+// flatSlope is in Spreads. It must lie well below the slopes of ordinary searches, so as not to
+// split them into classes. On data like SIFT descriptors, from 4 to 300 million rows, their
 // median is 0.095 and 99% are above 0.053. Keywords among text embeddings have a median of 0.04.
 const flatSlope = 0.05
-
-// flat reports whether the distance to a centroid grows by less than flatSlope when its rank is
-// multiplied by e.
-func (k classKey) flat() bool { return k.slope < 0 }
 
 func (p *Progress) class() classKey {
 	const depthsPerSpread, flattest = 6, 1.0 / 16
