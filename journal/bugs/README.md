@@ -345,3 +345,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [306](bug-306-commands-at-a-gateway-without-etcd.md) | Operators' commands found no gateway at one that had not reached etcd | fixed |
 | [307](bug-307-grouped-search-came-back-short.md) | A grouped search that returned vectors could come back a group short | fixed |
 | [308](bug-308-a-writer-answers-for-the-store.md) | In a bulk load, a view could be published with a file that the store had lost | fixed |
+| [309](bug-309-starved-read-replica-delays-strong-reads.md) | A read replica that is starved of CPU delays stateless gateways' strong reads | open |
