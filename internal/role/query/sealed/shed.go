@@ -13,7 +13,7 @@ import (
 const (
 	// A region's codes are copied once one in shedShare is of no use. So a delete
 	// costs the copying of that many rows, and half as large a share lies dead.
-	shedShare = 25
+	shedShare = 12
 	// shedRows bounds the copying in one call, which the next view must wait for.
 	shedRows = 1 << 18
 )
