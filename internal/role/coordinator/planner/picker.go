@@ -21,6 +21,9 @@ const (
 	// a delete, and leaves half that share dead on average. Query nodes free most
 	// of a dead row's memory without waiting for this.
 	deadLow, deadHigh = 0.15, 0.55
+	// While writes go on, a dead row that a new one has replaced counts for replacedWeight. Steady churn then
+	// rewrites about two rows for each one written, and not three. See journal/performance/cheaper-writes.md.
+	replacedWeight = 0.5
 	// Rows added for each in the base. Growth is geometric, so however large a
 	// collection gets, each row is rewritten about twice on the way.
 	addedLow, addedHigh = 0.6, 1.2
@@ -99,7 +102,7 @@ func (in *pickerInput) assess(r *view.Region, stats *region) candidate {
 	limits := usualThresholds(r)
 	c := candidate{
 		region: r, stats: stats,
-		score:   max(stats.deadShare()/limits.dead, in.addedScore(r, in.addedThreshold(r, stats, limits.added))),
+		score:   max(in.deadShare(r, stats)/limits.dead, in.addedScore(r, in.addedThreshold(r, stats, limits.added))),
 		urgent:  stats.disputed || !r.Suits(in.metric),
 		repairs: stats.damaged || r.Base < in.repairBase,
 		erases:  r.Base < in.erasureBase,
@@ -108,6 +111,14 @@ func (in *pickerInput) assess(r *view.Region, stats *region) candidate {
 		c.score = max(c.score, 1)
 	}
 	return c
+}
+
+// deadShare returns a region's dead rows for each live one, less the allowance for churn.
+func (in *pickerInput) deadShare(r *view.Region, stats *region) float64 {
+	if in.quietSeals > quietSeals {
+		return stats.deadShare()
+	}
+	return stats.deadShare() - (1-replacedWeight)*float64(min(stats.dead, r.Added))/float64(max(stats.live, 1))
 }
 
 // thresholds are the shares of dead and of added rows at which a region is due.
