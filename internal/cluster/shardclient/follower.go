@@ -182,6 +182,9 @@ func (f *Follower) Floors() []hlc.Timestamp {
 
 // Ready reports whether a bounded query could be answered without a barrier, or needs one only because the collection is idle.
 func (f *Follower) Ready() bool {
+	if f.Idle() {
+		return true
+	}
 	now := f.now()
 	return f.machine.Ready(now) || f.machine.Idle(now)
 }

@@ -6,6 +6,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -245,12 +246,11 @@ func (c *Catalog) Named(name string) *Collection {
 
 // Get returns the collection with that ID, or nil.
 func (c *Catalog) Get(id ID) *Collection {
-	for _, collection := range c.Collections {
-		if collection.ID == id {
-			return collection
-		}
+	at, found := slices.BinarySearchFunc(c.Collections, id, func(def *Collection, id ID) int { return cmp.Compare(def.ID, id) })
+	if !found {
+		return nil
 	}
-	return nil
+	return c.Collections[at]
 }
 
 // NameOf returns the name of the collection with that ID, or "" if there is none.
