@@ -101,4 +101,8 @@ This was one run. Each figure is a mean over four minutes, summed over a role's 
 **The run failed on the catalog's bytes**, and passed on every other measure. Most of that rise ends near the seventeenth minute, which is when 256 names had been dropped, so it is probably the bounded list of drops in each kept version.
 The rest is the [summaries](../cluster/catalog-pruning.md), which stay for ever. So promise 17 holds for churn of rows, and not quite for churn of collections. The heaps also crept up by 1 to 7 MB after the eighth minute, which was not traced.
 
+With [the catalog's archive](../cluster/catalog-archive.md), a run of 14 minutes with a horizon of 20 s passed. The catalog's objects, by sixths, were 117, 115, 129, 114, 137 and 113.
+The heaps again rose by 2 to 8 MB for each role after the first sixth. Heap profiles from the seventh and the fourteenth minute differed by 1 MB or less at every site, but for
+a query node's codes (3 MB more) and a stream node's tombstones (5 MB less). The meta node's largest rise was in etcd's Raft log, which it trims every 10,000 entries. So we found no leak, but one of a megabyte in seven minutes would have been missed.
+
 The default run of 90 s passes. With `-horizon 168h` it fails, as it should: the three records each grow by about 1.7 times between its last two thirds. It is too short to judge the catalog or the stream nodes' heaps, and allows for both.

@@ -29,6 +29,15 @@ Three things needed care.
 With the logs quiet, 200 collections still took 0.51 cores. We had expected the polls of views to be most of that. The largest cost was that
 every node decoded the whole catalog at each poll, changed or not. Next came a gateway's look at every mirror 20 times a second, and a timer for each replica.
 
+## Result
+
+A thousand collections of one shard and one row then took **0.54 cores** over all thirteen processes, in one run of 15 s on a very busy machine. That just misses the aim of half a core.
+Stream nodes took 0.23, meta nodes 0.14 and gateways 0.12. The first search or insert in one took 3 to 5 ms. `TIDEWATER_IDLE_AFTER` was 2 s, so that three cores could create them.
+The profile showed a linear search of the catalog and needless readings of the clock, about 0.03 cores together. We removed those, and did not measure again.
+
+What is left is spread over the garbage collector, the sweep of each collection's files once a minute, and loops that visit every collection a few times a second.
+Creating the thousand took seven minutes, since every node decodes the whole catalog at each change.
+
 ## Tests
 
 `TestIdleCollectionsKeepThePromises` begins the simulator's storms on a cluster that has quiesced, and calls in bursts. It passed 150 seeds.

@@ -29,6 +29,11 @@ These are µs a query, at 1,350 queries/s for 128 dimensions and 750 for 768. Ea
 
 The last gained nothing that we could measure in time. It removes a sixth of the bytes that a stream node allocates at 768 dimensions, so it stayed.
 
+### Growing rows
+
+Searching them took 55 µs a query at 4,500 queries/s. We tried prefetching and ranking a whole extent at a time, in place of a row. In three alternated runs of `BenchmarkNearest`, with
+a case shaped like that load, a shard took 19, 33 and 29 µs before, and 37, 19 and 19 after. The best runs were equal, so it was dropped.
+
 ### Stock pymilvus
 
 The benchmark had marked each write as a first attempt. With `--as-pymilvus`, every write is looked up in the record of last writes, and the stream nodes took 731 µs a query in place of 559.
