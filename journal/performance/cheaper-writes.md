@@ -29,6 +29,24 @@ These are µs a query, at 1,350 queries/s for 128 dimensions and 750 for 768. Ea
 
 The last gained nothing that we could measure in time. It removes a sixth of the bytes that a stream node allocates at 768 dimensions, so it stayed.
 
+### Compacting later
+
+Compaction and the loading of its outputs took about 165 µs of 1,050 at 4,500 queries/s. We ran pairs of builds side by side, with 250,000 rows in 32 regions at 1,000 queries/s, for 170 s after 110 s of ageing. Each is one run.
+
+| | Rows rewritten for each inserted | Index nodes, µs | Query nodes | Gateways | Probes | Recall | Disk, bytes a row |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Due at 0.35 dead rows for each live one | 2.64 | 141 | 273 | 411 | 66 | 0.960 | 3,015 |
+| At 0.65 | 1.92 | 113 | 268 | 417 | 61 | 0.951 | 3,076 |
+| At 0.35, in a later build and with another seed | 2.62 | 117 | 299 | 381 | 64 | 0.963 | 3,354 |
+| **Replaced rows count half, and codes are repacked at one dead in 12, not 25** | 2.02 | 103 | 292 | 384 | 68 | 0.962 | 3,438 |
+
+We chose the last, since a bulk delete then frees its space as soon as it did. The gain is 2% of all processor time, where we had hoped for 6%, and older cells need a few more probes. Its two parts were not timed apart.
+
+### Fewer rounds
+
+Pauses of 20 ms between commits and 8 between requests, in place of 10 and 5, took the stream nodes from 445 and 431 µs to 370, at 1,800 queries/s on three cores.
+The other roles were slower in that run, and the machine was too noisy to show the cost in p99, so the pauses are unchanged. It is worth a trial on a quiet machine.
+
 ### Growing rows
 
 Searching them took 55 µs a query at 4,500 queries/s. We tried prefetching and ranking a whole extent at a time, in place of a row. In three alternated runs of `BenchmarkNearest`, with
