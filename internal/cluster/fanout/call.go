@@ -93,5 +93,10 @@ func (s *Call) AskAssigned(ctx context.Context, assignments []Assignment, avoid 
 	if len(assignments) == 0 {
 		return nil, nil
 	}
-	return newRunner().run(ctx, s, assignments, avoid)
+	r := runners.Get().(*runner)
+	replies, err := r.run(ctx, s, assignments, avoid)
+	if err == nil && len(r.hedges) == 0 { // Otherwise the callback of a cancelled call may still be running.
+		r.recycle()
+	}
+	return replies, err
 }

@@ -17,7 +17,7 @@ type runner struct {
 	ctx     context.Context
 	inbox   inbox
 	timer   *time.Timer
-	sent    []*sentCall // by number
+	sent    []*sentCall // by number; any beyond len(calls) are spare
 	request codec.Writer
 }
 
@@ -30,12 +30,26 @@ type sentCall struct {
 	at      int64
 	timed   bool // its duration says how quick the nodes are
 	pending transport.Pending
+	done    func([]byte, error) // finish, bound once
 }
 
+var runners = sync.Pool{New: func() any { return newRunner() }}
+
 func newRunner() *runner {
-	r := &runner{inbox: inbox{wake: wait.NewSignal()}}
+	r := &runner{inbox: inbox{wake: wait.NewSignal()}, timer: time.NewTimer(0)}
 	r.effects = r
 	return r
+}
+
+// recycle keeps a runner whose calls have all been answered, but nothing that they referred to.
+func (r *runner) recycle() {
+	clear(r.root.subs)
+	clear(r.inbox.taken)
+	for _, c := range r.sent[:len(r.calls)] {
+		c.pending = transport.Pending{}
+	}
+	r.Call, r.ctx, r.root.replies = nil, nil, nil
+	runners.Put(r)
 }
 
 // run makes a call, and waits for its end or that of ctx.
@@ -45,7 +59,7 @@ func (r *runner) run(ctx context.Context, call *Call, assignments []Assignment, 
 	now := wait.Elapsed()
 	r.begin(now, call, assignments, avoid)
 	defer r.abandon(context.Canceled) // in case the caller's methods panic
-	r.timer = time.NewTimer(time.Duration(r.deadline() - now))
+	r.timer.Reset(time.Duration(r.deadline() - now))
 	defer r.timer.Stop()
 	for {
 		select {
@@ -91,13 +105,18 @@ func (r *runner) send(number int, to Assignment) {
 	if number >= len(r.root.subs) {
 		r.inbox.expect(0) // Any one reply may now complete a hedge.
 	}
-	c := &sentCall{inbox: &r.inbox, client: r.Client, number: number, peer: to.Peer, at: r.calls[number].of.start}
+	if number == len(r.sent) {
+		c := &sentCall{inbox: &r.inbox, number: number}
+		c.done = c.finish
+		r.sent = append(r.sent, c)
+	}
+	c := r.sent[number]
+	c.client, c.peer, c.at = r.Client, to.Peer, r.calls[number].of.start
 	c.timed = r.Class.HedgeAfter == Interactive.HedgeAfter && !r.MayUseStore
-	r.sent = append(r.sent, c)
 	r.request.Buf = r.request.Buf[:0]
 	r.Encode(&r.request, to.Parts)
 	to.Peer.asked(to.Parts)
-	c.pending = r.Client.net.Go(to.Peer.Addr, r.Class.Lane, r.Kind, r.request.Buf, c.finish)
+	c.pending = r.Client.net.Go(to.Peer.Addr, r.Class.Lane, r.Kind, r.request.Buf, c.done)
 	if cap(r.request.Buf) > keptRequestBytes {
 		r.request.Buf = nil
 	}

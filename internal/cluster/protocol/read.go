@@ -38,10 +38,16 @@ type RegionCells struct {
 
 // Encode implements codec.Encoder.
 func (m *ReadSealed) Encode(w *codec.Writer) {
+	m.EncodeWith(w, len(m.Regions), func(i int) RegionCells { return m.Regions[i] })
+}
+
+// EncodeWith is Encode for a caller that has the regions in another form. It ignores m.Regions.
+func (m *ReadSealed) EncodeWith(w *codec.Writer, regions int, regionAt func(int) RegionCells) {
 	w.Uint(uint64(m.Collection))
 	w.Uint64(m.Stamp)
-	w.Count(len(m.Regions))
-	for _, region := range m.Regions {
+	w.Count(regions)
+	for i := range regions {
+		region := regionAt(i)
 		w.Uint(uint64(region.ID))
 		w.Uint(uint64(region.IfCheap))
 		w.Count(len(region.Cells))

@@ -73,6 +73,8 @@ type prober struct {
 type probeBuffer struct {
 	probes    [1024]ivf.Probe
 	distances [1024]float32
+	parts     [256]fanout.Part
+	cells     [1024]uint32
 }
 
 var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
@@ -89,7 +91,8 @@ func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer,
 	defer probeBuffers.Put(buffer)
 	p.distances = buffer.distances[:0]
 	ring := table.Route(request.Vector, s.nprobe, buffer.probes[:0])
-	if err := p.round(ctx, ring, append(s.view.partsFor(ring), s.view.strays...), !inBurst(len(ring), s.nprobe)); err != nil {
+	parts := append(s.view.partsIn(buffer.parts[:0], buffer.cells[:0], ring), s.view.strays...)
+	if err := p.round(ctx, ring, parts, !inBurst(len(ring), s.nprobe)); err != nil {
 		return sealedAnswer{}, err
 	}
 	// Each route includes the cells of the last, less those of the regions completed since.

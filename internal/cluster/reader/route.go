@@ -66,8 +66,11 @@ func (v *Routes) Tag(rows *schema.Rows) []schema.Tag {
 	return tags
 }
 
-// parts groups probes by region.
-func (v *Routes) partsFor(probes []ivf.Probe) []fanout.Part {
+// partsFor groups probes by region.
+func (v *Routes) partsFor(probes []ivf.Probe) []fanout.Part { return v.partsIn(nil, nil, probes) }
+
+// partsIn is partsFor, in the memory of two empty slices if they have room.
+func (v *Routes) partsIn(parts []fanout.Part, cells []uint32, probes []ivf.Probe) []fanout.Part {
 	type group struct{ region, cells int32 }
 	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
 	var hints [1024]uint16 // where a region's group may be, plus one
@@ -85,7 +88,8 @@ func (v *Routes) partsFor(probes []ivf.Probe) []fanout.Part {
 		groups[i].cells++
 		which = append(which, int32(i))
 	}
-	parts, cells := make([]fanout.Part, len(groups), len(groups)+len(v.strays)), make([]uint32, len(probes))
+	parts = slices.Grow(parts, len(groups)+len(v.strays))[:len(groups)]
+	cells = slices.Grow(cells, len(probes))[:len(probes)]
 	for i, g := range groups {
 		parts[i] = v.routed[g.region]
 		parts[i].Cells, cells = cells[:0:g.cells], cells[g.cells:]

@@ -183,11 +183,9 @@ func (h *Host) sealedCall(v *Routes, request read.Request, class fanout.Class, d
 		if !deadline.IsZero() {
 			m.Timeout = max(time.Until(deadline), 1)
 		}
-		m.Regions = make([]protocol.RegionCells, len(parts))
-		for i, p := range parts {
-			m.Regions[i] = protocol.RegionCells{ID: p.ID, Cells: p.Cells, IfCheap: p.IfCheap}
-		}
-		m.Encode(w)
+		m.EncodeWith(w, len(parts), func(i int) protocol.RegionCells {
+			return protocol.RegionCells{ID: parts[i].ID, Cells: parts[i].Cells, IfCheap: parts[i].IfCheap}
+		})
 	}
 	s.MayUseStore = request.WantVector && v.usesStore
 	if byKey(request.Filter) {
