@@ -32,6 +32,9 @@ const (
 )
 
 func decode(ctx context.Context, body []byte, into proto.Message) error {
+	if decodeUsual(body, into) {
+		return nil
+	}
 	kind := into.ProtoReflect().Descriptor()
 	if len(body) > uncheckedBytes {
 		var size decodedSize

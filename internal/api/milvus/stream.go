@@ -71,21 +71,31 @@ const mostPooled = 32 << 10
 
 // send queues a reply.
 func (c *grpcCall) send(m proto.Message, stranger bool) {
-	r, size := &c.reply, rpcserver.PrefixBytes+proto.Size(m)
-	var body []byte
-	if size <= mostPooled {
-		r.pooled = mem.DefaultBufferPool().Get(size)
-		body = *r.pooled
-	} else {
-		body = make([]byte, size)
-	}
-	body, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body[:rpcserver.PrefixBytes], m)
+	r := &c.reply
+	body, err := r.encode(m)
 	if err != nil {
 		c.stream.Fail(err)
 		return
 	}
-	c.budgets.HoldReply(&r.hold, size, stranger, r)
+	c.budgets.HoldReply(&r.hold, len(body), stranger, r)
 	c.stream.Reply(body, r)
+}
+
+// encode returns a message behind room for its prefix.
+func (r *grpcReply) encode(m proto.Message) ([]byte, error) {
+	if results, maxSize := usualResults(m); results != nil {
+		return appendResults(r.buffer(maxSize), results), nil
+	}
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(r.buffer(proto.Size(m)), m)
+}
+
+func (r *grpcReply) buffer(messageBytes int) []byte {
+	size := rpcserver.PrefixBytes + messageBytes
+	if size > mostPooled {
+		return make([]byte, rpcserver.PrefixBytes, size)
+	}
+	r.pooled = mem.DefaultBufferPool().Get(size)
+	return (*r.pooled)[:rpcserver.PrefixBytes]
 }
 
 // Sending implements rpcserver.Progress.
