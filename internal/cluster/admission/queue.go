@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 )
 
@@ -160,10 +161,14 @@ var ErrTooManySearches = failure.Overloaded.Errorf("this gateway has more search
 
 // searchPolicy has enough slots to fill a gateway's links, and few enough that the query nodes
 // clear them all well inside the latency target. journal/cluster/overload.md has the trials.
-var searchPolicy = queuePolicy{
-	name: "searches", slots: 192, maxWaiting: 4096,
-	timeout: time.Second, lifoAfter: 50 * time.Millisecond, refusal: ErrTooManySearches,
-}
+var searchPolicy = sync.OnceValue(func() *queuePolicy {
+	// A gateway's core starts up to 4,000 searches a second, and under pressure each has its slot for about 8 ms.
+	const leastSlots, slotsPerCore = 192, 32
+	return &queuePolicy{
+		name: "searches", slots: max(leastSlots, slotsPerCore*cpu.Cores()), maxWaiting: 4096,
+		timeout: time.Second, lifoAfter: 50 * time.Millisecond, refusal: ErrTooManySearches,
+	}
+})
 
 // MaxSearchSlotTime is how long a search may keep its slot in a SearchQueue while it waits for a
 // query node. By then the node has moved it to a queue for slow reads, which has its own bound.
@@ -176,11 +181,11 @@ type SearchQueue struct{ state queueState }
 
 // Acquire waits for a slot, which the caller must Release.
 func (q *SearchQueue) Acquire(ctx context.Context) error {
-	return q.state.acquire(ctx, &searchPolicy, 0)
+	return q.state.acquire(ctx, searchPolicy(), 0)
 }
 
 // Release gives a slot to the next search.
-func (q *SearchQueue) Release() { q.state.release(&searchPolicy) }
+func (q *SearchQueue) Release() { q.state.release(searchPolicy()) }
 
 // Running returns how many searches have a slot.
 func (q *SearchQueue) Running() int {

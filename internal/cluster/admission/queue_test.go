@@ -32,22 +32,22 @@ func TestSearchesAreServedInOrderInABurstAndNewestFirstUnderOverload(t *testing.
 			synctest.Wait()
 			return answer
 		}
-		for range searchPolicy.slots {
+		for range searchPolicy().slots {
 			expectAnswer(t, arrive(), nil)
 		}
 		first, second, third := arrive(), arrive(), arrive()
 		q.Release()
 		expectAnswer(t, first, nil)
-		time.Sleep(searchPolicy.lifoAfter)
+		time.Sleep(searchPolicy().lifoAfter)
 		q.Release()
 		expectAnswer(t, third, nil)
-		time.Sleep(searchPolicy.timeout)
+		time.Sleep(searchPolicy().timeout)
 		expectAnswer(t, second, ErrTooManySearches)
 		q.Release()
 		expectAnswer(t, arrive(), nil)
 
 		oldest := arrive()
-		for range searchPolicy.maxWaiting {
+		for range searchPolicy().maxWaiting {
 			go q.Acquire(t.Context())
 		}
 		expectAnswer(t, oldest, ErrTooManySearches)

@@ -15,7 +15,7 @@ import (
 const (
 	// promptSearch allows for the batching of one round trip, and is below the delay before a hedge.
 	promptSearch = 15 * time.Millisecond
-	// widestWindow is a third of the slots in Host.searches.
+	// widestWindow is at most a third of the slots in Host.searches.
 	widestWindow = 64
 	// smallResultBytes keeps the replies of the widest window within what one search's may be.
 	smallResultBytes = 64 << 10
