@@ -26,18 +26,18 @@ func (s *TimeSlice) YieldIfOver() {
 	if now.Before(s.end) {
 		return
 	}
-	yield()
+	Yield()
 	resumed := time.Now()
 	s.end = resumed.Add(min(max(resumed.Sub(now), minSlice), maxSlice))
 }
 
-// yield lets everything else that needs this processor run first: runnable goroutines, timers
+// Yield lets everything else that needs this processor run first: runnable goroutines, timers
 // that are due, and goroutines whose sockets have data. It returns at once if a processor is idle.
 //
 // runtime.Gosched is not enough. The scheduler polls the network only when no goroutine is
-// runnable, and one that calls Gosched still is. So yield waits on the network poller itself,
+// runnable, and one that calls Gosched still is. So Yield waits on the network poller itself,
 // for a pipe that it has just written to. The poll that wakes it also wakes the sockets' readers.
-func yield() {
+func Yield() {
 	y, _ := yielders.Get().(*yielder)
 	if y == nil {
 		var err error
@@ -62,7 +62,7 @@ var yielders sync.Pool
 type yielder struct {
 	reader  syscall.RawConn
 	writer  *os.File
-	poll    func(fd uintptr) bool // step, bound once so that yield does not allocate
+	poll    func(fd uintptr) bool // step, bound once so that Yield does not allocate
 	written bool
 	buffer  [1]byte
 	load    [3]metrics.Sample // goroutines running, processors, and goroutines runnable

@@ -32,7 +32,7 @@ func TestYieldWakesGoroutinesThatWaitForTheNetwork(t *testing.T) {
 			t.Fatal(err)
 		}
 		for ; received.Load() <= sent; rounds++ {
-			yield()
+			Yield()
 		}
 	}
 	if rounds > 100*messages {

@@ -25,6 +25,9 @@
 //	Query nodes' processors, and  [Queue]    before a read is sent, and  reads wait, and are refused if the queue
 //	the share of slow reads                  again if it proves slow     is full or they wait too long
 //
+// While the Limiter is refusing reads, those that it lets in also start a few at a time, so that rank 1 does
+// not wait behind them for a processor.
+//
 // Reads that have failed and are to be tried again take turns in a [RetryQueue], so that an outage of
 // the query nodes does not become an overload of the gateway.
 //

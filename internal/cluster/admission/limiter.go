@@ -60,6 +60,7 @@ const (
 type Limiter struct {
 	processors int
 	runnable   func() int // goroutines waiting for a processor
+	turnstile  turnstile  // for reads, while others are being refused
 
 	mu       sync.Mutex  // guards the fields below
 	reads    int         // let in, and not yet answered
@@ -82,7 +83,10 @@ func NewLimiter() *Limiter {
 
 // NewLimiterFor is NewLimiter with another source for the number of goroutines that wait for a processor.
 func NewLimiterFor(runnable func() int) *Limiter {
-	return &Limiter{processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: runnable, byCaller: map[int]int{}}
+	return &Limiter{
+		processors: cpu.Cores(), limit: maxReads, rows: maxRowTokens, runnable: runnable, byCaller: map[int]int{},
+		turnstile: turnstile{burst: burstPerCore * cpu.Cores(), yield: cpu.Yield},
+	}
 }
 
 // Admit lets a call in and receives its request, or refuses it. An insert, which may be
@@ -99,7 +103,18 @@ func (l *Limiter) Admit(kind Kind, caller int, now time.Time, receive func() ([]
 	if err != nil {
 		return nil, err
 	}
-	return body, l.Enter(kind, caller, time.Now())
+	now = time.Now()
+	err = l.Enter(kind, caller, now)
+	if err == nil && l.overloaded(now) {
+		l.turnstile.pass()
+	}
+	return body, err
+}
+
+func (l *Limiter) overloaded(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now.Sub(l.refused) < cooldown
 }
 
 // Enter lets a call in or refuses it. The caller ends one that was let in with Leave.
@@ -162,7 +177,7 @@ func (l *Limiter) adjust(now time.Time) {
 		return
 	}
 	l.sampled = now
-	if l.reads >= least/2 && l.runnable() > longRunQueue*l.processors {
+	if l.reads >= least/2 && l.runnable()+l.turnstile.backlog() > longRunQueue*l.processors {
 		since = -min(since, maxSampleSpan)
 		if now.Sub(l.refused) < cooldown {
 			l.limit = min(l.limit, 1.5*float64(l.reads))
