@@ -196,3 +196,21 @@ func TestANewPlannerJustOverTheDebtLimitHardlySlowsInserts(t *testing.T) {
 	throttle.update(w.planner().ingest, 1.01)
 	w.expect(throttle.limit > 30<<20, "the limit is %d bytes a second", throttle.limit)
 }
+
+func TestSealsAreLateUntilTheWritesOfAnOutageAreSealed(t *testing.T) {
+	w := newWorld(t, 1, "index-1", "query-1", "query-2")
+	w.fill(500)
+	w.node("index-1").paused = true
+	for key := range int64(10) {
+		w.insert(500+key, 501+key)
+		w.run(time.Second)
+	}
+	w.node("index-1").paused = false
+	w.delay(protocol.KindSealJob, "", 500*time.Millisecond)
+	written := w.clock
+	w.until("the last of them is being sealed", time.Minute, func() bool {
+		intervals := w.planner().sealer.intervals
+		return len(intervals) > 0 && intervals[0].through >= written
+	})
+	w.expect(w.planner().ingest.sealsLate(), "compaction would not yield to a seal of writes that are several seconds old")
+}

@@ -31,7 +31,7 @@ type ingest struct {
 	crowded       bool          // some shard's log is filling, as of the last poll
 	sealingBytes  int           // in the intervals that are being sealed
 	writeFailures int           // in a row, of seals and of their views
-	oldestSeal    time.Time     // when the first of the intervals began, or zero if there is none
+	oldestSeal    time.Time     // when the first of the intervals was due, or zero if there is none
 	sealedRate    float64       // bytes a second; see noteInterval
 	catchUp       catchUp
 	searched      bool // see searchedAbove

@@ -62,7 +62,7 @@ type sealer struct {
 type interval struct {
 	after, through hlc.Timestamp
 	createdIn      view.Number
-	began          time.Time
+	due            time.Time // when it should have begun
 	bytes, changes int
 	full           bool          // it was made for its size
 	seals          []string      // each shard's file, once it is written
@@ -89,7 +89,7 @@ func (s *sealer) pollNow() { s.nextPoll = time.Time{} }
 func (s *sealer) setIntervals(intervals []*interval) {
 	s.intervals, s.ingest.sealingBytes, s.ingest.oldestSeal = intervals, 0, time.Time{}
 	if len(intervals) > 0 {
-		s.ingest.oldestSeal = intervals[0].began
+		s.ingest.oldestSeal = intervals[0].due
 	}
 	for _, c := range intervals {
 		s.ingest.sealingBytes += c.bytes
@@ -235,7 +235,7 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	case full || old || after < s.wanted && s.wanted <= newest || changes == 0 && s.commitsNeedInterval():
 		// No delta spans an empty interval, so an idle log is made to tick.
 		s.beginInterval(&interval{
-			after: after, through: max(after+1, min(newest, limit)), full: full,
+			due: s.nextDue(), after: after, through: max(after+1, min(newest, limit)), full: full,
 			bytes: min(bytes, s.sealBytes()),
 		})
 		if len(ends) > 1 && !s.backoff.failing() {
@@ -273,6 +273,15 @@ func (s *sealer) awaitWaking() {
 	})
 }
 
+// nextDue returns when an interval that begins now was due. After an outage that is long ago, so
+// its seal is late from the start, and compaction yields to it.
+func (s *sealer) nextDue() time.Time {
+	if due := s.since.Add(s.policy.SealAge); s.unplanned > 0 && !s.since.IsZero() && due.Before(s.now) {
+		return due
+	}
+	return s.now
+}
+
 // fullIntervals returns the ends of consecutive intervals, in each of which some
 // shard has at least three quarters of its budget, and none has more than one write beyond it.
 func fullIntervals(backlogs []protocol.Backlog) (ends []hlc.Timestamp) {
@@ -294,7 +303,7 @@ func fullIntervals(backlogs []protocol.Backlog) (ends []hlc.Timestamp) {
 // beginPlanned begins the intervals that the last poll found, so that slow polls do not limit the rate of sealing.
 func (s *sealer) beginPlanned() {
 	for len(s.planned) > 0 && s.roomForInterval() {
-		s.beginInterval(&interval{after: s.lastEnd(), through: s.planned[0], full: true, bytes: s.sealBytes()})
+		s.beginInterval(&interval{due: s.nextDue(), after: s.lastEnd(), through: s.planned[0], full: true, bytes: s.sealBytes()})
 		s.planned = s.planned[1:]
 	}
 }
@@ -302,7 +311,7 @@ func (s *sealer) beginPlanned() {
 // beginInterval has a replica of each shard write its seal file.
 func (s *sealer) beginInterval(c *interval) {
 	c.createdIn, c.seals = s.currentNumber(), make([]string, len(s.collection.Shards))
-	c.began, c.changes = s.now, min(s.unplanned, int(math.Ceil(float64(c.bytes)/s.changeBytes)))
+	c.changes = min(s.unplanned, int(math.Ceil(float64(c.bytes)/s.changeBytes)))
 	s.unplanned -= c.changes
 	s.ingest.noteInterval(c)
 	s.setIntervals(append(s.intervals, c))
