@@ -101,8 +101,18 @@ func (c *checkpointer) checkpoint() {
 	switch {
 	case len(group) > 0 && c.compactor.hasRoom(bytes):
 		c.begin(group, bytes)
+		c.pace(bytes)
 	case !waiting || c.draft != nil: // Owners report on the draft from now on.
 		c.fruitless = c.view
+	}
+}
+
+// pace spaces out the groups, which first come due all together, to twice the rate of writes. Where
+// deltas are being merged the groups stay together, since no merge can cross a checkpoint.
+func (c *checkpointer) pace(bytes int) {
+	if rate := c.ingest.writeRate(); rate > 0 && c.comesSoon() {
+		seconds := min(float64(bytes)/(2*rate), (time.Duration(c.policy.minTail()) * c.policy.SealAge / 4).Seconds())
+		c.notBefore = c.now.Add(time.Duration(seconds * float64(time.Second)))
 	}
 }
 
