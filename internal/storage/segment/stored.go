@@ -3,6 +3,7 @@ package segment
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -30,6 +31,31 @@ type run struct {
 // OpenStored reads the regions' centroids and deletion vectors, and none of their rows.
 // The checkpoints must be those of a view that lists the regions.
 func OpenStored(ctx context.Context, store blob.Store, regions []view.Region, checkpoints []view.Checkpoint) ([]*Stored, error) {
+	return new(Opener).OpenStored(ctx, store, regions, checkpoints)
+}
+
+// Opener remembers the directories of one store's checkpoints, for opening their regions one at a time.
+// The zero value is ready to use, and is safe for concurrent use.
+type Opener struct {
+	directories sync.Map // from a file's name to the result of openCheckpoint
+}
+
+// Forget frees the directories.
+func (o *Opener) Forget() { o.directories.Clear() }
+
+func (o *Opener) runs(ctx context.Context, store blob.Store, c view.Checkpoint) (map[view.RegionID]run, error) {
+	if known, found := o.directories.Load(c.File); found {
+		return known.(map[view.RegionID]run), nil
+	}
+	runs, err := openCheckpoint(ctx, store, c)
+	if err == nil {
+		o.directories.Store(c.File, runs)
+	}
+	return runs, err
+}
+
+// OpenStored is like the function of that name.
+func (o *Opener) OpenStored(ctx context.Context, store blob.Store, regions []view.Region, checkpoints []view.Checkpoint) ([]*Stored, error) {
 	var all []*Stored
 	openBase := func(ctx context.Context, r view.Region) (*Base, error) { return OpenBase(ctx, store, r.File) }
 	err := Ahead(ctx, regions, fetchesAtOnce, openBase, func(r view.Region, base *Base, err error) error {
@@ -43,7 +69,7 @@ func OpenStored(ctx context.Context, store blob.Store, regions []view.Region, ch
 		return !slices.ContainsFunc(regions, func(r view.Region) bool { return c.Covers(r.ID) })
 	})
 	openRuns := func(ctx context.Context, c view.Checkpoint) (map[view.RegionID]run, error) {
-		return openCheckpoint(ctx, store, c)
+		return o.runs(ctx, store, c)
 	}
 	err = Ahead(ctx, checkpoints, fetchesAtOnce, openRuns, func(c view.Checkpoint, runs map[view.RegionID]run, err error) error {
 		for i := range regions {

@@ -51,7 +51,7 @@ type Region struct {
 // The checkpoints must be those of a published view that lists the region. It is then at the newest of its own,
 // or at its Base, and the caller must close it.
 func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metric, checkpoints ...view.Checkpoint) (*Region, error) {
-	opened, err := segment.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
+	opened, err := s.opener.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
 	if err != nil {
 		return nil, err
 	}

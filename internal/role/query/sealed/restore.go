@@ -36,7 +36,7 @@ func (s *Shelf) Restore(ctx context.Context, spec *view.Region, metric vector.Me
 	if !s.host.images.unclaimed(spec.File) {
 		return nil, 0, ErrNoImage
 	}
-	stored, err := segment.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
+	stored, err := s.opener.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -64,6 +64,7 @@ type Shelf struct {
 	host   *Host
 	schema *schema.Schema
 	keys   keyIndex
+	opener segment.Opener // until the end of a batch of loads; see Expect
 	steps  atomic.Uint64
 	demand demand
 	// cachedBytes is how much of Host.VectorCache the regions use.
@@ -86,7 +87,11 @@ func (s *Shelf) Bytes() int64 { return s.keys.bytes() }
 
 // Expect says that some regions are about to be loaded. The caller must call done afterwards.
 func (s *Shelf) Expect(regions []view.Region) (done func()) {
-	return s.keys.reserve(int((&view.View{Regions: regions}).StoredRows()))
+	release := s.keys.reserve(int((&view.View{Regions: regions}).StoredRows()))
+	return func() {
+		release()
+		s.opener.Forget()
+	}
 }
 
 // Steps counts the regions loaded and the deltas applied, to show that a long load is alive.
