@@ -82,8 +82,8 @@ var bugs = []bug{
 	{6, "show rows deleted after the snapshot", "delete-lag", in("cluster/readreplica/finish.go", "return fate.Takedown != 0 ||", "return")},
 	{6, "a region misses the deletes during its compaction", "delete-lag",
 		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "r.listed && changed.Time > r.at.through")},
-	{6, "a deletion vector forgets the one before, and is not compared with the owners", simulator, []edit{
-		{"storage/segment/checkpoint.go", "copy(p.tracks[i].dead, stored[i].Dead())", ""},
+	{6, "a deletion vector forgets the one before, and is not compared with the owners", "query-images", []edit{
+		{"storage/segment/join.go", "copy(s.dead, old.Dead())", ""},
 		{"role/coordinator/planner/checkpoint.go", "got == want", "got.ID == want.ID"},
 	}},
 	{6, "a restart believes that an image's rows are live", "query-images", []edit{

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -84,9 +83,6 @@ type Summary struct {
 	Digest uint32
 }
 
-// joinRows is how many positions are joined with the changed keys in one pass over those. Each takes 100 bytes.
-const joinRows = 2 << 20
-
 // WriteCheckpoint stores a checkpoint of some of v's regions at its frontier. Their runs are stored in the order given,
 // so put those with the same owners together. It reads the entries of their older rows, and not the rows.
 func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view.View, regions []view.Region) (view.Checkpoint, []Summary, error) {
@@ -100,26 +96,9 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 	if err != nil {
 		return c, nil, err
 	}
-	var shares []*rawShare
-	var precision schema.Precision // that of the deltas
-	err = newReplay(regions).read(ctx, store, deltas, func(s *rawShare) error {
-		shares = append(shares, s)
-		for i := range s.sections {
-			precision = max(precision, s.sections[i].Precision)
-		}
-		return nil
-	})
+	runs, states, err := join(ctx, store, regions, stored, deltas)
 	if err != nil {
 		return c, nil, err
-	}
-	runs, states := make([]Block, len(regions)), make([]state, len(regions))
-	for first, end := 0, 0; first < len(regions); first = end {
-		for rows := 0; end < len(regions) && rows < joinRows; end++ {
-			rows += regions[end].Rows + regions[end].Added
-		}
-		if err := join(ctx, regions[first:end], stored[first:end], shares, runs[first:end], states[first:end]); err != nil {
-			return c, nil, err
-		}
 	}
 
 	size := 0
@@ -134,7 +113,7 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 	}
 	b, orders, summaries := newBuilder(checkpointFile, partsPerRun*len(regions), size), make([][]int32, len(regions)), make([]Summary, len(regions))
 	for i, r := range regions {
-		orders[i], runs[i].Precision = runs[i].byCell(), precision
+		orders[i] = runs[i].byCell()
 		b.add(uint32(r.ID), func(w *codec.Writer) { runs[i].encode(w, orders[i]) })
 	}
 	for i, r := range regions {
@@ -145,48 +124,4 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 		summaries[i] = Summary{states[i].live, states[i].digest}
 	}
 	return c, summaries, b.put(ctx, store, name)
-}
-
-// join plays the deltas' shares over some regions' entries. It fills in each region's new run,
-// and its state, whose digest does not count that run yet.
-func join(ctx context.Context, regions []view.Region, stored []*Stored, shares []*rawShare, runs []Block, states []state) error {
-	entries, err := ReadEntries(ctx, stored)
-	if err != nil {
-		return err
-	}
-	p := newReplay(regions)
-	p.reserve(regions)
-	var keys []schema.Key
-	for i, list := range entries {
-		keys = keys[:0]
-		for _, e := range list {
-			keys = append(keys, e.Key)
-		}
-		p.add(i, keys)
-		copy(p.tracks[i].dead, stored[i].Dead())
-	}
-	for _, share := range shares {
-		if err := cmp.Or(ctx.Err(), p.play(share, p.kill)); err != nil {
-			return err
-		}
-	}
-	for i, list := range entries {
-		t, s := &p.tracks[i], &states[i]
-		dead := t.dead[:len(list)]
-		t.dead = t.dead[len(list):]
-		runs[i], _ = t.survivors()
-		s.sizes = slices.Clone(stored[i].state.sizes)
-		if s.sizes == nil {
-			s.sizes = []int{len(list)}
-		}
-		s.sizes, s.live = append(s.sizes, runs[i].Len()), runs[i].Len()
-		s.dead = slices.Concat(dead, make([]bool, runs[i].Len()))
-		for position, e := range list {
-			if !s.dead[position] {
-				s.live++
-				s.digest += uint32(e.Hash)
-			}
-		}
-	}
-	return nil
 }

@@ -74,6 +74,17 @@ type rawShare struct {
 	sections []Section
 }
 
+// visitChanged passes each changed key to visit. It can be called only once.
+func (s *rawShare) visitChanged(visit func(*Changed)) error {
+	for _, list := range s.lists {
+		visitChanged(list, visit)
+		if err := s.file.finish(list); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func readDelta(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*rawShare, error) {
 	f, err := open(ctx, store, name, deltaFile)
 	if err != nil {

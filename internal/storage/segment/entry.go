@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"slices"
+	"context"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,6 +14,13 @@ import (
 type Entry struct {
 	Key  schema.Key
 	Hash uint64 // see RowHash
+}
+
+const minEntrySize = 10
+
+func (e Entry) encode(w *codec.Writer) {
+	e.Key.Encode(w)
+	w.Uint64(e.Hash)
 }
 
 // RowHash covers all of a row. It is stored, so it must never change.
@@ -43,8 +50,7 @@ func (b *Block) encodeEntries(w *codec.Writer, order []int32) (digest uint32) {
 	}
 	w.Count(len(order))
 	for _, i := range order {
-		b.Keys[i].Encode(w)
-		w.Uint64(hashes[i])
+		Entry{b.Keys[i], hashes[i]}.encode(w)
 	}
 	return digest
 }
@@ -58,14 +64,86 @@ func (b *Block) entriesSize() int {
 	return size
 }
 
-func appendEntries(entries []Entry, r *codec.Reader) []Entry {
-	n := r.Count(10)
-	entries = slices.Grow(entries, n)
-	for range n {
-		var e Entry
-		e.Key.Decode(r)
-		e.Hash = r.Uint64()
-		entries = append(entries, e)
+// Entries is the entry at each of a region's positions. They stay encoded, since that takes under half the memory.
+type Entries struct {
+	lists []codec.Reader // of the base, and of each run
+	files []*file        // that have them
+	count int
+}
+
+// Len returns the number of positions.
+func (e *Entries) Len() int { return e.count }
+
+// Visit passes each entry to visit, in order of position.
+func (e *Entries) Visit(visit func(position int, entry *Entry)) error {
+	var entry Entry
+	position := 0
+	for i, r := range e.lists {
+		if e.files[i] == nil {
+			continue // The run is empty, and was not read.
+		}
+		for range r.Count(minEntrySize) {
+			entry.Key.Decode(&r)
+			entry.Hash = r.Uint64()
+			visit(position, &entry)
+			position++
+		}
+		if err := e.files[i].finish(&r); err != nil {
+			return err
+		}
 	}
-	return entries
+	return nil
+}
+
+// ReadEntries returns the entries of each of the regions.
+func ReadEntries(ctx context.Context, regions []*Stored) ([]Entries, error) {
+	all := make([]Entries, len(regions))
+	var reads partReads
+	for i, s := range regions {
+		e := &all[i]
+		e.lists, e.files = make([]codec.Reader, 1+len(s.runs)), make([]*file, 1+len(s.runs))
+		for j, run := range s.runs {
+			if s.state.sizes[1+j] > 0 {
+				e.files[1+j] = run.file
+				reads.add(run.file, run.entries, &e.lists[1+j])
+			}
+		}
+		e.files[0] = s.Base.file
+		if p, found := s.Base.entriesPart(); found {
+			reads.add(s.Base.file, p, &e.lists[0])
+			continue
+		}
+		list, err := s.Base.deriveEntries(ctx)
+		if err != nil {
+			return nil, err
+		}
+		e.lists[0] = *codec.NewReader(list)
+	}
+	if err := reads.run(ctx); err != nil {
+		return nil, err
+	}
+	for i, s := range regions {
+		for _, list := range all[i].lists {
+			all[i].count += list.Count(minEntrySize)
+		}
+		if len(s.runs) > 0 && all[i].count != len(s.state.dead) {
+			return nil, s.runs[len(s.runs)-1].file.damaged("its deletion vector for %s has %d positions, not %d", s.Base.file.name, len(s.state.dead), all[i].count)
+		}
+	}
+	return all, nil
+}
+
+// deriveEntries reads all of a base file from an older release, and returns the list of entries that it lacks.
+func (b *Base) deriveEntries(ctx context.Context) ([]byte, error) {
+	var list, entries codec.Writer
+	rows := 0
+	err := b.Stream(ctx, func(block *Block, _ Origin) error {
+		for i := range block.Len() {
+			entryOf(block.Row(i)).encode(&entries)
+		}
+		rows += block.Len()
+		return nil
+	})
+	list.Count(rows)
+	return append(list.Buf, entries.Buf...), err
 }

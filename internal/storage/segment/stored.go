@@ -82,14 +82,26 @@ func (o *Opener) OpenStored(ctx context.Context, store blob.Store, regions []vie
 	if err != nil {
 		return nil, err
 	}
+	return all, readStates(ctx, all)
+}
+
+// readStates gives each region that has runs the state from its newest checkpoint.
+func readStates(ctx context.Context, all []*Stored) error {
 	var reads partReads
-	for _, s := range all {
-		if len(s.runs) > 0 {
-			newest := s.runs[len(s.runs)-1]
-			reads.add(newest.file, newest.state, func(r *codec.Reader) { s.state.decode(r, 1+len(s.runs)) })
+	encoded := make([]codec.Reader, len(all))
+	for i, s := range all {
+		if n := len(s.runs); n > 0 {
+			reads.add(s.runs[n-1].file, s.runs[n-1].state, &encoded[i])
 		}
 	}
-	return all, reads.run(ctx)
+	err := reads.run(ctx)
+	for i, s := range all {
+		if n := len(s.runs); n > 0 && err == nil {
+			s.state.decode(&encoded[i], 1+n)
+			err = s.runs[n-1].file.finish(&encoded[i])
+		}
+	}
+	return err
 }
 
 // Dead returns the deletion vector, which the caller must not change. It is nil if there is no checkpoint.
@@ -181,71 +193,30 @@ func (r run) read(ctx context.Context) (b *Block, err error) {
 	return b, err
 }
 
-// ReadEntries returns the entry at each position of each of the regions.
-func ReadEntries(ctx context.Context, regions []*Stored) ([][]Entry, error) {
-	lists := make([][][]Entry, len(regions)) // by region, and then by source
-	var reads partReads
-	for i, s := range regions {
-		lists[i] = make([][]Entry, 1+len(s.runs))
-		for j, run := range s.runs {
-			if s.state.sizes[1+j] > 0 {
-				reads.add(run.file, run.entries, func(r *codec.Reader) { lists[i][1+j] = appendEntries(nil, r) })
-			}
-		}
-		if p, found := s.Base.entriesPart(); found {
-			reads.add(s.Base.file, p, func(r *codec.Reader) { lists[i][0] = appendEntries(make([]Entry, 0, len(s.state.dead)), r) })
-			continue
-		}
-		err := s.Base.Stream(ctx, func(b *Block, _ Origin) error {
-			for row := range b.Len() {
-				lists[i][0] = append(lists[i][0], entryOf(b.Row(row)))
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := reads.run(ctx); err != nil {
-		return nil, err
-	}
-	entries := make([][]Entry, len(regions))
-	for i, s := range regions {
-		entries[i] = lists[i][0]
-		for _, list := range lists[i][1:] {
-			entries[i] = append(entries[i], list...)
-		}
-		if len(s.runs) > 0 && len(entries[i]) != len(s.state.dead) {
-			return nil, s.runs[len(s.runs)-1].file.damaged("its deletion vector for %s has %d positions, not %d", s.Base.file.name, len(s.state.dead), len(entries[i]))
-		}
-	}
-	return entries, nil
-}
-
 // partReads gathers parts of several files, so that neighbours in one file share a request.
 type partReads struct {
-	files    []*file
-	decoders map[*file]map[part]func(*codec.Reader)
+	files []*file
+	into  map[*file]map[part]*codec.Reader
 }
 
-func (p *partReads) add(f *file, wanted part, decode func(*codec.Reader)) {
-	if p.decoders == nil {
-		p.decoders = map[*file]map[part]func(*codec.Reader){}
+// add has run set a reader to the verified bytes of a part.
+func (p *partReads) add(f *file, wanted part, into *codec.Reader) {
+	if p.into == nil {
+		p.into = map[*file]map[part]*codec.Reader{}
 	}
-	if p.decoders[f] == nil {
-		p.files, p.decoders[f] = append(p.files, f), map[part]func(*codec.Reader){}
+	if p.into[f] == nil {
+		p.files, p.into[f] = append(p.files, f), map[part]*codec.Reader{}
 	}
-	p.decoders[f][wanted] = decode
+	p.into[f][wanted] = into
 }
 
-// run reads and decodes the parts. Those of different files are decoded concurrently.
 func (p *partReads) run(ctx context.Context) error {
 	read := func(ctx context.Context, f *file) (struct{}, error) {
-		decoders := p.decoders[f]
-		parts := slices.DeleteFunc(slices.Clone(f.parts), func(each part) bool { return decoders[each] == nil })
+		into := p.into[f]
+		parts := slices.DeleteFunc(slices.Clone(f.parts), func(each part) bool { return into[each] == nil })
 		return struct{}{}, f.read(ctx, parts, func(each part, r *codec.Reader) error {
-			decoders[each](r)
-			return f.finish(r)
+			*into[each] = *r
+			return nil
 		})
 	}
 	return Ahead(ctx, p.files, fetchesAtOnce, read, func(_ *file, _ struct{}, err error) error { return err })

@@ -16,9 +16,6 @@ const (
 	// region of a large collection has dozens of deltas, and a bulk load's seal
 	// dozens of remnants.
 	fetchesAtOnce = 16
-	// Nearly all of the changed keys are some other region's. A Bloom filter of at least this
-	// many bits a row rules out 98% of those, and is small enough to stay in a core's cache.
-	filterBitsPerRow = 16
 )
 
 // replay follows some regions' rows through a run of deltas.
@@ -28,8 +25,8 @@ type replay struct {
 	// chains is a hash table of rows, a power of two long. It may hold a key twice:
 	// two regions with different bases may each start with a row for it.
 	chains []int32
-	rows   []place  // from 1, so that zero ends a chain
-	filter []uint64 // a Bloom filter of the keys in rows, a power of two long
+	rows   []place   // from 1, so that zero ends a chain
+	filter keyFilter // of the keys in rows
 }
 
 type place struct {
@@ -45,7 +42,7 @@ type track struct {
 }
 
 func newReplay(regions []view.Region) *replay {
-	p := &replay{tracks: make([]track, len(regions)), trackOf: map[view.RegionID]int{}, chains: make([]int32, 1), rows: make([]place, 1), filter: make([]uint64, 1)}
+	p := &replay{tracks: make([]track, len(regions)), trackOf: map[view.RegionID]int{}, chains: make([]int32, 1), rows: make([]place, 1), filter: newKeyFilter(0)}
 	for i, region := range regions {
 		p.tracks[i].base, p.trackOf[region.ID] = region.Base, i
 	}
@@ -53,18 +50,6 @@ func newReplay(regions []view.Region) *replay {
 }
 
 func (p *replay) chain(hash uint64) *int32 { return &p.chains[hash&uint64(len(p.chains)-1)] }
-
-// filterBits returns the word of the filter that a hash falls in, and its two bits there.
-func (p *replay) filterBits(hash uint64) (word *uint64, mask uint64) {
-	return &p.filter[hash>>12&uint64(len(p.filter)-1)], 1<<(hash&63) | 1<<(hash>>6&63)
-}
-
-// reserve makes room for all of some regions' rows, before any is added.
-func (p *replay) reserve(regions []view.Region) {
-	rows := int((&view.View{Regions: regions}).StoredRows())
-	size := 1 << bits.Len(uint(rows+1))
-	p.rows, p.chains, p.filter = slices.Grow(p.rows, rows), make([]int32, size), make([]uint64, max(1, size*filterBitsPerRow/64))
-}
 
 // add indexes the keys of the next rows of track i.
 func (p *replay) add(i int, keys []schema.Key) {
@@ -77,21 +62,19 @@ func (p *replay) add(i int, keys []schema.Key) {
 	}
 	if len(p.chains) < len(p.rows) {
 		size := 1 << bits.Len(uint(len(p.rows)))
-		p.chains, p.filter, unlinked = make([]int32, size), make([]uint64, max(1, size*filterBitsPerRow/64)), 1
+		p.chains, p.filter, unlinked = make([]int32, size), newKeyFilter(len(p.rows)), 1
 	}
 	for n := unlinked; n < len(p.rows); n++ {
 		hash := p.rows[n].key.SeededHash()
 		chain := p.chain(hash)
 		p.rows[n].next, *chain = *chain, int32(n)
-		word, mask := p.filterBits(hash)
-		*word |= mask
+		p.filter.add(hash)
 	}
 }
 
 func (p *replay) kill(c *Changed) {
 	hash := c.Key.SeededHash()
-	word, mask := p.filterBits(hash)
-	if *word&mask != mask {
+	if !p.filter.mayHave(hash) {
 		return
 	}
 	for link := p.chain(hash); *link != 0; {
@@ -112,40 +95,34 @@ func (p *replay) apply(ctx context.Context, store blob.Store, deltas []view.Delt
 			p.kill(c)
 		}
 	}
-	return p.read(ctx, store, deltas, func(s *rawShare) error { return p.play(s, visit) })
+	return p.read(ctx, store, deltas, func(_ view.Delta, s *rawShare) error { return p.play(s, visit) })
 }
 
 // read passes what the regions need of each delta to use, in order.
-func (p *replay) read(ctx context.Context, store blob.Store, deltas []view.Delta, use func(*rawShare) error) error {
+func (p *replay) read(ctx context.Context, store blob.Store, deltas []view.Delta, use func(view.Delta, *rawShare) error) error {
 	fetch := func(ctx context.Context, delta view.Delta) (*rawShare, error) {
 		return readDelta(ctx, store, delta.File, func(id view.RegionID) bool {
 			i, ok := p.trackOf[id]
 			return ok && delta.Through > p.tracks[i].base
 		})
 	}
-	return Ahead(ctx, deltas, fetchesAtOnce, fetch, func(_ view.Delta, s *rawShare, err error) error {
+	return Ahead(ctx, deltas, fetchesAtOnce, fetch, func(delta view.Delta, s *rawShare, err error) error {
 		if err != nil {
 			return err
 		}
-		return use(s)
+		return use(delta, s)
 	})
 }
 
-// play shows one delta's changed keys to kill, and then adds the sections of its own regions. It does not use up the share.
+// play shows one delta's changed keys to kill, and then adds its sections.
 func (p *replay) play(s *rawShare, kill func(*Changed)) error {
-	for _, list := range s.lists {
-		unread := *list
-		visitChanged(&unread, kill)
-		if err := s.file.finish(&unread); err != nil {
-			return err
-		}
+	if err := s.visitChanged(kill); err != nil {
+		return err
 	}
 	for i := range s.sections {
-		section := &s.sections[i]
-		if track, ok := p.trackOf[section.Region]; ok {
-			p.add(track, section.Keys)
-			p.tracks[track].blocks = append(p.tracks[track].blocks, &section.Block)
-		}
+		section, track := &s.sections[i], p.trackOf[s.sections[i].Region]
+		p.add(track, section.Keys)
+		p.tracks[track].blocks = append(p.tracks[track].blocks, &section.Block)
 	}
 	return nil
 }

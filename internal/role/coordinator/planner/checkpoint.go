@@ -152,8 +152,8 @@ func (c *checkpointer) nextGroup() (group []int, bytes int, waiting bool) {
 	slices.SortFunc(members, func(a, b member) int {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), a.index-b.index)
 	})
-	// The group begins at the first that is due, and takes those before it last.
-	first := slices.IndexFunc(members, func(m member) bool { return starts[m.index] <= due })
+	// The group begins at the one that is furthest behind, and takes those before it last.
+	first := slices.Index(members, slices.MinFunc(members, func(a, b member) int { return cmp.Compare(starts[a.index], starts[b.index]) }))
 	rows := 0
 	for _, m := range slices.Concat(members[first:], members[:first]) {
 		r := &v.Regions[m.index]

@@ -44,11 +44,15 @@ func (s *Shelf) Restore(ctx context.Context, spec *view.Region, metric vector.Me
 	if err != nil {
 		return nil, 0, err
 	}
+	work := restoration{shelf: s, stored: stored[0], entries: make([]segment.Entry, entries[0].Len())}
+	if err := entries[0].Visit(func(position int, e *segment.Entry) { work.entries[position] = *e }); err != nil {
+		return nil, 0, err
+	}
 	path, claimed := s.host.images.claim(spec.File) // Only now, so that an outage of the store costs no image.
 	if !claimed {
 		return nil, 0, ErrNoImage
 	}
-	work := restoration{shelf: s, path: path, stored: stored[0], entries: entries[0]}
+	work.path = path
 	r, err := work.run(ctx, spec, encoding(spec.Normalized, metric))
 	if err != nil {
 		return nil, 0, errors.Join(err, removeFiles(path))
