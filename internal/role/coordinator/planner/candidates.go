@@ -44,6 +44,25 @@ func (c *compactor) dueRegions() []candidate {
 	return due
 }
 
+// watchLoad notices when a load ends, and marks the regions that a pause in the writes would make due. A load leaves
+// cells of nearly twice their size, on purpose. If ordinary traffic followed at once, every search would go on paying for that.
+func (c *compactor) watchLoad() {
+	rate := c.ingest.writeRate()
+	if c.ingest.surging(c.currentDebt().stored) {
+		c.loadRate = max(c.loadRate, rate)
+		return
+	}
+	// A collection may merely have outgrown writes that go on as before.
+	if rate >= c.loadRate/2 {
+		return
+	}
+	c.loadRate = 0
+	in := c.pickerInput()
+	for i, stats := range in.stats {
+		stats.filledByLoad = in.addedScore(&in.regions[i], addedWhenQuiet) >= 1
+	}
+}
+
 // overdueScore is the score at which a compaction has waited for longer than routine explains.
 const overdueScore = 2
 

@@ -49,7 +49,8 @@ type compactor struct {
 	wanted                hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore             time.Time
 	backoff               backoff
-	debt                  debt // see currentDebt
+	loadRate              float64 // the highest rate of writes of a load that has not ended, or 0
+	debt                  debt    // see currentDebt
 	budget, erasureBudget pacer
 	credit                float64                // bytes that may be rewritten early; see earnCredit
 	loads                 map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
@@ -132,6 +133,7 @@ func (c *compactor) running() (n int) {
 // compact starts as many of the due compactions as the slots and the budgets allow.
 func (c *compactor) compact() {
 	c.advanceBudgets()
+	c.watchLoad()
 	free := c.freeSlots()
 	if free <= 0 || c.ingest.cannotWrite() || len(c.nodes.healthy()) == 0 || !c.reachedOrWake(c.notBefore) {
 		return

@@ -31,7 +31,7 @@ const (
 	// They count once the added bytes are minAddedShare of a full region.
 	minAddedShare = 0.125
 	// addedWhenQuiet is the share at which cells are redrawn once writes have
-	// stopped for quietSeals, as after a bulk load.
+	// stopped for quietSeals, or a load has given way to ordinary writes.
 	addedWhenQuiet, quietSeals = 0.3, 3
 	// Until settleSeals, that goes for rows that the redrawing itself evicts, too.
 	settleSeals = 15
@@ -144,7 +144,7 @@ func (in *pickerInput) addedThreshold(r *view.Region, stats *region, usual float
 		return usual // It has gained only evicted rows. Hurrying could pass them round for ever.
 	case stats.crowd >= crowdedCell*in.cellRows:
 		return addedWhenCrowded
-	case in.quietSeals > quietSeals:
+	case in.quietSeals > quietSeals || stats.filledByLoad:
 		return addedWhenQuiet
 	}
 	return usual

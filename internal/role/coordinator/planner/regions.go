@@ -49,16 +49,17 @@ type region struct {
 	checkpointedAt hlc.Timestamp
 	addedThen      int
 
-	crowds      map[uint32]int             // rows added to each cell, in seals where it got the most
-	crowd       int                        // the greatest of those
-	heat        map[transport.Addr]float64 // probes a second on each owner
-	damaged     bool                       // some node cannot read it from the store, but an owner may lend its rows
-	disputed    bool                       // two owners have had different rows in one view, so only its files can be trusted
-	unlikeFiles bool                       // a checkpoint of it has differed from its owners, so it gets no more
-	due         bool                       // for compaction, when that was last considered
-	outdated    bool                       // a compaction of it has been discarded; see outdated.go
-	notBefore   time.Time                  // of another attempt to compact it
-	failure     error                      // of the last attempt that failed
+	crowds       map[uint32]int             // rows added to each cell, in seals where it got the most
+	crowd        int                        // the greatest of those
+	heat         map[transport.Addr]float64 // probes a second on each owner
+	damaged      bool                       // some node cannot read it from the store, but an owner may lend its rows
+	disputed     bool                       // two owners have had different rows in one view, so only its files can be trusted
+	filledByLoad bool                       // a load left it with more added rows than a collection at rest has
+	unlikeFiles  bool                       // a checkpoint of it has differed from its owners, so it gets no more
+	due          bool                       // for compaction, when that was last considered
+	outdated     bool                       // a compaction of it has been discarded; see outdated.go
+	notBefore    time.Time                  // of another attempt to compact it
+	failure      error                      // of the last attempt that failed
 }
 
 func (s *regionStats) of(r view.Region) *region {

@@ -37,3 +37,26 @@ func TestRegionsWrittenTogetherAreNotRewrittenInAWave(t *testing.T) {
 		t.Errorf("compaction was uneven: %.2f", rates)
 	}
 }
+
+func TestALoadIsSplitUpAlthoughWritesNeverPause(t *testing.T) {
+	w, key := newWorld(t, 1), int64(0)
+	write := func(seconds int, rows int64) {
+		for range seconds {
+			w.insert(key, key+rows)
+			key += rows
+			w.run(time.Second)
+		}
+	}
+	overfull := func() (regions int) {
+		for _, r := range w.view().Regions {
+			if r.Added > w.policy.cellRows() && float64(r.Added) > 1.5*addedWhenQuiet*float64(r.Rows) {
+				regions++
+			}
+		}
+		return regions
+	}
+	write(15, 100)
+	w.expect(overfull() > 2, "set-up: the load left %d regions overfull", overfull())
+	write(25, 1)
+	w.expect(overfull() == 0, "%d regions are still overfull", overfull())
+}
