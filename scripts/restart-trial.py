@@ -88,7 +88,7 @@ def measure_restarts(nodes: list[Node], log: Path, args: argparse.Namespace) -> 
         return view["view_lone_regions"] == 0 and served['query_regions{collection="bench",state="served"}'] == view["view_regions"] > 0
 
     seconds: dict[str, Any] = {}
-    process = None
+    process, cores = None, ",".join(map(str, sorted(os.sched_getaffinity(0))[-args.cores:]))
     wait_until(serves_all, "the node serves every region")
     try:
         for disk in args.restarts.split(","):
@@ -98,7 +98,7 @@ def measure_restarts(nodes: list[Node], log: Path, args: argparse.Namespace) -> 
                 shutil.rmtree(node["dir"])
             began = time.time()
             with log.open("a") as out:
-                process = subprocess.Popen(node["argv"], stdout=out, stderr=out)
+                process = subprocess.Popen(["taskset", "-c", cores, *node["argv"]], stdout=out, stderr=out)
             wait_until(serves_all, "the node serves every region again")
             seconds.setdefault(f"{disk}_restart_s", []).append(round(time.time() - began, 1))
             seconds.setdefault("restored_rows", []).append(int(scrape([node]).get("query_restored_rows_total", 0)))
@@ -120,6 +120,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=120, help="for which they are counted")
     parser.add_argument("--restarts", default="warm,empty", help="the disk for each restart, or nothing for none")
     parser.add_argument("--down", type=float, default=8, help="seconds for which the node stays down")
+    parser.add_argument("--cores", type=int, default=8, help="that the restarted node may use")
     parser.add_argument("--store", help="the object store, if not a folder in FOLDER")
     parser.add_argument("--port", type=int, default=19530)
     args = parser.parse_args()
@@ -136,8 +137,7 @@ def main() -> None:
         try:
             wait_until(lambda: (data / "cluster.json").exists() or cluster.poll() is not None, "the cluster is up")
             nodes = json.loads((data / "cluster.json").read_text())["nodes"]
-            if not (folder / "state").exists():
-                subprocess.run([*bench, "--duration", "0"], stdout=out, stderr=out, check=True)
+            subprocess.run([*bench, "--duration", "0"], stdout=out, stderr=out, check=True)
             result = measure_traffic(bench, nodes, folder / "run.log", args) if args.rate else {}
             if args.restarts:
                 result |= measure_restarts(nodes, folder / "restarts.log", args)
