@@ -6,8 +6,8 @@ import "github.com/parcelbright/tidewater/internal/storage/view"
 // since slower inserts would do nothing about dead ones.
 const (
 	// maxExcessShare of the collection may lie in regions beyond the sizes at which they came
-	// due. Splitting is then a third of a doubling behind. A small collection may have maxRerouted bytes there.
-	maxExcessShare = 0.2
+	// due. Splitting is then under a tenth of a doubling behind. A small collection may have maxRerouted bytes there.
+	maxExcessShare = 0.05
 	// maxOverfill bounds that excess in one region, which a job must be able to hold.
 	maxOverfill = 256 << 20
 	// maxRerouted bounds the bytes that regions gain while they are being compacted.
