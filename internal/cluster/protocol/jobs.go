@@ -72,6 +72,8 @@ type CompactJob struct {
 	Disputed bool
 	// Agreed, unless nil, has the count and the digest that two owners have reported for the input in View.
 	Agreed *RegionState `json:",omitempty"`
+	// PreferOwners asks for the input to be borrowed even if replaying it would be cheap, to spare the store.
+	PreferOwners bool `json:",omitempty"`
 	// Damaged has the files of View to whose centroids no new one may be traced, sorted. They are
 	// those that have been reported as damaged, or all of them if the compaction is being repeated.
 	Damaged []string `json:",omitempty"`

@@ -21,14 +21,14 @@ import (
 type Lender func(context.Context, transport.Addr, protocol.AskPage) (protocol.Page, error)
 
 // holding returns what a region holds in a job's view: by asking its owners, who have
-// applied the deltas already, if that is much cheaper or a file is damaged. It also returns
+// applied the deltas already, if the job prefers that, it is much cheaper, or a file is damaged. It also returns
 // the damaged files that it did without.
 //
 // One node's mistake, which loading again would cure, must not become a base file. So owners
 // are never believed if they differ, or have differed, even when the job must fail instead.
 func (w *Worker) holding(ctx context.Context, job protocol.CompactJob, r view.Region) (h *segment.Holding, damaged []string, err error) {
 	v, dim := job.View, job.Dim
-	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && v.WorthBorrowing(&r, dim) {
+	if w.Lender != nil && !job.Disputed && len(r.Owners) >= 2 && (job.PreferOwners || v.WorthBorrowing(&r, dim)) {
 		h, err := w.borrowVerified(ctx, job, r)
 		if err == nil {
 			return h, nil, nil

@@ -227,6 +227,9 @@ func (c *compactor) begin(input view.Region) {
 			agreed = &protocol.RegionState{ID: input.ID, Live: known.live, Digest: known.digest}
 		}
 	}
+	// Replaying the files is a check on the owners, which a checkpoint has already made. A folder costs no more to read than a peer.
+	remoteStore := c.store == disk.Unlimited
+	preferOwners := remoteStore && agreed != nil && !known.unlikeFiles && v.Checkpointed(&input) > input.Base
 	c.all = append(c.all, task)
 	c.spendCredit(input)
 	c.calls.send(&hedgedCall{
@@ -240,11 +243,13 @@ func (c *compactor) begin(input view.Region) {
 		},
 		request: func() any {
 			job := c.workers.job(task.createdIn)
-			job.OfferBriefly = c.store == disk.Unlimited // A folder's new files are in the page cache already.
+			job.OfferBriefly = remoteStore
 			task.prefixes = append(task.prefixes, job.Prefix)
 			damaged := slices.AppendSeq(slices.Clone(task.untraced), maps.Keys(c.damage.byFile))
 			slices.Sort(damaged)
-			return protocol.CompactJob{Job: job, View: v, Input: input.ID, Disputed: disputed, Agreed: agreed, Damaged: slices.Compact(damaged)}
+			return protocol.CompactJob{
+				Job: job, View: v, Input: input.ID, Disputed: disputed, Agreed: agreed, PreferOwners: preferOwners, Damaged: slices.Compact(damaged),
+			}
 		},
 		done: func(_, reply any, err error) {
 			if err == nil {
