@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -148,7 +149,7 @@ func (b bug) overlay(t *testing.T) string {
 	for _, e := range b.edits {
 		file, err := filepath.Abs(filepath.Join(root, "internal", e.file))
 		must(t, err)
-		source, err := os.ReadFile(file)
+		source, err := os.ReadFile(cmp.Or(replace[file], file)) // A bug may make several edits to one file.
 		must(t, err)
 		if n := strings.Count(string(source), e.right); n != 1 {
 			t.Fatalf("%s holds %q %d times, not once; plant the same mistake in the new code", e.file, e.right, n)
