@@ -44,7 +44,10 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
 - [One rule for restores, which never orders two histories](handoff/restore-rule.md)
 - [Merging the small files of the record of takedowns](handoff/merging-takedowns.md)
-- [The region image](handoff/region-image.md), a design for warm restarts and checkpoints
+- [The region image](handoff/region-image.md), a design for warm restarts and checkpoints (superseded)
+- [Checkpoints with deletion vectors](handoff/checkpoints.md), and halving the store's reads
+- [Warm restarts](handoff/warm-restart.md)
+- [Splitting after a load, and searches after a pause](handoff/after-a-load-or-a-pause.md)
 
 ## Searching
 

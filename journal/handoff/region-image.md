@@ -1,6 +1,6 @@
-# The region image
+# The region image (superseded by [checkpoints](checkpoints.md) and [warm restarts](warm-restart.md))
 
-This is the agreed design for warm restarts, copies between peers, and the files of a checkpoint. None of it is built.
+This was the agreed design for warm restarts, copies between peers, and the files of a checkpoint. Those two entries say what was built instead, and why.
 
 ## The problem
 
