@@ -100,6 +100,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Partitions as a hidden field](api/partitions.md), and [expiry as a filter and then a delete](api/time-to-live.md)
 - [Narrow vectors](api/narrow-vectors.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
+- [The cost of handling a request](performance/request-path.md)
 - [Waiting only when processors are scarce](cluster/waiting-under-pressure.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)
 - [Queries a core, in a steady state](performance/steady-state.md)

@@ -44,3 +44,14 @@ Two gateways with four client connections each, at 2,600 queries/s on four cores
 | Our own | 466, 457, 458 | 368, 371, 349 |
 
 We had expected about 70 µs, and got 25. At that rate each read of a socket brings fewer than two calls, so system calls and cold caches are most of what is left.
+
+## Coding a search by hand
+
+In the next profile the protobuf library took 14 µs a query to decode, inserts included, and 8 to size and encode replies, which is far more than in a loop. So the usual request and reply
+are [coded by hand](../../internal/api/milvus/search_codec.go), and anything else falls back to the library. A fuzz test compares the two decoders, and another test sets each field of a reply in turn, so that none can be lost.
+
+`BenchmarkCalls/Search`, which uses the new decoder but not the encoder, fell from 11.8, 14.0 and 13.3 µs to 6.8, 10.9 and 8.9 on a busy machine, and from 43 allocations to 34.
+In one profile of a cluster, decoding fell to 12 µs, of which searches take 3, and encoding to 4. Most of the rest is inserts.
+
+With both changes, `BenchmarkOverTheWire/Search` fell from 124, 119 and 118 µs to 52, 78 and 69, and from 216 allocations to 141. It includes grpc-go's client.
+[The request path](../performance/request-path.md) has the total for a cluster.

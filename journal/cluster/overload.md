@@ -108,3 +108,29 @@ is still answering somebody.
 
 The other copies of one node's regions lie on several nodes, so a hedge is a small query of its own.
 Its answers are used all together or not at all, which keeps a count exact.
+
+## Deletes under overload
+
+The limiter kept the rate up, but deletes missed their 150 ms. It lets at least 64 reads a core inside, and those stood in Go's run queue, through which a delete passes about eight times.
+While its processors are busy, Go also polls the network only every 10 ms.
+
+Lowering that floor had already been tried, and refused reads while cores were idle. A semaphore around a search's computing would never be contended, since a goroutine gives it up before the next one runs.
+So reads now wait at a [turnstile](../../internal/cluster/admission/turnstile.go), which lets in four a core each time that the run queue has emptied and the network has been polled.
+It acts only within 2 s of a refusal, because beside a bulk load the queue may seldom empty.
+
+By itself, on four cores of a shared machine, offered 8,000 queries/s, in turns:
+
+| | Answered | Delete p50, ms | Delete p99 |
+|---|---|---|---|
+| Without | 4,757, 4,757, 4,919 | 88, 84, 85 | 298, 222, 247 |
+| With | 4,668, 3,988, 4,345 | 49, 56, 54 | 140, 157, 165 |
+
+It may so cost a tenth of the answers, though query nodes too were 9% slower in those turns. With [the other changes to the request path](../performance/request-path.md), on eight quiet cores, offered 25,000, which is over 2.5 times the highest passing rate:
+
+| | Answered | Share of that run's peak | Delete p50, ms | Delete p99 |
+|---|---|---|---|---|
+| Before | 7,906, 8,812, 8,634 | 83%, 86%, 85% | 69, 59, 62 | 201, 158, 166 |
+| After | 8,352, 9,284, 8,528 | 81%, 86%, 84% | 39, 37, 39 | 133, 131, 118 |
+
+Five of those six runs reported a broken promise, and four a recall near 0.9. A lone client's timer had run on the same collection first, and deleted fewer rows than it inserted.
+The runs' own messages were not kept, but the same sequence here gave "ID never inserted" for the timer's keys. The timer now cleans up. An earlier recall of 0.67 was also ours: we had restored the data but not the benchmark's record of its writes.
