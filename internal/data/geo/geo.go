@@ -32,7 +32,7 @@ func Parse(text string) ([]byte, error) {
 		return nil, fmt.Errorf("the geometry's text is %d bytes, over the limit of %d", len(text), maxText)
 	}
 	if strings.Count(strings.ToUpper(text), "GEOMETRYCOLLECTION") > maxCollections {
-		return nil, fmt.Errorf("the geometry has over %d collections", maxCollections)
+		return nil, errTooManyCollections
 	}
 	g, err := geom.UnmarshalWKT(text)
 	if err != nil {
@@ -49,6 +49,9 @@ func Check(wkb []byte) error {
 	}
 	if len(wkb) > MaxBytes {
 		return errTooLarge
+	}
+	if err := checkLayout(wkb); err != nil {
+		return err
 	}
 	g, err := geom.UnmarshalWKB(wkb)
 	if err != nil {

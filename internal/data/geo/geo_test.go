@@ -61,6 +61,24 @@ func TestBadTextIsRefused(t *testing.T) {
 	}
 }
 
+func TestBadBinaryIsRefused(t *testing.T) {
+	const collectionOfOne = "\x01\x07\x00\x00\x00\x01\x00\x00\x00"
+	point := string(parse(t, "POINT (1 2)"))
+	bad := []string{"", point[:20], point + point, strings.Repeat(collectionOfOne, maxCollections+1) + point}
+	for kind := range byte(9) {
+		bad = append(bad, string([]byte{1, kind, 0, 0, 0, 0xff, 0xff, 0xff, 0xff}))
+	}
+	for _, wkb := range bad {
+		if Check([]byte(wkb)) == nil {
+			t.Errorf("%.30x was accepted", wkb)
+		}
+	}
+	bigEndianLine := "\x00\x00\x00\x00\x02\x00\x00\x00\x02" + strings.Repeat("\x00", 24) + "\x40" + strings.Repeat("\x00", 7)
+	if err := Check([]byte(collectionOfOne + bigEndianLine)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTheShortCutsAgreeWithTheLibrary(t *testing.T) {
 	for _, row := range shapes {
 		for _, shape := range shapes {
@@ -84,6 +102,12 @@ func TestDistancesAreInMetres(t *testing.T) {
 		{"POINT (180 89.5)", "POINT (0 89.5)", 111_195},
 		{"LINESTRING (-1 1, 1 1)", "POINT (0 0)", 111_200},
 		{"POLYGON ((1 -1, 2 -1, 2 1, 1 1, 1 -1))", "POINT (0 0)", 111_195},
+		{"LINESTRING (176.3 -41, 176.3 -40)", "POINT (-3.7 40.4)", 19_948_000}, // through the point opposite Madrid
+		{"LINESTRING (179 1, -179 1)", "POINT (180 0)", 111_200},
+		{"LINESTRING (1 -90, 1 90)", "POINT (0 0)", 111_195},
+		{"LINESTRING (1 0, 2 0)", "POINT (0 0)", 111_195},
+		{"GEOMETRYCOLLECTION (POLYGON EMPTY, MULTIPOINT ((-9 0), (1 0)))", "POINT (0 0)", 111_195},
+		{"POLYGON ((-9 -9, 9 -9, 9 9, -9 9, -9 -9), (-1 -2, 1 -2, 1 2, -1 2, -1 -2))", "POINT (0 0)", 111_195},
 	} {
 		if match(t, c.row, Near, c.centre, c.metres*0.999) || !match(t, c.row, Near, c.centre, c.metres*1.001) {
 			t.Errorf("%s is not %v m from %s", c.row, c.metres, c.centre)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/peterstace/simplefeatures/geom"
 )
@@ -151,30 +152,18 @@ func (q *Query) overlay(g geom.Geometry) (related bool, err error) {
 	return overlays[q.relation](g, q.shape)
 }
 
-// edgeIsNear measures to a shape in the azimuthal equidistant projection about the centre. That
-// is exact for its vertices, and close for edges that are short beside the globe.
+// edgeIsNear reports whether any of a shape's vertices or edges is within reach.
 func (q *Query) edgeIsNear(g geom.Geometry) bool {
-	origin := geom.XY{}.AsPoint().AsGeometry()
-	for _, part := range g.Dump() {
+	return slices.ContainsFunc(g.Dump(), func(part geom.Geometry) bool {
 		if part.IsPolygon() {
-			part = part.Boundary()
+			return q.edgeIsNear(part.Boundary())
 		}
-		if metres, ok := geom.Distance(origin, part.TransformXY(q.project)); ok && metres <= q.metres {
-			return true
+		vertices := part.DumpCoordinates()
+		for i := range vertices.Length() {
+			if distanceToEdge(q.centre, vertices.GetXY(max(i-1, 0)), vertices.GetXY(i)) <= q.metres {
+				return true
+			}
 		}
-	}
-	return false
-}
-
-func (q *Query) project(p geom.XY) geom.XY {
-	from, to, east := q.centre.Y*radians, p.Y*radians, (p.X-q.centre.X)*radians
-	bearing := math.Atan2(math.Sin(east)*math.Cos(to), math.Cos(from)*math.Sin(to)-math.Sin(from)*math.Cos(to)*math.Cos(east))
-	return geom.XY{X: math.Sin(bearing), Y: math.Cos(bearing)}.Scale(distance(q.centre, p))
-}
-
-// distance is the haversine formula.
-func distance(a, b geom.XY) float64 {
-	north, east := math.Sin((b.Y-a.Y)*radians/2), math.Sin((b.X-a.X)*radians/2)
-	h := north*north + math.Cos(a.Y*radians)*math.Cos(b.Y*radians)*east*east
-	return 2 * earthRadius * math.Asin(math.Sqrt(min(max(h, 0), 1)))
+		return false
+	})
 }
