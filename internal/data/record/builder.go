@@ -207,7 +207,7 @@ func (b *builder) take(column int, value any) (err error) {
 	switch {
 	case t.ignored || value == nil:
 	case t.isVector:
-		b.vector, err = appendVector(b.vector, value)
+		err = b.takeVector(value)
 	case value == Text("") && (hasDefault || t.into == &b.key): // An empty cell is then no string.
 	case t.field != nil:
 		*t.into, err = b.convert(value, t.field)

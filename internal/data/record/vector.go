@@ -2,9 +2,35 @@ package record
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
+
+func (b *builder) takeVector(value any) (err error) {
+	s := b.schema
+	// pymilvus's bulk writer saves a 16-bit vector as a list of its bytes, in Parquet and NumPy.
+	if list, _ := value.([]any); s.Precision.Size() == 2 && len(list) == 2*s.Dim {
+		if packed, ok := asBytes(list); ok {
+			b.vector = slices.Grow(b.vector, s.Dim)[:s.Dim]
+			s.Precision.Unpack(b.vector, packed)
+			return nil
+		}
+	}
+	b.vector, err = appendVector(b.vector, value)
+	return err
+}
+
+func asBytes(list []any) (packed []byte, ok bool) {
+	for _, element := range list {
+		n, isInteger := element.(int64)
+		if !isInteger || n != int64(byte(n)) {
+			return nil, false
+		}
+		packed = append(packed, byte(n))
+	}
+	return packed, true
+}
 
 // appendVector appends the elements of a list of numbers, or of the text of one.
 func appendVector(vector []float32, value any) ([]float32, error) {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/transform"
+
 	"github.com/parcelbright/tidewater/internal/data/record"
 )
 
@@ -28,7 +30,7 @@ func delimiterOf(f format, chosen string) (rune, error) {
 
 // readCSV takes the first line that is not blank for the columns' names, and passes over blank lines.
 func readCSV(t *text, delimiter rune, visit visitor) error {
-	reader := csv.NewReader(t)
+	reader := csv.NewReader(transform.NewReader(t, &returnKeeper{}))
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
 	var r record.Record
 	for {
@@ -59,6 +61,29 @@ func readCSV(t *text, delimiter rune, visit visitor) error {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
+}
+
+// returnKeeper doubles the carriage return of each line ending in a quoted cell, because encoding/csv drops one.
+type returnKeeper struct{ quoted, afterReturn bool }
+
+func (k *returnKeeper) Reset() { *k = returnKeeper{} }
+
+func (k *returnKeeper) Transform(dst, src []byte, _ bool) (written, read int, err error) {
+	for i, b := range src {
+		if written+2 > len(dst) {
+			return written, i, transform.ErrShortDst
+		}
+		switch {
+		case b == '"':
+			k.quoted = !k.quoted
+		case b == '\n' && k.quoted && k.afterReturn:
+			dst[written] = '\r'
+			written++
+		}
+		dst[written], k.afterReturn = b, b == '\r'
+		written++
+	}
+	return written, len(src), nil
 }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }

@@ -116,6 +116,7 @@ func TestEachWritersFileGivesTheSameRows(t *testing.T) {
 	for name, want := range map[string]string{
 		"pyarrow.parquet": tables, "polars.parquet": tables, "pandas.parquet": tables, "spark": tables, "pandas.jsonl": tables,
 		"pandas.json": tables, "pandas.csv": tables, "numpy": arrays, "numpy.npz": arrays, "nested.parquet": nested,
+		"range_index.parquet": "7 [0.5 -1]\n5 [0.25 2]\n3 [3 4]",
 	} {
 		if got, err := read(&shop, Options{}, record.Options{}, filepath.Join("testdata", name)); got != want || err != nil {
 			t.Errorf("%s gave %v and\n%s\nwant\n%s", name, err, got, want)
@@ -153,6 +154,9 @@ func TestUntidyTextGivesTheCleanRowsOrNamesTheCause(t *testing.T) {
 		{name: "a.csv", text: edit(clean, "é", "\xe9"), refusal: "not UTF-8", Options: Options{Encoding: "utf-8"}},
 		{name: "a.csv", text: "\ufeff" + edit(clean, "é", "\xe9"), refusal: "not UTF-8"},
 		{name: "a.csv", text: edit(clean, "é", "\xe9"), Options: Options{Encoding: "windows-1252"}},
+		{name: "a.csv", text: edit(clean, "é", "\x81 "), refusal: "line 2 has bytes", Options: Options{Encoding: "shift_jis"}},
+		{name: "a.csv", text: edit(wide, "\xe9\x00", "\x3d\xd8"), refusal: "line 2 has bytes"},
+		{name: "a.jsonl", text: edit(object, `\u00e9`, "\x81 "), refusal: "line 1 has bytes", Options: Options{Encoding: "shift_jis"}},
 		{name: "a.csv", text: "Listings in May,,,\n" + clean, refusal: "must name the columns"},
 		{name: "a.csv", text: edit(clean, ",2.5", ""), refusal: "line 2: it has 3 cells"},
 		{name: "a.csv", text: edit(clean, "2.5", `"2,5"`), refusal: `"2,5" does not fit`},
@@ -181,6 +185,35 @@ func TestUntidyTextGivesTheCleanRowsOrNamesTheCause(t *testing.T) {
 		got, err := read(&shop, c.Options, record.Options{}, folderOf(t, map[string]string{c.name: c.text}))
 		if c.refusal == "" && (err != nil || got != want) || c.refusal != "" && !strings.Contains(fmt.Sprint(err), c.refusal) {
 			t.Errorf("%s with %.200q gave %q and %v; want the refusal %q", c.name, c.text, got, err, c.refusal)
+		}
+	}
+}
+
+func TestAQuotedCellKeepsItsLineEndings(t *testing.T) {
+	const title = "a\r\n\r\n\"b\"\r\nc\nd\re\r\r\n"
+	line := `1,[1 2],"` + strings.ReplaceAll(title, `"`, `""`) + "\"\r\n"
+	got, err := read(&shop, Options{}, record.Options{}, folderOf(t, map[string]string{"a.csv": "id,vector,title\r\n" + strings.Repeat(line, 999)}))
+	if got+"\n" != strings.Repeat("1 [1 2] | "+title+"\n", 999) || err != nil {
+		t.Errorf("got %.80q and %v", got, err)
+	}
+}
+
+func TestA16BitVectorMayBeAListOfItsBytes(t *testing.T) {
+	for _, c := range []struct {
+		precision    schema.Precision
+		vector, want string
+	}{
+		{schema.Float16Vector, "\x00\x3c\x00\xc0", "5 [1 -2]"},
+		{schema.BFloat16Vector, "\x80\x3f\x00\xc0", "5 [1 -2]"},
+		{schema.Float16Vector, "\xff\xff\x00\xc0", "NaN"},
+		{schema.Int8Vector, "\x01\x02\x03\x04", "has dimension 2"},
+	} {
+		const header = "\x93NUMPY\x01\x00\x3c\x00{'descr': '|u1', 'fortran_order': False, 'shape': (1, 4), }\n"
+		narrow := shop
+		narrow.Precision = c.precision
+		folder := folderOf(t, map[string]string{"a.csv": "id\n5", "vector.npy": header + c.vector})
+		if got := fmt.Sprint(read(&narrow, Options{}, record.Options{}, folder)); !strings.Contains(got, c.want) {
+			t.Errorf("a %v gave %s, want %s", c.precision, got, c.want)
 		}
 	}
 }

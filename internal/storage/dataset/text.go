@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -36,18 +37,47 @@ func (f file) withText(encodingName string, use func(*text) error) error {
 			charset = named
 		}
 	}
-	return f.with(func(opened *os.File) (err error) {
+	return f.with(func(opened *os.File) error {
 		t := &text{file: io.NewSectionReader(opened, 0, f.size)}
-		var bytes io.Reader = bufio.NewReaderSize(t.file, 1<<16)
+		encoded := bufio.NewReaderSize(t.file, 1<<16)
 		if f.gzipped() {
-			bytes, err = gzip.NewReader(bytes)
+			unzipped, err := gzip.NewReader(encoded)
 			if err != nil {
 				return err
 			}
+			encoded = bufio.NewReader(unzipped)
 		}
-		t.decoded = transform.NewReader(bytes, unicode.BOMOverride(charset.NewDecoder()))
+		t.decoded = decode(encoded, charset)
 		return use(t)
 	})
+}
+
+// decode converts to UTF-8 from the encoding that a byte order mark names, or else from charset.
+func decode(encoded *bufio.Reader, charset encoding.Encoding) io.Reader {
+	mark, _ := encoded.Peek(2) // The decoder meets any error again.
+	decoder := unicode.BOMOverride(charset.NewDecoder())
+	if charset != encoding.Nop || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff" {
+		decoder = transform.Chain(decoder, &replacementCheck{})
+	}
+	return transform.NewReader(encoded, decoder)
+}
+
+// replacementCheck fails at U+FFFD, which is a decoder's only sign of bytes that it cannot read.
+type replacementCheck struct{ lines int }
+
+func (c *replacementCheck) Reset() { c.lines = 0 }
+
+func (c *replacementCheck) Transform(dst, src []byte, _ bool) (written, read int, err error) {
+	valid, _, replaced := bytes.Cut(src, []byte("\ufffd"))
+	n := copy(dst, valid)
+	c.lines += bytes.Count(valid[:n], []byte("\n"))
+	switch {
+	case n < len(valid):
+		err = transform.ErrShortDst
+	case replaced:
+		err = fmt.Errorf("line %d has bytes that are not valid in its encoding, or U+FFFD; give another --encoding, or save it as UTF-8", c.lines+1)
+	}
+	return n, n, err
 }
 
 func (t *text) Read(buffer []byte) (int, error) {

@@ -2,6 +2,7 @@ package parquetio
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,18 +22,25 @@ type assembler struct {
 // levels counts the repeated nodes on a path through the schema, and those that are optional or repeated.
 type levels struct{ repetition, definition int }
 
-func newAssembler(s *parquet.Schema) (*assembler, error) {
+func newAssembler(file *parquet.File) (*assembler, error) {
 	a := &assembler{}
-	for _, f := range s.Fields() {
+	for _, f := range file.Schema().Fields() {
 		read, err := a.node(f, levels{})
 		if err != nil {
 			return nil, fmt.Errorf("column %q %w", f.Name(), err)
 		}
-		a.columns = append(a.columns, read)
-		a.sample.Names, a.sample.Values = append(a.sample.Names, f.Name()), append(a.sample.Values, sampleOf(f))
+		a.addColumn(f.Name(), read, sampleOf(f))
+	}
+	if index, found := namedRangeIndex(file); found && !slices.Contains(a.sample.Names, index.Name) {
+		a.addColumn(index.Name, index.reader(), nil)
 	}
 	a.record = record.Record{Names: a.sample.Names, Values: make([]any, len(a.columns))}
 	return a, nil
+}
+
+func (a *assembler) addColumn(name string, read func() any, sample any) {
+	a.columns = append(a.columns, read)
+	a.sample.Names, a.sample.Values = append(a.sample.Names, name), append(a.sample.Values, sample)
 }
 
 func sampleOf(n parquet.Node) any {

@@ -101,7 +101,7 @@ func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
 
 // CheckColumns says why the file's columns do not fit a schema.
 func (f *File) CheckColumns(s *schema.Schema, options record.Options) error {
-	a, err := newAssembler(f.file.Schema())
+	a, err := newAssembler(f.file)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (f *File) VerifyPages() error { return f.verify() }
 
 // Records is a record.Source. Verify the pages first, since the library trusts them.
 func (f *File) Records(visit func(record.Record) error) error {
-	a, err := newAssembler(f.file.Schema())
+	a, err := newAssembler(f.file)
 	if err != nil {
 		return err
 	}

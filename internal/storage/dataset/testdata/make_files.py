@@ -37,6 +37,7 @@ def save_tables() -> None:
     for name in "tags", "seller":
         frame[name] = frame[name].map(json.dumps, na_action="ignore")
     frame.to_csv("pandas.csv")
+    pd.DataFrame({"vector": [[0.5, -1], [0.25, 2], [3, 4]]}, index=pd.RangeIndex(7, 2, -2, name="id")).to_parquet("range_index.parquet")
 
 
 def save_arrays() -> None:
