@@ -3,8 +3,10 @@ package milvus
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -181,6 +183,8 @@ func scalarAsJSON(v schema.Value) (schema.Value, error) {
 		scalar = string(v.Bytes)
 	case len(v.Bytes) > 0:
 		return jsonValue(v.Bytes), nil
+	case math.Abs(v.Float) >= 1<<63: // Without an exponent, its rounded digits would be read as an exact integer.
+		scalar = json.Number(strconv.FormatFloat(v.Float, 'e', -1, 64))
 	}
 	text, err := json.Marshal(scalar)
 	if err != nil {

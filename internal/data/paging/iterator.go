@@ -165,7 +165,7 @@ func (it *Iterator) Decode(r *codec.Reader) {
 func (m *Memory) Ask(it *Iterator, q *read.Request) {
 	page := read.Page{Iterator: true, Position: it.Position, Spacing: it.Spacing}
 	if q.Page != nil {
-		page.Like = q.Page.Like
+		page.Like, page.Scope = q.Page.Like, q.Page.Scope
 	}
 	q.Page, q.After = &page, it.Cursor
 	q.Limit++

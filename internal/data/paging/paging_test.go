@@ -147,6 +147,15 @@ func TestRowsThatWereReadAheadAreNotShownAfterTheirTakedown(t *testing.T) {
 	}
 }
 
+func TestAnIteratorCannotStartFromARowOutsideItsScope(t *testing.T) {
+	q := read.Nearest(vector.L2, nil, 5)
+	q.Page = &read.Page{Like: &schema.Key{Int: 1}, Scope: (*filter.Expr)(nil).After(listings, schema.Key{Int: 1})}
+	new(Memory).Ask(new(Iterator), &q)
+	if _, err := (&Searcher{Read: new(shop).read, Schema: listings}).Search(t.Context(), q); err == nil {
+		t.Error("it used the vector of a hidden row")
+	}
+}
+
 func TestADamagedTokenIsRefused(t *testing.T) {
 	token := (&Iterator{ID: 1, Cursor: &read.Cursor{Distance: 2}}).Token()
 	for _, bad := range []string{"", "?", token[1:], "B" + token[1:], token + "AAAA"} {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -114,6 +115,38 @@ func TestAnIntegerSumOverflowsOnlyIfItsTotalDoes(t *testing.T) {
 	}
 	if _, err := table.Rows(c.Facets, high, 0, 1); !errors.Is(err, failure.Invalid) {
 		t.Errorf("a sum that overflows gave %v", err)
+	}
+}
+
+func TestAnAverageKeepsItsFloatsWhenItsIntegersOverflow(t *testing.T) {
+	b := Bucket{Summaries: []Summary{{Count: 4, Min: integer(1), Max: integer(1), SumHigh: 1, FloatSum: 3 << 64}}}
+	if got, err := (Column{Function: Average}).value(nil, &b); got.Float != 1<<64 || err != nil {
+		t.Errorf("got %v and %v", got.Float, err)
+	}
+}
+
+func TestHugeNumbersAreOrderedAndGroupedAsFiltersCompareThem(t *testing.T) {
+	dynamic := schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}}
+	dynamic.EnableDynamic()
+	x, err := filter.ParseField("x", &dynamic)
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := map[string]schema.Value{}
+	for _, digits := range []string{
+		"9223372036854775807", "9223372036854775808", "9223372036854775809", "99999999999999999999", "100000000000000000000", "1e20",
+		"100000000000000000001", "999999999999999999999999999999", "1000000000000000000000000000000", "1e30", "1000000000000000019884624938656",
+	} {
+		for _, number := range []string{digits, "-" + digits} {
+			values[number] = x.Value(schema.Key{}, schema.AppendAttrs(nil, []schema.Value{{Type: schema.JSON, Bytes: []byte(`{"x":` + number + "}")}}))
+		}
+	}
+	for left, a := range values {
+		for right, b := range values {
+			if got, want := strings.Compare(GroupKey(a), GroupKey(b)), filter.CompareValues(a, b); got != want {
+				t.Errorf("%s and %s compare as %d, want %d", left, right, got, want)
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package read
 import (
 	"encoding/binary"
 	"math"
+	"math/big"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -45,7 +46,7 @@ func (d Direction) appendValue(dst []byte, v schema.Value) []byte {
 	start := len(dst)
 	dst = append(dst, byte(v.Type.Family()))
 	if v.Type < schema.String {
-		dst = appendNumber(dst, v)
+		dst, v.Bytes = appendNumber(dst, v), nil
 	}
 	for _, b := range v.Bytes {
 		dst = append(dst, b)
@@ -70,11 +71,30 @@ func appendNumber(dst []byte, v schema.Value) []byte {
 	} else if v.Int != 0 {
 		excess = v.Int - int64(nearest)
 	}
+	var longExcess []byte
+	if len(v.Bytes) > 0 {
+		excess, longExcess = excessOf(v.Bytes, nearest)
+	}
 	bits := math.Float64bits(nearest) | 1<<63
 	if nearest < 0 {
 		bits = ^bits
 	}
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(dst, bits), uint16(excess+1<<15))
+	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(dst, bits), uint16(excess+1<<15))
+	return append(dst, longExcess...)
+}
+
+// excessOf returns by how much a JSON integer beyond 64 bits exceeds its nearest double. If 16 bits
+// cannot hold that, it returns their limit, and bytes that compare as such excesses do.
+func excessOf(digits []byte, nearest float64) (excess int64, long []byte) {
+	var n big.Int
+	n.SetString(string(digits), 10)
+	rounded, _ := big.NewFloat(nearest).Int(nil)
+	n.Sub(&n, rounded)
+	if n.BitLen() < 15 {
+		return n.Int64(), nil
+	}
+	excess = int64(n.Sign()) * math.MaxInt16
+	return excess, n.Add(&n, rounded.Abs(rounded)).FillBytes(make([]byte, rounded.BitLen()/8+1))
 }
 
 func (o *Order) encode(w *codec.Writer) {

@@ -67,7 +67,7 @@ func (c Column) value(f *Facets, b *Bucket) (schema.Value, error) {
 	s := &b.Summaries[c.Field]
 	sum, fits := s.FloatSum+float64(int64(s.SumLow)), s.SumHigh == int64(s.SumLow)>>63
 	if !fits {
-		sum = float64(s.SumHigh)*(1<<64) + float64(s.SumLow)
+		sum = s.FloatSum + float64(s.SumHigh)*(1<<64) + float64(s.SumLow)
 	}
 	switch {
 	case c.Function == CountValues:
