@@ -346,3 +346,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [307](bug-307-grouped-search-came-back-short.md) | A grouped search that returned vectors could come back a group short | fixed |
 | [308](bug-308-a-writer-answers-for-the-store.md) | In a bulk load, a view could be published with a file that the store had lost | fixed |
 | [309](bug-309-starved-read-replica-delays-strong-reads.md) | A read replica that is starved of CPU delays stateless gateways' strong reads | open |
+| [316](bug-316-shape-near-the-antipode.md) | `st_dwithin` passed a shape on the far side of the globe | fixed |
+| [317](bug-317-imported-wkb.md) | An imported geometry could not be read back from an export | fixed |
+| [318](bug-318-import-changed-values.md) | An import changed text and dropped a column in silence | fixed |
+| [319](bug-319-edges-of-pages.md) | Facets and orders misread huge JSON numbers, and an iterator could start from an expired row | fixed |
