@@ -101,7 +101,7 @@ func (b bug) isNamedIn(failure string) bool {
 
 var (
 	scenarioFailure = regexp.MustCompile(`BROKEN .*|\S+ crashed;.*`)
-	seedFailure     = regexp.MustCompile(`seed \d+ at .*|^panic: .*`)
+	seedFailure     = regexp.MustCompile(`seed \d+ at .*|^panic: .*|--- FAIL: TestStories/\S+`)
 )
 
 // runScenario returns what the fault suite has to say against a program with the bug.
