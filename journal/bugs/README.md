@@ -350,3 +350,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [317](bug-317-imported-wkb.md) | An imported geometry could not be read back from an export | fixed |
 | [318](bug-318-import-changed-values.md) | An import changed text and dropped a column in silence | fixed |
 | [319](bug-319-edges-of-pages.md) | Facets and orders misread huge JSON numbers, and an iterator could start from an expired row | fixed |
+| [320](bug-320-suspended-stateless-gateway-undoes-a-takedown.md) | An insert that a suspended stateless gateway held could undo a takedown | fixed |

@@ -161,6 +161,9 @@ var bugs = []bug{
 	{5, "refuse a write while an earlier copy is in doubt", stateless, in("cluster/shardclient/forward.go", "f.doubts == 0 ||", "true ||")},
 	{otherRule, "let each replica name its copy of a write", stateless, in("cluster/shardclient/forward.go", "cmp.Or(w.Retry.Name, name)", "cmp.Or(w.Retry.Name)")},
 	{11, "leave a write's time on the way out of its age", stories, in("cluster/shardclient/forward.go", "min(f.Started, now)", "now")},
+	{11, "leave a gateway's suspension out of a write's age", stories, in("cluster/shardclient/forward.go", "missed > 0", "missed > 0 && false")},
+	{otherRule, "redeem another replica's ticket", stories, in("cluster/shardclient/ticket.go", " || h.issuer != t.Issuer", "")},
+	{otherRule, "ignore a ticket's lifetime", stories, in("cluster/shardclient/ticket.go", "if t.Life != 0 {", "if false {")},
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
 
 	{15, "ignore the bans that are not committed yet", bans, in("role/stream/shard/bancheck.go", "if l.proposals[i].bans != nil {", "if false {")},

@@ -45,7 +45,8 @@ type Client struct {
 	health      fanout.Tracker
 	largeReads  *admission.Queue
 	origin      time.Time
-	ticketClock func() time.Duration
+	now         func() time.Duration // the elapsed time since origin
+	suspensions shardclient.Suspensions
 	hurry       wait.Signal
 	failovers   prometheus.Counter
 
@@ -60,9 +61,10 @@ type Client struct {
 // New returns a Client, and registers its handler and its metrics.
 func New(net *transport.Network, calls *fanout.Client, registry prometheus.Registerer) *Client {
 	c := &Client{
-		net: net, fanout: calls, largeReads: admission.NewLargeReplyQueue(), origin: time.Now(), ticketClock: shardclient.NewTicketClock(),
+		net: net, fanout: calls, largeReads: admission.NewLargeReplyQueue(), origin: time.Now(),
 		hurry: wait.NewSignal(), name: rand.Uint64(), collections: map[catalog.ID]*Collection{},
 	}
+	c.now = c.suspensions.Clock(c.origin)
 	c.failovers = promauto.With(registry).NewCounter(prometheus.CounterOpts{
 		Name: "tidewater_replica_failovers_total", Help: "Calls that gave up on a read replica because it had stopped answering, or had lost a shard's leader.",
 	})
@@ -70,7 +72,8 @@ func New(net *transport.Network, calls *fanout.Client, registry prometheus.Regis
 	return c
 }
 
-func (c *Client) now() time.Duration { return time.Since(c.origin) }
+// ticketClock returns the time by which tickets age.
+func (c *Client) ticketClock() time.Duration { return c.suspensions.WithSuspensions(c.now()) }
 
 // node is one of the nodes that run replicas.
 type node struct {

@@ -128,7 +128,7 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 
 func (c *Collection) sendCopy(f *shardclient.Forwarding, r *replica, window *window, bytes int) *openCall {
 	c.mu.Lock()
-	call := replicarpc.Call{Collection: c.id, Body: f.Copy(&r.remote)}
+	call := replicarpc.Call{Collection: c.id, Body: f.Copy(&r.remote, &c.client.suspensions)}
 	c.mu.Unlock()
 	const overhead = 256
 	return c.start(r, window.lane, window.kind, protocol.MarshalLarge(&call, bytes+overhead))

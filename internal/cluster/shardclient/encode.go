@@ -71,8 +71,8 @@ func (f *Forwarded) Decode(r *codec.Reader) {
 	}
 }
 
-func (f *Forwarded) durations() [4]*time.Duration {
-	return [...]*time.Duration{&f.Started, &f.Age, &f.ResentAge, &f.SentAge}
+func (f *Forwarded) durations() [5]*time.Duration {
+	return [...]*time.Duration{&f.Started, &f.Reading, &f.Age, &f.ResentAge, &f.SentAge}
 }
 
 func encodeRetry(w *codec.Writer, x *Retry) {

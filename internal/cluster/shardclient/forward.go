@@ -29,6 +29,8 @@ type Forwarded struct {
 	// Started is at or before the start of the call, in the elapsed time of the Machine with that Holder.
 	Holder  protocol.Holder
 	Started time.Duration
+	// Reading is the elapsed time of that Machine from which the gateway worked out Started.
+	Reading time.Duration
 	// Expiries has each shard's protocol.Attempt.Expiry, unless the client chose one.
 	Expiries []hlc.Timestamp
 }
@@ -65,7 +67,11 @@ func (m *Machine) WriteForwarded(now time.Duration, f *Forwarded, done func(hlc.
 		done(0, resendable{err})
 		return &Call{}
 	}
-	return m.write(now, min(f.Started, now), f.Write, f.Expiries, done)
+	started := min(f.Started, now)
+	if m.suspendedSince(f.Reading) > 0 { // The gateway took this clock to have kept running.
+		started = min(started, f.Reading)
+	}
+	return m.write(now, started, f.Write, f.Expiries, done)
 }
 
 func (m *Machine) checkForwarded(now time.Duration, f *Forwarded) error {
@@ -158,8 +164,8 @@ func (f *Forwarding) extension() time.Duration {
 	return 0
 }
 
-// Copy returns what to send to a replica.
-func (f *Forwarding) Copy(to *Remote) *Forwarded {
+// Copy returns what to send to a replica, given the suspensions of the gateway's own machine.
+func (f *Forwarding) Copy(to *Remote, own *Suspensions) *Forwarded {
 	if f.doubts == 0 { // Otherwise a shard might forget one copy while another could still apply.
 		f.expiries = make([]hlc.Timestamp, len(f.write.Parts))
 		for i, clock := range to.Clocks {
@@ -169,7 +175,21 @@ func (f *Forwarding) Copy(to *Remote) *Forwarded {
 		}
 	}
 	f.doubts++
-	return &Forwarded{Write: f.write, Holder: to.Holder, Started: to.reached(f.began), Expiries: f.expiries}
+	copied := &Forwarded{Write: f.write, Holder: to.Holder, Started: to.reached(f.began), Reading: to.theirs, Expiries: f.expiries}
+	// Counting back from the reading of the replica's clock leaves out any suspension between the call and that reading.
+	if missed := own.suspendedSince(f.began-max(f.write.Age, 0)) - own.suspendedSince(to.ours); missed > 0 {
+		copied.addToAges(missed)
+	}
+	return copied
+}
+
+// addToAges increases those of a write's ages that are set.
+func (w *Write) addToAges(d time.Duration) {
+	for _, age := range []*time.Duration{&w.Age, &w.ResentAge, &w.SentAge} {
+		if *age != 0 {
+			*age = cmp.Or(*age+d, 1)
+		}
+	}
 }
 
 // Failed takes a replica's error for one copy, and reports whether to send another.

@@ -53,7 +53,7 @@ type Machine struct {
 	// any acknowledgement of the feed leaves.
 	epoch atomic.Uint64
 
-	suspensions atomic.Pointer[[]suspension] // oldest first
+	Suspensions
 
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.

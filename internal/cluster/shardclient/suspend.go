@@ -25,31 +25,46 @@ const (
 // suspension is a span that the elapsed time left out, at or before some moment.
 type suspension struct{ at, length time.Duration }
 
+// Suspensions records when a machine may have been suspended. The zero value has none.
+type Suspensions struct {
+	list atomic.Pointer[[]suspension] // oldest first
+}
+
 // Suspended says that up to length may have passed, at or before now, that the elapsed time does not show.
-// It must be called before any later time is passed to the Machine. Its calls may be concurrent with
+// It must be called before any later time is used. Its calls may be concurrent with
 // other methods, but not with one another.
-func (m *Machine) Suspended(now, length time.Duration) {
+func (s *Suspensions) Suspended(now, length time.Duration) {
 	list := []suspension{{now, length}}
-	if old := m.suspensions.Load(); old != nil {
+	if old := s.list.Load(); old != nil {
 		list = slices.Concat(*old, list)
 	}
 	if len(list) > keptSuspensions {
 		list[1].length += list[0].length
 		list = list[1:]
 	}
-	m.suspensions.Store(&list)
+	s.list.Store(&list)
 }
 
 // suspendedSince returns how much time the elapsed time may have left out since a moment.
-func (m *Machine) suspendedSince(moment time.Duration) (total time.Duration) {
-	if list := m.suspensions.Load(); list != nil {
-		for _, s := range *list {
-			if s.at >= moment {
-				total += s.length
+func (s *Suspensions) suspendedSince(moment time.Duration) (total time.Duration) {
+	if list := s.list.Load(); list != nil {
+		for _, span := range *list {
+			if span.at >= moment {
+				total += span.length
 			}
 		}
 	}
 	return total
+}
+
+// WithSuspensions returns what the elapsed time would now be if its clock had never stood still.
+func (s *Suspensions) WithSuspensions(now time.Duration) time.Duration {
+	return now + s.suspendedSince(0)
+}
+
+// Clock returns the elapsed time since origin, as a function that records each suspension before it returns a later time.
+func (s *Suspensions) Clock(origin time.Time) func() time.Duration {
+	return (&clock{read: systemClocks(origin), onStep: s.Suspended}).now
 }
 
 // backdate moves a past moment back, so that its distance from now includes the suspensions between.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 func TestClockReportsEachStepOfTheWallClockOnce(t *testing.T) {
@@ -65,5 +67,18 @@ func TestManySuspensionsAreAllCounted(t *testing.T) {
 	}
 	if got := m.suspendedSince(0); got != 5*keptSuspensions*time.Second {
 		t.Errorf("they add up to %v", got)
+	}
+}
+
+// A copy that is sent to a suspended replica may arrive only after that has woken and heard from the leaders.
+func TestAForwardedWriteIsDatedBeforeItsReplicasSuspension(t *testing.T) {
+	const polled, stopped, arrived = time.Second, 1100 * time.Millisecond, 2 * time.Second
+	m := NewMachine(&catalog.Collection{}, 0, 1, nil)
+	var replica Remote
+	replica.Hear(polled, polled, m.Status(polled))
+	sent := Forward(stopped+time.Millisecond, Write{Age: 1}, [16]byte{1}).Copy(&replica, &Suspensions{})
+	m.Suspended(stopped, 3*time.Second)
+	if call := m.WriteForwarded(arrived, sent, func(hlc.Timestamp, error) {}); !call.guarded || call.earliest >= stopped {
+		t.Errorf("the write is dated %v, and the machine stopped at %v", call.earliest, stopped)
 	}
 }

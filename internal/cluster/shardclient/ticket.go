@@ -1,7 +1,6 @@
 package shardclient
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -69,15 +68,4 @@ func (t *Ticket) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (t *Ticket) Decode(r *codec.Reader) {
 	*t = Ticket{Issuer(r.Uint()), hlc.Timestamp(r.Uint()), time.Duration(r.Int())}
-}
-
-// NewTicketClock returns the elapsed time by which a gateway ages its tickets. It includes any time
-// for which the machine may have been suspended.
-func NewTicketClock() func() time.Duration {
-	var suspended atomic.Int64
-	c := &clock{read: systemClocks(time.Now()), onStep: func(_, length time.Duration) { suspended.Add(int64(length)) }}
-	return func() time.Duration {
-		elapsed := c.now()
-		return elapsed + time.Duration(suspended.Load())
-	}
 }

@@ -92,9 +92,12 @@ func (p *process) resume() {
 	if p.suspendedAt != 0 {
 		length := p.now - p.suspendedAt
 		p.born, p.suspendedAt = p.born+length, 0
-		if g, ok := p.program.(*gatewayNode); ok {
+		switch g := p.program.(type) {
+		case *gatewayNode:
 			g.machine.Suspended(g.elapsed(), length)
 			g.checkLeases()
+		case *statelessNode:
+			g.suspensions.Suspended(g.elapsed(), length)
 		}
 	}
 	for _, do := range held {

@@ -49,6 +49,7 @@ type statelessNode struct {
 	known   *view.View
 	remotes map[*gatewayNode]*shardclient.Remote
 
+	suspensions *shardclient.Suspensions
 	// A story sets these. It then asks only that replica, and takes that long between a snapshot and its use.
 	only       *gatewayNode
 	searchTime time.Duration
@@ -63,11 +64,16 @@ func (w *world) addStateless() *statelessNode {
 }
 
 func (g *statelessNode) boot() {
+	g.suspensions = &shardclient.Suspensions{}
 	g.remotes = map[*gatewayNode]*shardclient.Remote{}
 	for _, r := range g.gateways {
 		g.remotes[r] = &shardclient.Remote{}
 	}
 	g.pollReplicas()
+}
+
+func (g *statelessNode) ticketClock() time.Duration {
+	return g.suspensions.WithSuspensions(g.elapsed())
 }
 
 func (g *statelessNode) learn() { g.known = g.view }
@@ -152,7 +158,7 @@ func (g *statelessNode) write(x *write, done func(error)) {
 			}
 			var sent shardclient.Forwarded
 			var outcome shardclient.Outcome
-			g.decode(codec.Marshal(f.Copy(g.remotes[r])), &sent)
+			g.decode(codec.Marshal(f.Copy(g.remotes[r], g.suspensions)), &sent)
 			g.call(r, &outcome, func(reply func(codec.Encoder, error)) { r.serveWrite(&sent, reply) }, func(error) {
 				g.remotes[r].Hear(asked, g.elapsed(), outcome.Status)
 				switch {
@@ -201,7 +207,7 @@ func (g *statelessNode) query(want shardclient.Freshness, done func(answer, erro
 		finish := func(r *gatewayNode, at shardclient.Snapshot, reads []readreplica.Read, then func(shardclient.Snapshot, *replicarpc.Finished)) {
 			var m replicarpc.Finish
 			var finished replicarpc.Finished
-			asked, id := g.elapsed(), readreplica.ViewID{Stamp: v.Stamp, Frontier: v.Frontier}
+			asked, id := g.ticketClock(), readreplica.ViewID{Stamp: v.Stamp, Frontier: v.Frontier}
 			g.decode(codec.Marshal(&replicarpc.Finish{Ticket: at.Ticket(), Freshness: want, View: id, Reads: reads}), &m)
 			g.call(r, &finished, func(reply func(codec.Encoder, error)) { r.serveFinish(&m, fenced, reply) }, func(err error) {
 				if err != nil {
@@ -221,7 +227,7 @@ func (g *statelessNode) query(want shardclient.Freshness, done func(answer, erro
 		conclude := func(at shardclient.Snapshot, finished *replicarpc.Finished) {
 			listed := finished.Outcomes[0]
 			replicarpc.RestoreRows(listed.Hits, list.Sealed)
-			end(g.answerOf(v, finished.Time, listed), cmp.Or(listed.Err, at.Check(g.elapsed())))
+			end(g.answerOf(v, finished.Time, listed), cmp.Or(listed.Err, at.Check(g.ticketClock())))
 		}
 		g.later(4*time.Second+g.searchTime, func() { end(answer{}, errNoReply) })
 		r := g.choose()

@@ -81,7 +81,7 @@ func (s *story) play(commands string) string {
 	return strings.Join(s.heard, "\n")
 }
 
-var storyFaults = map[string]func(*process) func(){"kill": kill, "pause": pause, "isolate": isolate, "stop": stopCleanly, "blind": blind}
+var storyFaults = map[string]func(*process) func(){"kill": kill, "pause": pause, "suspend": suspend, "isolate": isolate, "stop": stopCleanly, "blind": blind}
 
 func (s *story) command(verb string, args []string, line string) {
 	hear := func(text any) { s.heard = append(s.heard, fmt.Sprintf("%s: %v", line, text)) }
