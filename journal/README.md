@@ -79,6 +79,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Probing less on text embeddings](search/effort-on-text.md)
 - [Fewer reranks](search/fewer-reranks.md)
 - [Cheaper routing and tagging](search/cheaper-routing.md)
+- [What searching costs in a cluster](search/search-budget.md)
 - [Filters that exclude the query's own neighbourhood](search/distant-filters.md)
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
