@@ -4,7 +4,7 @@
 
 TOOLS := $(CURDIR)/.tools
 # The slowest packages come first, so that the others run beside them.
-PACKAGES ?= ./test/... ./internal/lab/... ./...
+PACKAGES ?= ./test/... ./internal/lab/... ./internal/role/coordinator/... ./...
 
 # Many tests start a whole cluster, so small machines test one package at a time.
 PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
