@@ -166,14 +166,16 @@ func (f *Forwarding) extension() time.Duration {
 
 // Copy returns what to send to a replica, given the suspensions of the gateway's own machine.
 func (f *Forwarding) Copy(to *Remote, own *Suspensions) *Forwarded {
-	if f.doubts == 0 { // Otherwise a shard might forget one copy while another could still apply.
-		f.expiries = make([]hlc.Timestamp, len(f.write.Parts))
-		for i, clock := range to.Clocks {
-			if clock != 0 {
-				f.expiries[i] = clock.Add(f.began - to.heard + f.write.Retry.life() + f.extension())
-			}
+	expiries := make([]hlc.Timestamp, len(f.write.Parts))
+	if f.doubts > 0 { // With a later expiry, a shard might forget one copy while another could still apply.
+		copy(expiries, f.expiries)
+	}
+	for i, clock := range to.Clocks {
+		if expiries[i] == 0 && clock != 0 { // A copy that lacked an expiry cannot apply.
+			expiries[i] = clock.Add(f.began - to.heard + f.write.Retry.life() + f.extension())
 		}
 	}
+	f.expiries = expiries
 	f.doubts++
 	copied := &Forwarded{Write: f.write, Holder: to.Holder, Started: to.reached(f.began), Reading: to.theirs, Expiries: f.expiries}
 	// Counting back from the reading of the replica's clock leaves out any suspension between the call and that reading.
