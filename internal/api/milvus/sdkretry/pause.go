@@ -12,8 +12,8 @@ import (
 const (
 	// beatEvery is how often the process notes that it is running.
 	beatEvery = 25 * time.Millisecond
-	// minPause is the shortest gap between beats that counts as a pause. A delete waits
-	// longer than that for a gateway that has stopped, so none is acknowledged in a shorter one.
+	// minPause is the shortest gap between beats that counts as a pause. It is under protocol.RaceWindow, so a
+	// delete that is acknowledged during a shorter one is concurrent with the inserts that waited.
 	minPause = 125 * time.Millisecond
 	// drainBeats is how long the process must run, after a pause, to have read the requests
 	// that reached its sockets meanwhile. It counts beats so that a second pause does not use it up.
