@@ -20,7 +20,7 @@ A gateway that has stopped is like one that was cut off, and a replica that has 
 Three things needed care.
 
 - A log's file goes only at the second trim after its last write, and trims are driven by ticks. A shard that stopped sooner would have kept deleted rows on disk.
-  So each follower must agree, and does so only after two trims.
+  So each follower must agree, and does so only once that file has gone. Counting two trims was [not enough](../bugs/bug-321-quiet-log-keeps-a-deleted-row.md).
 - A seal must follow the first write promptly, or a nightly load would fill the backlog. A slower poll would not do, so the coordinator keeps one long call open.
 - A replica takes a pause of 2 s for a sign that it may have been fenced. Quiet replicas therefore still step once a second.
 

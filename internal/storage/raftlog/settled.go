@@ -20,3 +20,6 @@ func (r *Replica) Synced() bool {
 	d := &r.disk
 	return d.synced == d.issued && !d.due && !d.trimmed && d.commit == r.log.hard.commit
 }
+
+// Erased reports whether every entry up to index has left the disk. A trimmed entry stays until its whole file can be removed.
+func (r *Replica) Erased(index uint64) bool { return index < r.disk.firstStored }

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
@@ -32,14 +34,28 @@ type wal struct {
 }
 
 type segment struct {
-	number  uint64
-	highest uint64 // the highest index ever written to it
+	number          uint64
+	lowest, highest uint64 // of the indexes ever written to it, or 0 if there were none
 }
 
 func (s *segment) add(b *batch) {
 	if n := len(b.entries); n > 0 {
+		first := b.entries[0].GetIndex()
+		s.lowest = min(cmp.Or(s.lowest, first), first)
 		s.highest = max(s.highest, b.entries[n-1].GetIndex())
 	}
+}
+
+// firstStored returns an index below which no file holds any entry.
+func (w *wal) firstStored() uint64 {
+	if len(w.garbage) > 0 {
+		return 0
+	}
+	first := uint64(math.MaxUint64)
+	for _, s := range w.segments {
+		first = min(first, cmp.Or(s.lowest, first))
+	}
+	return first
 }
 
 const segmentPattern = "%016x.wal"

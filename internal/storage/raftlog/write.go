@@ -63,6 +63,8 @@ type disk struct {
 	trimmed    bool   // a trim has yet to be written
 	unwritten  uint64 // the first index that differs; 0 if the whole log does
 	commit     uint64 // the commit index last written
+	// firstStored is that of the wal after the last write, or 0 before the first.
+	firstStored uint64
 
 	issued, synced uint64
 	failed         *Write // to be retried
@@ -195,6 +197,7 @@ func (r *Replica) Written(w *Write) {
 		return
 	}
 	d.synced = d.issued
+	d.firstStored = w.wal.firstStored()
 	d.stalled = 0
 	d.release(r.route)
 }

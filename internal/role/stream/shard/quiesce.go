@@ -16,8 +16,6 @@ const (
 	quiesceWithin = time.Second
 	// quietStepEvery is the pause between the steps of a replica that has quiesced. Its owner must be able to tell it from a stall.
 	quietStepEvery = time.Second
-	// trimsToErase is how many trims it takes to remove the file that holds a write.
-	trimsToErase = 2
 )
 
 // quiescence is how far a replica is from quiescing.
@@ -44,7 +42,7 @@ func (r *Replica) Quiet() bool { return r.quiescence.quiet() }
 // mayQuiesce reports whether this replica has nothing left to do. Deleted rows must have left its files.
 func (r *Replica) mayQuiesce() bool {
 	status := r.Log.Status()
-	return r.IdleAfter > 0 && r.trimsSinceWrite >= trimsToErase && status.Phase == raftlog.Serving && status.DiskError == nil && !status.DiskFailed
+	return r.IdleAfter > 0 && r.Log.Erased(r.lastWrite) && status.Phase == raftlog.Serving && status.DiskError == nil && !status.DiskFailed
 }
 
 // hearQuiet takes the mark of a peer's message.

@@ -285,6 +285,7 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 	}
 	if out.Snapshot != nil {
 		r.must(out.Snapshot.Index, r.restore(out.Snapshot.Data))
+		r.lastWrite = out.Snapshot.Index
 	}
 	for _, e := range out.Committed {
 		r.must(e.Index, r.apply(e))

@@ -30,9 +30,8 @@ type state struct {
 	staged *strings.Builder
 	// stagedKeys takes the place of staged while that write is a delete.
 	stagedKeys []schema.Key
-	// lastWrite is the time of the last entry that had any part of a write, and trimsSinceWrite counts the trims that have passed it.
-	lastWrite       hlc.Timestamp
-	trimsSinceWrite int
+	// lastWrite is the index of the last entry that may have had any part of a write.
+	lastWrite uint64
 	// loggedWall is the wall clock of the leader that proposed the last entry.
 	loggedWall hlc.Timestamp
 
@@ -101,6 +100,9 @@ func (s *state) apply(committed raftlog.Entry) error {
 			return err
 		}
 		s.applyEntry(&e)
+		if len(e.writes)+len(e.chunk.data)+len(e.chunk.keys) > 0 {
+			s.lastWrite = committed.Index
+		}
 	}
 	s.unmarked += len(committed.Data)
 	if !s.Staging() {
@@ -116,9 +118,6 @@ func (s *state) applyEntry(e *entry) {
 		first = e.writes[0].Time
 	}
 	s.noteGap(first)
-	if len(e.writes)+len(e.chunk.data)+len(e.chunk.keys) > 0 {
-		s.lastWrite, s.trimsSinceWrite = e.time, 0
-	}
 	if s.newest == 0 {
 		s.began = e.time
 	}

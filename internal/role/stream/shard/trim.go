@@ -100,9 +100,6 @@ func (r *Replica) trimLog(now Now) {
 	r.Observer.Trimming(last.index)
 	r.Log.Trim(last.index, snapshot)
 	r.banMarks = r.banMarks.trim(last.time)
-	if last.time >= r.lastWrite {
-		r.trimsSinceWrite++
-	}
 	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
 }
 
