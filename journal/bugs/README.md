@@ -353,3 +353,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [320](bug-320-suspended-stateless-gateway-undoes-a-takedown.md) | An insert that a suspended stateless gateway held could undo a takedown | fixed |
 | [322](bug-322-first-write-through-a-stateless-gateway-refused.md) | A stateless gateway could refuse a new collection's first write after 5 s | fixed |
 | [321](bug-321-quiet-log-keeps-a-deleted-row.md) | A log that had quiesced could keep a deleted row on disk | fixed |
+| [323](bug-323-quiet-shard-ignores-a-lost-disk.md) | A shard that had quiesced never mended a replica that lost its disk | fixed |

@@ -122,3 +122,29 @@ func wakeAfterAFault(seed uint64) (err error) {
 	w.runUntil("the call has ended", limits["strong"], func() bool { return done })
 	return nil
 }
+
+// Nobody calls, and the node is back before anyone could take it for dead.
+func TestAQuietShardMendsAReplicaThatLostItsDisk(t *testing.T) {
+	for seed := range uint64(6) {
+		if err := loseADiskWhileQuiet(seed); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func loseADiskWhileQuiet(seed uint64) (err error) {
+	w := newWorld(seed, nil)
+	defer w.recoverViolation(seed, &err)
+	w.build(w.drawShape(true))
+	w.runUntil("the cluster has started", 2*time.Second, w.whole)
+	w.idleSoon(new(time.Second))
+	w.runUntil("every shard has quiesced", time.Minute, w.quiesced)
+	w.runFor(5 * time.Second)
+	n := w.streams[seed%replicas]
+	n.kill()
+	w.damaged = n
+	clear(n.disks)
+	n.start()
+	w.runUntil("the cluster has healed", healTime, w.whole)
+	return nil
+}

@@ -23,3 +23,12 @@ func (r *Replica) Synced() bool {
 
 // Erased reports whether every entry up to index has left the disk. A trimmed entry stays until its whole file can be removed.
 func (r *Replica) Erased(index uint64) bool { return index < r.disk.firstStored }
+
+// AskToJoin greets the other wanted nodes, if this replica is wanted and is not a member. A leader that keeps time finds it unasked.
+func (r *Replica) AskToJoin() {
+	if r.phase() == Joining && r.wants(r.cfg.Self) {
+		for _, addr := range r.wanted {
+			r.greet(addr, 0, 0)
+		}
+	}
+}

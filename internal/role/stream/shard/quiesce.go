@@ -16,14 +16,17 @@ const (
 	quiesceWithin = time.Second
 	// quietStepEvery is the pause between the steps of a replica that has quiesced. Its owner must be able to tell it from a stall.
 	quietStepEvery = time.Second
+	// askToJoinEvery is how long a replica that is not a member waits for a leader's call before it wakes the others.
+	askToJoinEvery = 500 * time.Millisecond
 )
 
 // quiescence is how far a replica is from quiescing.
 type quiescence struct {
-	woken      bool           // since the last step
-	busyAt     time.Duration  // when it last was
-	leader     transport.Addr // under which it is quiet, or empty
-	quietSince time.Duration
+	woken       bool           // since the last step
+	busyAt      time.Duration  // when it last was
+	leader      transport.Addr // under which it is quiet, or empty
+	quietSince  time.Duration
+	askedToJoin time.Duration
 }
 
 func (q *quiescence) quiet() bool { return q.leader != "" }
@@ -57,6 +60,14 @@ func (r *Replica) hearQuiet(now Now, from transport.Addr, quiet bool) {
 		r.Wake()
 	case from == r.Log.Status().Leader && r.mayQuiesce():
 		q.leader = from
+	}
+}
+
+// wakePeers speaks up for a replica that has lost its log. A quick restart shows in nothing else, so quiet peers would never mend it.
+func (r *Replica) wakePeers(now Now) {
+	if now.Elapsed >= max(r.called, r.quiescence.askedToJoin)+askToJoinEvery {
+		r.quiescence.askedToJoin = now.Elapsed
+		r.Log.AskToJoin()
 	}
 }
 

@@ -231,6 +231,7 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 	if elapsed := now.Elapsed - r.ticked; elapsed >= raftlog.TickEvery && !quiesced {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
+		r.wakePeers(now)
 		r.compare(now)
 		if r.leader != nil {
 			r.leader.tick(now)
