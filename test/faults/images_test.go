@@ -1,12 +1,7 @@
 package faults
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/parcelbright/tidewater/internal/lab/local"
 )
@@ -19,7 +14,7 @@ func imageScenarios() []scenario {
 	return []scenario{
 		{name: "query-images", options: pair, seal: seals, rows: rows, play: queryImages},
 		{name: "query-images-without-vectors", options: pair, seal: seals, rows: rows, noVectorCache: true, play: queryImages},
-		{name: "query-power-cuts", options: pair, seal: seals, rows: rows, before: mountQueryDisks, play: queryPowerCuts},
+		{name: "query-power-cuts", options: pair, seal: seals, rows: rows, before: ownDisks("query-1", "query-2"), play: queryPowerCuts},
 	}
 }
 
@@ -62,47 +57,6 @@ func queryImages(r *run) {
 	r.sufferWithImages(staleDisk(all), staleDisk(queryNode))
 	r.sufferWithImages(kill.to(queryNode), kill.toAll(all), flippedBits.toAll(all), cutFiles.toAll(all))
 }
-
-func (r *run) mustRun(name string, args ...string) {
-	r.Helper()
-	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
-		r.Fatalf("%s %v: %v: %s", name, args, err, out)
-	}
-}
-
-// mountQueryDisks puts each query node's folder on a file system of its own, in a file.
-func mountQueryDisks(r *run) {
-	r.must(os.MkdirAll(filepath.Join(r.dir, "nodes"), 0o755))
-	for _, name := range []string{"query-1", "query-2"} {
-		volume := r.volume(name)
-		r.must(os.MkdirAll(volume, 0o755))
-		for _, command := range [][]string{{"mkfs.ext4", "-q", volume + ".img", "512M"}, {"mount", "-o", "loop", volume + ".img", volume}} {
-			if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
-				r.Skipf("cannot mount a disk image: %v: %s", err, out)
-			}
-		}
-		r.Cleanup(func() { r.mustRun("umount", "-l", volume) })
-		r.must(os.Mkdir(filepath.Join(volume, "data"), 0o755))
-		r.must(os.Symlink(filepath.Join(volume, "data"), filepath.Join(r.dir, "nodes", name)))
-	}
-}
-
-// These are Linux's EXT4_IOC_SHUTDOWN, and its flag for flushing neither the journal nor any data.
-const shutDownFileSystem, withoutFlush = 0x8004587d, 2
-
-// powerCut kills a node, and loses whatever its file system had not yet written.
-var powerCut = harm{"power cut on %s", true, func(r *run, n *local.Node) {
-	r.kill(n)
-	r.current.BadDisk = true
-	volume := r.volume(n.Name)
-	// This folder exists only on the node's own file system, so no other can be shut down by mistake.
-	dir, err := os.Open(filepath.Join(volume, "lost+found"))
-	r.must(err)
-	r.must(unix.IoctlSetPointerInt(int(dir.Fd()), shutDownFileSystem, withoutFlush))
-	r.must(dir.Close())
-	r.await("the disk to unmount", func() bool { return exec.Command("umount", volume).Run() == nil })
-	r.mustRun("mount", "-o", "loop", volume+".img", volume)
-}}
 
 func queryPowerCuts(r *run) {
 	for _, f := range []fault{powerCut.to(queryNode), powerCut.toAll(every("query")), powerCut.toAll(every("query"))} {

@@ -43,6 +43,7 @@ func scenarios() []scenario {
 		{name: "clocks", play: inTurn(clockFaults()...)},
 		{name: "broken-links", play: inTurn(linkFaults()...)},
 		{name: "fail-at-each-step", play: inTurn(failuresAt()...)},
+		logPowerCuts(),
 	}
 	list = slices.Concat(s3Scenarios(), list, workloadScenarios(), placementScenarios(), zoneScenarios(), slowScenarios(), busyScenarios(), banScenarios(), editScenarios(), statelessScenarios())
 	list = append(list, imageScenarios()...)
