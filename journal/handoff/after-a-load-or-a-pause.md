@@ -26,7 +26,8 @@ Refusals began 18 s *into* the pause, and the first came from a gateway that was
 The refusals were worst in the 4.6 s that the backlog took to clear, and ended with it. The cure is a cheaper search of growing rows, or more spare cores.
 
 The planner did have one fault. Only two intervals are sealed during an outage, and the one that holds the rest begins afterwards, so it did not count as late. Compaction started beside it, and took half of an index node's time in those seconds.
-A seal is now late from when it was due. Its effect on refusals has not been measured.
+A seal is now late from when it was due. The next run cleared the backlog in 4.0 s, and refused 1,085 queries within 2 s, against 7,433 in 18 s.
+But the host was quieter, with a p99 of 25 ms before the pause instead of 65, so little of that can be credited to the change. Some searches are still refused.
 
 ## Index nodes that got no jobs
 
