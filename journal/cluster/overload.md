@@ -134,3 +134,6 @@ It may so cost a tenth of the answers, though query nodes too were 9% slower in 
 
 Five of those six runs reported a broken promise, and four a recall near 0.9. A lone client's timer had run on the same collection first, and deleted fewer rows than it inserted.
 The runs' own messages were not kept, but the same sequence here gave "ID never inserted" for the timer's keys. The timer now cleans up. An earlier recall of 0.67 was also ours: we had restored the data but not the benchmark's record of its writes.
+
+Three later runs had no other client. On four cores, where 5,200 queries/s passed in two of them, we offered 8,000. They answered 5,512, 6,710 and 5,852, with delete p99s of 101, 91 and 99 ms,
+recalls of 0.963 to 0.964, and no promise broken. We did not measure exactly twice the highest passing rate.
