@@ -148,7 +148,7 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 // create also returns the collection that has the name already, if there is one.
 func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
 	var naming catalog.Naming
-	if before.Resolve(def.Name) == nil {
+	if before.CheckFree(def.Name) == nil {
 		naming, err = g.prepareRecords(ctx, before, def.Name)
 		if err != nil {
 			return nil, err
@@ -159,7 +159,7 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
-		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), check(c.DropsOf(def.Name))); err != nil {
+		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), before.CheckFree(def.Name), check(c.DropsOf(def.Name))); err != nil {
 			return err
 		}
 		var alive, dead []transport.Addr

@@ -153,6 +153,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
 			return err
 		}
+		c.RecordMoveFromDrop(name, g.Clock(def))
 		return take(c)
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 type (
 	nameKey    struct{}
 	resumedKey struct{}
+	rehashKey  struct{}
 )
 
 // UnderName marks a context's writes as a client's, sent to a name. They apply only while their collection has that name, and otherwise
@@ -33,6 +34,14 @@ func UnderName(ctx context.Context, name string) context.Context {
 // Resumed marks a context's writes as the rest of an attempt that ErrNameMoved cut short. What that
 // attempt did in the name's last holder must not be taken for the work of an earlier one.
 func Resumed(ctx context.Context) context.Context { return context.WithValue(ctx, resumedKey{}, true) }
+
+// Rehash gives retry the ID and the fingerprint that its call would have had in another collection.
+type Rehash func(other *catalog.Collection, retry *shardclient.Retry)
+
+// Rehashing has a context's writes use rehash when they are checked against their name's earlier holders.
+func Rehashing(ctx context.Context, rehash Rehash) context.Context {
+	return context.WithValue(ctx, rehashKey{}, rehash)
+}
 
 // calledName returns what UnderName was given, or "".
 func calledName(ctx context.Context) string {
@@ -216,7 +225,7 @@ func (g *Gateway) isDatedBefore(retry *shardclient.Retry, move catalog.Move) boo
 func (g *Gateway) askEarlierHolder(ctx context.Context, id catalog.ID, w *shardclient.Write, anyRepeat bool) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if g.State.Catalog().Closed(id) {
+	if id == 0 || g.State.Catalog().Closed(id) {
 		return ErrDropped
 	}
 	c, err := g.Writable(ctx, id)
@@ -226,6 +235,9 @@ func (g *Gateway) askEarlierHolder(ctx context.Context, id catalog.ID, w *shardc
 	ask := shardclient.Write{Retry: w.Retry, BanMode: protocol.SkipBanned, Confirm: w.Retry.Unkeyed}
 	ask.Retry.DryRun = true
 	ask.Retry.Unique = w.Retry.Unique || anyRepeat && !w.Retry.ResentSince.IsZero() && !w.Retry.New
+	if rehash, ok := ctx.Value(rehashKey{}).(Rehash); ok {
+		rehash(g.newestDefinition(c), &ask.Retry)
+	}
 	if ctx.Value(resumedKey{}) != nil {
 		ask.Retry.ID, ask.Retry.Name, ask.Retry.Expiry, ask.Retry.Fingerprint, ask.Retry.Unique = [16]byte{}, [16]byte{}, 0, 0, false
 	}

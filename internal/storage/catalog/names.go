@@ -18,6 +18,9 @@ const (
 	maxMoves        = 256
 )
 
+// maxFullName bounds a name together with its database's, since that names a folder.
+const maxFullName = 255
+
 // Naming is the part of a definition that aliases and renames change. A copy of the collection starts without it.
 type Naming struct {
 	Aliases []string `json:"Aliases,omitempty"`
@@ -29,16 +32,19 @@ type Naming struct {
 	// that had one of its names before it. A restore of those must leave out what was deleted here.
 	FormerNames  []string   `json:"FormerNames,omitempty"`
 	Predecessors []GlobalID `json:"Predecessors,omitempty"`
+	// AllAliases has every alias that it has had.
+	AllAliases []string `json:"AllAliases,omitempty"`
 	// Successor, unless zero, also gets the deletes and bans that clients send here.
 	Successor ID `json:"Successor,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 }
 
-// Move records that a collection gave up a name, other than by a drop that left its records under that name.
+// Move records that a collection gave up a name, unless the name's next holder inherits its record of last writes.
 type Move struct {
 	Name string `json:"Name"`
-	From ID     `json:"From"`
+	// From is zero if the collection was dropped before the move was recorded.
+	From ID `json:"From"`
 	// Root is that collection's.
 	Root    GlobalID      `json:"Root"`
 	Version uint64        `json:"Version"` // of the catalog
@@ -105,6 +111,8 @@ func (c *Catalog) MovesOf(name string) (moves []Move) {
 // CheckFree says why a name cannot be given to a collection or an alias, if it cannot.
 func (c *Catalog) CheckFree(name string) error {
 	switch holder := c.Resolve(name); {
+	case len(name) > maxFullName:
+		return failure.Invalid.Errorf("the names of a database and of a collection or alias in it may have %d characters together", maxFullName-len("."))
 	case holder == nil:
 		database, _ := SplitName(name)
 		_, err := c.Database(database)
@@ -125,6 +133,7 @@ func (c *Catalog) AddAlias(def *Collection, alias string) error {
 		return failure.Invalid.Errorf("collection %q already has %d aliases, which is the limit", def.Name, maxAliases)
 	}
 	def.Naming.Aliases = append(def.Naming.Aliases, alias)
+	def.Naming.AllAliases = appendBounded(def.Naming.AllAliases, alias)
 	def.Naming.NamedIn, def.ChangedIn = c.Version, c.Version
 	def.Epoch++
 	c.Inherit(def, alias)
@@ -172,13 +181,31 @@ func (c *Catalog) CheckRename(def *Collection, name string) error {
 
 // RecordMove notes that def is giving up a name.
 func (c *Catalog) RecordMove(def *Collection, name string, d Departure) {
-	c.Moves = append(c.Moves[max(0, len(c.Moves)-maxMoves+1):], Move{name, def.ID, def.Root(d.Cluster), c.Version, d.At})
+	c.addMove(Move{name, def.ID, def.Root(d.Cluster), c.Version, d.At})
+}
+
+// RecordMoveFromDrop is called before a collection that exists takes a free name. If a drop freed the name, only a
+// collection that is created under it inherits the record of last writes. Any other needs a move to stop retries.
+func (c *Catalog) RecordMoveFromDrop(name string, now hlc.Timestamp) {
+	var dropped uint64
+	for _, d := range c.DropsOf(name) {
+		if d.Key != "" || d.Name == "" {
+			dropped = max(dropped, d.Version)
+		}
+	}
+	if dropped != 0 && !slices.ContainsFunc(c.MovesOf(name), func(m Move) bool { return m.Version >= dropped }) {
+		c.addMove(Move{Name: name, Version: dropped, At: now})
+	}
+}
+
+func (c *Catalog) addMove(move Move) {
+	c.Moves = append(c.Moves[max(0, len(c.Moves)-maxMoves+1):], move)
 }
 
 // Inherit links def to the earlier holders of a name that it is taking.
 func (c *Catalog) Inherit(def *Collection, name string) {
 	for _, move := range c.MovesOf(name) {
-		if move.From != def.ID {
+		if move.From != def.ID && move.From != 0 {
 			def.Naming.Predecessors = appendBounded(def.Naming.Predecessors, move.Root)
 		}
 	}
