@@ -42,7 +42,7 @@ func (s *Server) catchUpBans(ctx context.Context, def *catalog.Collection, f Fin
 		}
 		source := ban.Source(snapshot.Each)
 		if r.Name != f.Backup.Collection.Name {
-			source = source.InForce(string(def.Origin.Root))
+			source = source.InForce(string(def.Origin.Root), string(r.Root))
 		}
 		sources = append(sources, source)
 	}

@@ -35,9 +35,16 @@ type Relative struct {
 	Root catalog.GlobalID `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
 	Namesakes *catalog.Namesakes `json:",omitempty"`
-	// FormerNames and Predecessors are those of its catalog.Naming.
+	// FormerNames, AllAliases and Predecessors are those of its catalog.Naming.
+	AllAliases   []string           `json:",omitempty"`
 	FormerNames  []string           `json:",omitempty"`
 	Predecessors []catalog.GlobalID `json:",omitempty"`
+}
+
+// Named returns r with a collection's names.
+func (r Relative) Named(def *catalog.Collection) Relative {
+	r.Name, r.FormerNames, r.AllAliases, r.Predecessors = def.Name, def.Naming.FormerNames, def.Naming.AllAliases, def.Naming.Predecessors
+	return r
 }
 
 // GlobalID identifies the collection among those of all clusters.
@@ -53,16 +60,26 @@ func (r Relative) Is(other Relative) bool {
 	return r.GlobalID() == other.GlobalID() && (r.Name == "" || other.Name == "" || sameName && r.Since == other.Since)
 }
 
-// HasHadName reports whether a name is the collection's, or one from which it was renamed.
+// HasHadName reports whether a name is or has been the collection's, or an alias of it.
 func (r Relative) HasHadName(name string) bool {
-	return r.Name == name || slices.Contains(r.FormerNames, name)
+	return r.Name == name || slices.Contains(r.FormerNames, name) || slices.Contains(r.AllAliases, name)
+}
+
+// FirstName returns the name under which the collection was created or restored.
+func (r Relative) FirstName() string {
+	if len(r.FormerNames) > 0 {
+		return r.FormerNames[0]
+	}
+	return r.Name
 }
 
 // RelatedTo reports whether another collection may hold the same rows as s: because
 // backups and restores link the two, or because it has had the same name or alias, or may have.
 func (s Snapshot) RelatedTo(other Relative) bool {
 	root := s.Collection.Root(s.Cluster)
-	return other.Root == root || slices.Contains(other.Predecessors, root) || other.HasHadName(s.Collection.Name) || other.Name == ""
+	// Predecessors lacks the holders of a name that has moved many times since.
+	tookAlias := slices.ContainsFunc(s.Collection.Naming.AllAliases, other.HasHadName) && !slices.Contains(s.Collection.Naming.Predecessors, other.Root)
+	return other.Root == root || slices.Contains(other.Predecessors, root) || tookAlias || other.HasHadName(s.Collection.Name) || other.Name == ""
 }
 
 // Replaced reports whether s's collection shares nothing with another but its name, and has a higher ID in the same cluster.
@@ -107,8 +124,8 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 		if def.Restoring() {
 			continue
 		}
-		r := Relative{Cluster: s.ClusterID, ID: def.ID, Name: def.Name, Created: def.Created(), Dropped: current.Dropped(def.ID), Root: def.Root(s.ClusterID)}
-		r.DroppedAt, r.FormerNames, r.Predecessors = def.DroppedAt(), def.Naming.FormerNames, def.Naming.Predecessors
+		r := Relative{Cluster: s.ClusterID, ID: def.ID, Created: def.Created(), Root: def.Root(s.ClusterID)}.Named(def)
+		r.Dropped, r.DroppedAt = current.Dropped(def.ID), def.DroppedAt()
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}

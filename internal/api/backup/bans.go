@@ -48,7 +48,9 @@ func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error 
 // under the backup's name or the target's, and those that were made in related collections of other names.
 func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	abandoned := map[string]bool{p.Collection.Name: false, p.target: false}
+	roots := map[string][]string{} // A collection that has taken a name from the backed-up one has a root of its own.
 	for _, s := range p.sources.all {
+		roots[s.Name] = append(roots[s.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
 		abandoned[s.Name] = abandoned[s.Name] || s.local && s.abandoned && !s.Dropped
 	}
 	delete(abandoned, "")
@@ -61,7 +63,7 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 		if name == p.Collection.Name || name == p.target {
 			own = append(own, source)
 		} else {
-			others = append(others, source.InForce(string(p.subject().Root)))
+			others = append(others, source.InForce(roots[name]...))
 		}
 	}
 	return own, others

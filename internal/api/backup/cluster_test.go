@@ -143,6 +143,7 @@ func (c *fakeCluster) Relatives(_ context.Context, of admin.Snapshot) (cluster s
 	of.Cluster = cmp.Or(of.Cluster, c.id)
 	for _, x := range c.collections {
 		r := admin.Relative{Cluster: c.id, ID: x.def.ID, Name: x.def.Name, Created: x.def.Created(), Root: x.def.Root(c.id), Dropped: x.droppedAt != 0, DroppedAt: x.droppedAt}
+		r = r.Named(&x.def)
 		if origin := x.def.Origin; origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, origin.Opened, origin.Namesakes
 		}

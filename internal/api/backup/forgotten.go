@@ -11,7 +11,7 @@ import (
 func (p *Plan) gapsOfForgotten(forgotten hlc.Timestamp, relatives []admin.Relative) []admin.Gap {
 	// No collection that was dropped by this time matters, or else a backup lists it.
 	accounted := p.Time
-	mayReplaceOriginal := p.replacesOriginal || p.target != p.Collection.Name && p.originalName(relatives, p.backups) == ""
+	mayReplaceOriginal := p.replacesOriginal || p.target != p.Collection.Name && len(p.originalNames(relatives, p.backups)) == 0
 	if p.returnsTo(collection{name: p.target}) { // Deletes from before the backup count too.
 		accounted = p.Collection.Created()
 	}

@@ -101,7 +101,7 @@ func limitToDrop(position, droppedAt, notedAt hlc.Timestamp, now admin.Relative)
 
 // subject identifies the collection that was backed up.
 func (m *Manifest) subject() admin.Relative {
-	return admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID, Name: m.Collection.Name, Root: m.Collection.Root(m.Cluster)}
+	return admin.Relative{Cluster: m.Cluster, ID: m.Collection.ID, Root: m.Collection.Root(m.Cluster)}.Named(m.Collection)
 }
 
 // hasOwnName reports whether a collection had the backed-up one's name, in the same cluster.

@@ -136,7 +136,7 @@ func (p *Plan) holdRows() error {
 // readDeletes gathers every related delete that the place or the cluster has, and sets Gaps.
 func (p *Plan) readDeletes(ctx context.Context) error {
 	relatives, place, err := p.findRelated(ctx)
-	if err == nil && p.target != p.Collection.Name && p.originalName(relatives, place.backups) == p.target {
+	if err == nil && p.target != p.Collection.Name && slices.Contains(p.originalNames(relatives, place.backups), p.target) {
 		p.replacesOriginal = true
 		relatives, place, err = p.findRelated(ctx)
 	}

@@ -18,7 +18,7 @@ func (p *Plan) underTargetName() admin.Snapshot {
 // isRelated reports whether the restore reads a collection's deletes. A copy that replaces its
 // original is related to every collection that has had that name, as the original's own backups are.
 func (p *Plan) isRelated(r admin.Relative) bool {
-	return p.RelatedTo(r) || p.replacesOriginal && r.Name == p.target
+	return p.RelatedTo(r) || p.replacesOriginal && r.HasHadName(p.target)
 }
 
 // relatives returns the cluster's related collections, by rising ID, and sets p.cluster.
@@ -47,20 +47,23 @@ func (p *Plan) findRelated(ctx context.Context) ([]admin.Relative, listing, erro
 	return relatives, place, cmp.Or(err, place.unfetched)
 }
 
-// originalName returns the name of the collection that the backup's rows were first written to, if any catalog or manifest has it.
-func (p *Plan) originalName(relatives []admin.Relative, backups []*Manifest) string {
+// originalNames returns the names of the collection that the backup's rows were first written to, if any catalog or manifest has them.
+func (p *Plan) originalNames(relatives []admin.Relative, backups []*Manifest) (names []string) {
 	root := p.subject().Root
+	add := func(r admin.Relative) {
+		if r.GlobalID() == root && r.Name != "" {
+			names = slices.Concat(names, []string{r.Name}, r.FormerNames, r.AllAliases)
+		}
+	}
 	for _, m := range backups {
 		for _, r := range m.Related {
-			if r.GlobalID() == root {
-				return r.Name
-			}
+			add(r.Relative)
 		}
 	}
 	for _, r := range relatives {
-		if r.GlobalID() == root {
-			return r.Name
+		if len(names) == 0 || slices.ContainsFunc(names, r.HasHadName) { // After a rollback, another collection may have the ID.
+			add(r)
 		}
 	}
-	return ""
+	return names
 }

@@ -17,9 +17,14 @@ func (p *Plan) holds(x deletion) bool {
 	return !x.flags.has(known) || p.returnsTo(x.in)
 }
 
-// returnsTo reports whether the restore brings rows from another name or cluster to a collection's name.
+// returnsTo reports whether the restore brings rows from another name or cluster to a name that a collection has had.
 func (p *Plan) returnsTo(c collection) bool {
-	return c.name == p.target && (p.Collection.Name != p.target || p.Cluster != p.cluster)
+	if p.Collection.Name == p.target && p.Cluster == p.cluster {
+		return false
+	}
+	return c.name == p.target || slices.ContainsFunc(p.sources.byID[c.id.In(c.cluster)], func(s *source) bool {
+		return s.HasHadName(c.name) && s.HasHadName(p.target)
+	})
 }
 
 func (o Options) ignores(c collection) bool { return c.restored && slices.Contains(o.Ignore, c.name) }

@@ -164,13 +164,13 @@ func longID(r admin.Relative) catalog.GlobalID {
 func (p *Plan) excuseNamesakes(relatives []admin.Relative) {
 	var last *admin.Relative
 	for _, r := range slices.Backward(relatives) {
-		if r.Name != p.target {
+		if !r.HasHadName(p.target) {
 			continue
 		}
 		if last != nil && r.Root == last.Root {
 			p.localSource(r).excused = !slices.Contains(last.Namesakes.WithDeletes, r.ID)
 		}
-		if last == nil && r.Namesakes != nil {
+		if last == nil && r.Namesakes != nil && r.FirstName() == p.target {
 			last = &r
 		}
 	}
@@ -210,7 +210,7 @@ func (p *Plan) origin() *catalog.Origin {
 			origin.Drops[longID(s.Relative)] = droppedAt
 		}
 		readWhole := s.start <= s.Since && s.position == hlc.Max && p.Until == hlc.Max && !p.ignores(collectionOf(s.Relative))
-		if s.local && s.Name == p.target && (s.hasDeletes || !readWhole && !s.excused) {
+		if s.local && s.HasHadName(p.target) && (s.hasDeletes || !readWhole && !s.excused) {
 			origin.Namesakes.WithDeletes = append(origin.Namesakes.WithDeletes, s.ID)
 		}
 	}
