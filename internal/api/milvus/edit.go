@@ -4,12 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -63,9 +61,13 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	if err != nil {
 		return nil, err
 	}
-	var rules codec.Writer
-	edit.EncodeRules(&rules)
-	call.Identify(sdkretry.Keyed, codec.Mix(hashRows(c, &edit.Patches)+xxhash.Sum64(rules.Buf)))
+	if c.hasPredecessors() {
+		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, func(holder *collection) (uint64, error) {
+			edit, err := holder.editOf(r, condition)
+			return hashEdit(holder, &edit), err
+		})
+	}
+	call.Identify(sdkretry.Keyed, hashEdit(c, &edit))
 
 	// The gateway holds each row as it was read and as it is to be written.
 	reserve := func(read int64) error { return callOf(ctx).reserveScratch(2 * read) }

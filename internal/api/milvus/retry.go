@@ -8,15 +8,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
@@ -241,24 +237,6 @@ const resentText = "an earlier attempt at this call may have been applied, and t
 // errResent reports an attempt that was turned down. It is no refusal, since another may have applied.
 func errResent(reason string) error {
 	return failure.Unknown.Errorf("%s: %s", resentText, reason)
-}
-
-// hashKeys hashes a list of keys in a collection. It goes by the name, since a retry can reach a later collection that has it.
-func hashKeys(c *collection, keys []schema.Key) uint64 {
-	hash := xxhash.Sum64String(c.fullName)
-	for _, key := range keys {
-		hash = codec.Mix(hash + key.Hash())
-	}
-	return hash
-}
-
-// hashRows hashes the rows of an insert into a collection.
-func hashRows(c *collection, rows *schema.Rows) uint64 {
-	hash := codec.Mix(hashKeys(c, rows.Keys) + xxhash.Sum64(codec.FloatBytes(rows.Vectors)))
-	for _, attrs := range rows.Attrs {
-		hash = codec.Mix(hash + xxhash.Sum64(attrs))
-	}
-	return hash
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -82,11 +82,19 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	if err != nil {
 		return nil, err
 	}
+	kind := sdkretry.Keyed
+	if !keyed {
+		kind = sdkretry.Unkeyed
+	}
+	if c.hasPredecessors() {
+		ctx = s.rehashing(ctx, c, call.Age, kind, func(holder *collection) (uint64, error) {
+			rows, err := holder.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+			return hashRows(holder, &rows), err
+		})
+	}
+	call.Identify(kind, hashRows(c, &rows))
 	var free hlc.Timestamp
-	if keyed {
-		call.Identify(sdkretry.Keyed, hashRows(c, &rows))
-	} else {
-		call.Identify(sdkretry.Unkeyed, hashRows(c, &rows))
+	if !keyed {
 		free, err = gateway.ChooseKeys(ctx, s.gateway, c.Collection, rows.Keys, call.Retry)
 	}
 	if err != nil {

@@ -191,11 +191,6 @@ func (e *Edit) Idempotent() bool {
 // Encode implements codec.Encoder.
 func (e *Edit) Encode(w *codec.Writer) {
 	e.Patches.Encode(w)
-	e.EncodeRules(w)
-}
-
-// EncodeRules writes everything but the patches.
-func (e *Edit) EncodeRules(w *codec.Writer) {
 	w.Count(len(e.Ops))
 	for _, op := range e.Ops {
 		w.Uint(uint64(op.Attr))
