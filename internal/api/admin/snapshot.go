@@ -72,7 +72,11 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if err := out.answer(Snapshot{s.ClusterID, def, v.Frontier}); err != nil {
 		return err
 	}
-	return s.sendRows(ctx, v, def.Visible(time.Now()), h, out)
+	visible := def.Visible(time.Now())
+	if def.Partitions != nil { // A partition whose drop has finished since v's frontier is no longer hidden.
+		visible = visible.And(def.InPartitions(def.Partitions))
+	}
+	return s.sendRows(ctx, v, visible, h, out)
 }
 
 // viewThrough returns the newest view, which must have reached a time that is known to be sealed.

@@ -56,6 +56,13 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 			return err
 		}
 	}
+	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
+	for done := len(def.DroppedPartitions) == 0; !done; {
+		var err error
+		if done, err = g.deleteAll(UnderName(ctx, def.Name), def, def.InDroppedPartitions()); err != nil {
+			return err
+		}
+	}
 	logTime, err := g.Now(ctx, def.ID)
 	if err != nil {
 		return err

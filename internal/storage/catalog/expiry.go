@@ -72,9 +72,14 @@ func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
 		visible = visible.And(filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField)))
 	}
 	if len(c.DroppedPartitions) > 0 {
-		visible = visible.And(filter.AttrIn(s, s.Attr(schema.PartitionField), c.DroppedPartitions).Not())
+		visible = visible.And(c.InDroppedPartitions().Not())
 	}
 	return visible
+}
+
+// InDroppedPartitions returns a filter for the rows of c's DroppedPartitions, which must not be empty.
+func (c *Collection) InDroppedPartitions() *filter.Expr {
+	return filter.AttrIn(&c.Schema, c.Schema.Attr(schema.PartitionField), c.DroppedPartitions)
 }
 
 // ForgetPurged is called once no row is left that an earlier definition of c hid. Reads then need not filter for those.
