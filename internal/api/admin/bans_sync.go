@@ -50,7 +50,7 @@ func (s *Server) banNames(ctx context.Context, _ struct{}, out reply) error {
 	// Such a ledger is reached through the name of its collection, or a link that the collection has left.
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, catalog.RecordSuffix) })
 	for _, def := range live {
-		names = append(names, def.Name)
+		names = append(append(names, def.Name), def.Naming.Aliases...)
 	}
 	slices.Sort(names)
 	return out.answer(slices.Compact(names))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -37,8 +38,38 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 	if def == nil {
 		return nil
 	}
+	if err := g.importBansInto(ctx, def, records); err != nil {
+		return err
+	}
+	return g.importBansIntoHeirs(ctx, name, def, records)
+}
+
+// importBansIntoHeirs gives the records that holder has just imported to any collection that
+// is taking one of its aliases, or has taken the name. That one may have copied holder's bans already.
+func (g *Gateway) importBansIntoHeirs(ctx context.Context, name string, holder *catalog.Collection, records []ban.Record) error {
+	current, err := g.CurrentCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	heirs := slices.Concat(holder.Naming.BanHeirs, cmp.Or(current.Get(holder.ID), holder).Naming.BanHeirs)
+	for _, def := range current.Collections {
+		inherits := slices.Contains(heirs, def.ID) || def.HasName(name) || slices.ContainsFunc(holder.Naming.Aliases, def.HasName)
+		if !inherits || def.ID == holder.ID || def.Dropping() {
+			continue
+		}
+		if err := g.importBansInto(ctx, def, records); err != nil {
+			return err
+		}
+		if _, err := g.DeleteBannedRows(ctx, def.Name, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) importBansInto(ctx context.Context, def *catalog.Collection, records []ban.Record) error {
 	if def.Schema.Key.Type == schema.String {
-		if err := own.Ledger.Remind(ctx); err != nil {
+		if err := ban.NewLedger(g.Store, def.RecordName()).Remind(ctx); err != nil {
 			return err
 		}
 	}
