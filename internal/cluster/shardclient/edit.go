@@ -6,6 +6,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
@@ -13,8 +14,8 @@ import (
 const MaxEditBytes = 128 << 20
 
 // NewEdit returns the write that applies an edit, given the rows that its keys had at a snapshot.
-// It fails as schema.Edit.Apply does.
-func NewEdit(edit *schema.Edit, found map[schema.Key]schema.Row, readAt hlc.Timestamp, shards int) (Write, error) {
+// A row that is not visible counts as taken down. It fails as schema.Edit.Apply does.
+func NewEdit(edit *schema.Edit, found map[schema.Key]schema.Row, visible *filter.Expr, readAt hlc.Timestamp, shards int) (Write, error) {
 	w := Write{Parts: make([]schema.Write, shards), Edits: make([]*protocol.Edit, shards)}
 	for i, key := range edit.Patches.Keys {
 		shard := key.Shard(shards)
@@ -25,10 +26,14 @@ func NewEdit(edit *schema.Edit, found map[schema.Key]schema.Row, readAt hlc.Time
 		w.Edits[shard].Patches.Append(edit.Patches.Row(i))
 	}
 	current := func(key schema.Key) (schema.Row, schema.Presence) {
-		if row, ok := found[key]; ok {
-			return row, schema.Present
+		row, ok := found[key]
+		switch {
+		case !ok:
+			return schema.Row{}, schema.Absent
+		case !visible.Match(key, row.Attrs):
+			return schema.Row{}, schema.TakenDown
 		}
-		return schema.Row{}, schema.Absent
+		return row, schema.Present
 	}
 	for shard, part := range w.Edits {
 		if part == nil {

@@ -64,7 +64,7 @@ func (l *load) edit(g door, read answer) {
 		}
 	}
 	var err error
-	x.Write, err = shardclient.NewEdit(edit, found, read.snapshot, l.shape.shards)
+	x.Write, err = shardclient.NewEdit(edit, found, nil, read.snapshot, l.shape.shards)
 	if err != nil {
 		l.fail("an edit could not be made: %v", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -53,6 +54,8 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
+	// Leaders know nothing of expiry, and a recent write may have set a row's end to the past.
+	strong = strong || g.newestDefinition(c).Properties.TTL.Field != ""
 	for reads := 1; ; reads++ {
 		t, left, err := g.tryEdit(ctx, c, &e, strong)
 		at, skipped = max(at, t), append(skipped, left...)
@@ -75,14 +78,14 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 
 // tryEdit reads the rows, patches them, and sends the results with the patches.
 func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, strong bool) (hlc.Timestamp, []schema.Key, error) {
-	found, readAt, err := g.readForEdit(ctx, c.Def(), e, strong)
+	found, readAt, err := g.readForEdit(ctx, g.newestDefinition(c), e, strong)
 	if err != nil {
 		return 0, nil, err
 	}
 	if err := failpoint.Hit("edit/read"); err != nil {
 		return 0, nil, err
 	}
-	w, err := shardclient.NewEdit(&e.Edit, found, readAt, len(c.Def().Shards))
+	w, err := shardclient.NewEdit(&e.Edit, found, g.newestDefinition(c).Visible(failpoint.Wall()), readAt, len(c.Def().Shards))
 	if err != nil && !strong {
 		return g.tryEdit(ctx, c, e, true)
 	}
@@ -103,16 +106,20 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	return g.send(ctx, c, w)
 }
 
-// readForEdit returns the whole rows of an edit's keys, and the snapshot at which it read them.
+// readForEdit returns the whole rows of an edit's keys, hidden ones included, and the snapshot at which
+// it read them. The gateway then has a definition that is as new as that snapshot.
 func (g *Gateway) readForEdit(ctx context.Context, def *catalog.Collection, e *Edit, strong bool) (map[schema.Key]schema.Row, hlc.Timestamp, error) {
 	keys := slices.Compact(slices.SortedFunc(slices.Values(e.Patches.Keys), schema.Key.Compare))
-	request := read.Scan(def.Visible(failpoint.Wall()).Among(&def.Schema, keys), len(keys))
+	request := read.Scan((*filter.Expr)(nil).Among(&def.Schema, keys), len(keys))
 	request.WantAttrs, request.WantVector = true, len(e.Patches.Vectors) == 0
 	q := Query{Requests: []read.Request{request}, Reserve: e.Reserve}
 	if !strong {
 		q.Freshness = shardclient.Freshness{Level: shardclient.Bounded, Bound: shardclient.DefaultBound}
 	}
 	answer, err := g.Read(ctx, def.ID, q)
+	if err == nil && answer.Epoch > def.Epoch {
+		err = g.Refresh(ctx)
+	}
 	if err != nil && failure.CodeOf(err) == failure.Internal {
 		err = failure.Unavailable.Errorf("cannot read the rows to edit: %v", err) // Nothing has been sent, so this is a refusal.
 	}
