@@ -354,3 +354,9 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [322](bug-322-first-write-through-a-stateless-gateway-refused.md) | A stateless gateway could refuse a new collection's first write after 5 s | fixed |
 | [321](bug-321-quiet-log-keeps-a-deleted-row.md) | A log that had quiesced could keep a deleted row on disk | fixed |
 | [323](bug-323-quiet-shard-ignores-a-lost-disk.md) | A shard that had quiesced never mended a replica that lost its disk | fixed |
+| [310](bug-310-retry-after-a-drop-and-a-rename.md) | A retry undid a takedown once a dropped collection's name had passed to another | fixed |
+| [311](bug-311-restores-across-names-that-moved.md) | Restores missed takedowns and bans that were made under a name which had moved | fixed |
+| [312](bug-312-fingerprints-depended-on-the-schema.md) | A retry was not recognised after a field was added or an alias was switched | fixed |
+| [313](bug-313-dropped-partition-not-forwarded.md) | A dropped partition's rows came back at a change of model | fixed |
+| [314](bug-314-imported-bans-and-aliases.md) | Imported and synced bans did not follow an alias | fixed |
+| [315](bug-315-old-version-over-an-expired-row.md) | An older version brought back an expired row | fixed |

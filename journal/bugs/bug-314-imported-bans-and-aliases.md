@@ -1,0 +1,22 @@
+# Bug 314: imported and synced bans did not follow an alias
+
+State: fixed
+
+Found by: an [independent review](../reviews/review-of-edits-and-names.md). No release had it.
+
+## How it showed
+
+A ban that `bans copy` or `bans sync` brought in during a switch stayed in the old collection. And `bans sync` sent nothing under an alias, so a cluster where that alias named another collection never got its bans.
+
+## Cause
+
+Imports bypass the forwarding of clients' bans, and the list of names to sync had no aliases.
+
+## Fix
+
+An import reads the catalog afterwards, and repeats itself in any collection that is taking or has taken one of the names. Aliases are synced.
+An import that falls between a rename's copy of the bans and its taking the name still reaches only the name's last holder, until the next sync.
+
+## Tests
+
+`test_takedowns_of_every_kind_outlast_a_switch`.
