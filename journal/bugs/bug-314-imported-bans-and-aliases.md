@@ -14,7 +14,7 @@ Imports bypass the forwarding of clients' bans, and the list of names to sync ha
 
 ## Fix
 
-An import reads the catalog afterwards, and repeats itself in any collection that is taking or has taken one of the names. Aliases are synced.
+An import reads the catalog afterwards, and repeats itself in the successor and in any collection that is taking or has taken one of the names. Aliases are synced.
 An import that falls between a rename's copy of the bans and its taking the name still reaches only the name's last holder, until the next sync.
 
 ## Tests

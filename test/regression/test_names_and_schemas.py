@@ -11,8 +11,8 @@ from scenarios import bare_schema, rest
 from test_retries import Relay
 
 NEWER = {"write_condition": {"field": "version", "op": "gt"}}
-FIELDS = {"version": dict(datatype=DataType.INT64), "ends": dict(datatype=DataType.TIMESTAMPTZ),
-          "tags": dict(datatype=DataType.ARRAY, element_type=DataType.INT64, max_capacity=8)}
+FIELDS = {"version": {"datatype": DataType.INT64}, "ends": {"datatype": DataType.TIMESTAMPTZ},
+          "tags": {"datatype": DataType.ARRAY, "element_type": DataType.INT64, "max_capacity": 8}}
 
 
 def create_with(client, name, *fields, **options):
@@ -73,13 +73,16 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     client, place = (k := up()).client(), tmp_path / "backups"
     create_with(client, "v1", "version"), create_with(client, "v2", "version"), create(client, "other")
     client.create_alias("v1", "c"), client.create_partition("c", "p")
-    rows = [row(key, version=1) for key in (1, 2, 3, 4)]
+    rows = [row(key, version=1) for key in (1, 2, 3, 4, 5)]
     client.insert("c", rows[:1], partition_name="p"), client.insert("c", rows[1:])
     k.cli("backup", "v1", place)
     client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
     client.upsert("v2", rows, **NEWER)
     client.drop_partition("c", "p")
-    assert ids(client, "v2") == [2, 3, 4], "the drop of a partition was not forwarded"
+    assert ids(client, "v2") == [2, 3, 4, 5], "the drop of a partition was not forwarded"
+    k.cli("ban", "other", "5", "--reason", "counterfeit"), k.cli("bans", "copy", "other", "v1")
+    assert ids(client, "v2") == [2, 3, 4], "an imported ban was not forwarded"
+    client.drop_collection_properties("v1", ["tidewater.forward_takedowns_to"])
 
     k.cli("ban", "other", "2", "--reason", "counterfeit")
     k.failpoint(["gateway-2"], "alias/copied", "pause")
@@ -97,7 +100,7 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     k.cli("restore", "v1", place, "--as", "copy", check=False)
     k.cli("restore", "v1", place, "--as", "copy", "--release", "3", check=False)
     assert ids(client, "copy") == [4], "a restore brought back a row that is banned in the alias's next collection"
-    assert "c: sent 2 " in k.cli("bans", "sync", tmp_path / "sync").stdout, "the bans of an alias were not synced under its name"
+    assert "c: sent 3 " in k.cli("bans", "sync", tmp_path / "sync").stdout, "the bans of an alias were not synced under its name"
 
     k.failpoint(["gateway-1", "gateway-2"], "gateway/purge", "fail")
     create_with(client, "auctions", "version", "ends", properties={"ttl_field": "ends"})

@@ -44,14 +44,15 @@ func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Rec
 	return g.importBansIntoHeirs(ctx, name, def, records)
 }
 
-// importBansIntoHeirs gives the records that holder has just imported to any collection that
+// importBansIntoHeirs gives the records that holder has just imported to its successor, and to any collection that
 // is taking one of its aliases, or has taken the name. That one may have copied holder's bans already.
 func (g *Gateway) importBansIntoHeirs(ctx context.Context, name string, holder *catalog.Collection, records []ban.Record) error {
 	current, err := g.CurrentCatalog(ctx)
 	if err != nil {
 		return err
 	}
-	heirs := slices.Concat(holder.Naming.BanHeirs, cmp.Or(current.Get(holder.ID), holder).Naming.BanHeirs)
+	now := cmp.Or(current.Get(holder.ID), holder).Naming
+	heirs := slices.Concat(holder.Naming.BanHeirs, now.BanHeirs, []catalog.ID{now.Successor})
 	for _, def := range current.Collections {
 		inherits := slices.Contains(heirs, def.ID) || def.HasName(name) || slices.ContainsFunc(holder.Naming.Aliases, def.HasName)
 		if !inherits || def.ID == holder.ID || def.Dropping() {
