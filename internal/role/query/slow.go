@@ -165,10 +165,10 @@ func (s *slots) acquire(ctx context.Context) error {
 	return err
 }
 
-// moveIfLong moves a read that has run for long to its class for long reads.
+// moveIfLong moves a read that has run for long to its class for long reads. One that is fetching from the store has no slot to exchange.
 func (s *slots) moveIfLong() error {
 	long := s.queues.LongFor(s.class)
-	if s.class == long || time.Now().Before(s.longAt) {
+	if !s.hasClass || s.class == long || time.Now().Before(s.longAt) {
 		return nil
 	}
 	moved := long.TryAcquire()
