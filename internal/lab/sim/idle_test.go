@@ -148,3 +148,32 @@ func loseADiskWhileQuiet(seed uint64) (err error) {
 	w.runUntil("the cluster has healed", healTime, w.whole)
 	return nil
 }
+
+func TestAQuietReplicaThatWasReplacedIsDismissed(t *testing.T) {
+	for seed := range uint64(6) {
+		if err := replaceWhileQuiet(seed); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func replaceWhileQuiet(seed uint64) (err error) {
+	w := newWorld(seed, nil)
+	defer w.recoverViolation(seed, &err)
+	shape := w.drawShape(true)
+	shape.streams = replicas + 1
+	w.build(shape)
+	w.runUntil("the cluster has started", 2*time.Second, w.whole)
+	w.idleSoon(new(time.Second))
+	w.runUntil("every shard has quiesced", time.Minute, w.quiesced)
+	w.runFor(5 * time.Second)
+	n := w.streams[seed%replicas]
+	rejoin := isolate(n.process)
+	w.gateways[0].write(w.model.newWrite(w.someKeys(), w.someKeys()), func(error) {})
+	w.runUntil("the replica has been replaced", 5*time.Minute, func() bool {
+		return !slices.Contains(w.collection().Shards[0].Members, n.addr) && w.whole()
+	})
+	rejoin()
+	w.runUntil("its log has been removed", time.Minute, func() bool { return n.disks[0] == nil })
+	return nil
+}

@@ -43,9 +43,11 @@ func (r *Replica) Wake() {
 func (r *Replica) Quiet() bool { return r.quiescence.quiet() }
 
 // mayQuiesce reports whether this replica has nothing left to do. Deleted rows must have left its files.
+// One that was replaced while it was cut off must keep time to find that out.
 func (r *Replica) mayQuiesce() bool {
 	status := r.Log.Status()
-	return r.IdleAfter > 0 && r.Log.Erased(r.lastWrite) && status.Phase == raftlog.Serving && status.DiskError == nil && !status.DiskFailed
+	return r.IdleAfter > 0 && r.Log.Erased(r.lastWrite) && r.Log.Wanted() &&
+		status.Phase == raftlog.Serving && status.DiskError == nil && !status.DiskFailed
 }
 
 // hearQuiet takes the mark of a peer's message.
