@@ -360,3 +360,5 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [313](bug-313-dropped-partition-not-forwarded.md) | A dropped partition's rows came back at a change of model | fixed |
 | [314](bug-314-imported-bans-and-aliases.md) | Imported and synced bans did not follow an alias | fixed |
 | [315](bug-315-old-version-over-an-expired-row.md) | An older version brought back an expired row | fixed |
+| [325](bug-325-long-reads-leak-their-slots.md) | Reads from the store leaked a query node's slots for long reads | fixed |
+| [326](bug-326-quiet-replica-outlives-its-place.md) | A quiet replica that had been replaced kept its log | fixed |
