@@ -1,8 +1,10 @@
 """Pages of results through unmodified pymilvus. sdk_test.go runs this."""
 
+import json
 import logging
 import os
 import unittest
+import urllib.request
 
 import numpy as np
 from pymilvus import Collection, DataType, MilvusClient, MilvusException, connections
@@ -84,6 +86,17 @@ class Pages(unittest.TestCase):
         for output, words in ("sum(seller)", "needs a number"), ("median(price)", "unsupported"), ("min(colour)", "does not exist"):
             with self.assertRaisesRegex(MilvusException, "refused.*" + words):
                 client.query(self.name, "", output_fields=[output])
+
+    def test_facets_leave_out_banned_rows(self):
+        live = set(range(ROWS))
+        for ban, keys in ({"id": [2, 3]}, [2, 3]), ({"filter": 'seller == "s1"'}, range(1, ROWS, 7)):
+            body = json.dumps(ban | {"collectionName": self.name, "reason": "counterfeit"}).encode()
+            with urllib.request.urlopen(URI + "/v2/vectordb/bans/create", body) as reply:
+                self.assertEqual(json.load(reply)["code"], 0)
+            live -= set(keys)
+            facets = client.query(self.name, "id >= 0", group_by_fields=["seller"], output_fields=["seller", "sum(id)"])
+            self.assertEqual({f["seller"]: f["sum(id)"] for f in facets},
+                             {f"s{seller}": sum(key for key in live if key % 7 == seller) for seller in {key % 7 for key in live}})
 
     def test_times_and_fields_that_were_added_later(self):
         client.add_collection_field(self.name, "stock", DataType.INT64, nullable=True, default_value=2)
