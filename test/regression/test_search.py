@@ -418,3 +418,24 @@ def test_recall_of_a_rare_and_harder_kind_of_vector(up):
     recall = lambda first: np.mean([len(found[j] & set(np.argpartition(-(rows @ queries[j]), 10)[:10])) / 10 for j in range(first, 3000, 10)])
     assert recall(1) >= 0.9, "set-up: recall is low for the common kind too"
     assert (got := recall(0)) >= 0.94, f"the rare kind's recall is {got:.3f}"
+
+
+@bug(324)
+def test_recall_of_queries_that_blend_several_rows(up):
+    """One query in twenty is the mean of three rows, whose clusters are very uneven. Those have the default recall too."""
+    k, rng = up(), np.random.default_rng(1)
+    centres, layer = rng.normal(size=(300, 20)), rng.normal(size=(20, 128))
+
+    def draw(n):
+        return ((centres[rng.zipf(1.3, n) % 300] + 0.8 * rng.normal(size=(n, 20))) @ layer).astype("f4")
+    rows, queries, client = draw(100_000), draw(8000), k.client()
+    queries[::20] = rows[rng.integers(0, len(rows), (400, 3))].mean(axis=1)
+    create(client, dimension=128, shards=0)
+    k.load("c", rows)
+    found = [{hit["id"] for hit in hits} for batch in np.split(queries, 800) for hits in client.search("c", batch, limit=10)]
+    squares = (rows * rows).sum(axis=1)
+
+    def recall(first):
+        return np.mean([len(found[j] & set(np.argpartition(squares - 2 * (rows @ queries[j]), 10)[:10])) / 10 for j in range(first, 8000, 20)])
+    assert recall(1) >= 0.9, "set-up: recall is low for the common kind too"
+    assert (got := recall(0)) >= 0.95, f"the blends' recall is {got:.3f}"
