@@ -11,17 +11,27 @@ An earlier run, on cores that other work shared, also missed that limit while th
 
 ## Cause
 
-This is from reading the code. A read that has a ticket can be [finished](../../internal/cluster/replicaclient/finish.go) only by the replica that gave it, so that call is not hedged.
-The gateway leaves a replica once a poll is 200 ms late, and shorter stops never reach that.
+The first guess, from reading the code, was that a read with a ticket could be finished only by the replica that gave it. That was true, but an independent review found that it does not explain the failure.
+It repeated the starvation six times, with a trace of each gateway's link measurements and of every unhedged call that took over 55 ms.
+
+| Cores | Strong p99, ms | Over the limit |
+|---|---|---|
+| Four of its own | 14 to 37 | 0 of 6 |
+| Three, shared with builds | 46 to 100 | 2 of 6 |
+
+On the shared cores, the traced gateway passed over the starved replica within about 0.5 s, and until it had recovered. Of 440 slow calls, 413 had gone to the healthy replicas.
+The strong median doubled along with the p99. So the cluster seems to have been short of processor time. This scenario seals every 150 ms, where the others of promise 14 seal every 2 s.
 
 ## Fix
 
-None has been tried. A lone search could be hedged without its ticket, and take the other replica's snapshot. Merely starting again sooner would fail every read while all the replicas are slow.
+A lone approximate search is now [hedged](../../internal/cluster/replicaclient/finish.go) even if it has a ticket. Another replica finishes it at a snapshot of its own.
+Exact searches, counts and calls with several vectors still wait for their replica, until the gateway has found its link to be slow.
 
 ## Tests
 
-The scenario `stateless-slow-replica` of the full fault suite, which fails.
+`TestASearchThatMayMoveLeavesItsTicketsReplica` covers the hedge. With it, the scenario `stateless-slow-replica` of the full fault suite ran twice.
+It passed on four cores of its own, with a strong p99 of up to 77 ms. On three shared cores it failed under three of its four faults, with up to 120 ms, though not under starvation.
 
 ## Cost
 
-None.
+One byte in each `Finish`. A hedged strong search waits for a second barrier.

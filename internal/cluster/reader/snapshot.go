@@ -22,6 +22,7 @@ type Snapshot struct {
 	shardclient.Snapshot       // the zero value until it is known
 	err                  error // why it never will be
 
+	lone      bool // only one search reads it, so each round may have another
 	requested bool // pending has yet to be waited for
 	pending   shardclient.Pending
 }
@@ -33,12 +34,12 @@ func SnapshotAt(t hlc.Timestamp, shards ...*growing.Segment) *Snapshot {
 
 // BeginSnapshot does as much towards a snapshot as must precede some requests.
 func BeginSnapshot(ctx context.Context, logs readreplica.Snapshots, want shardclient.Freshness, requests []read.Request) (*Snapshot, error) {
-	s := &Snapshot{want: want}
-	switch lone := isLoneSearch(requests); {
-	case lone && want.Level == shardclient.Strong:
+	s := &Snapshot{want: want, lone: isLoneSearch(requests)}
+	switch {
+	case s.lone && want.Level == shardclient.Strong:
 		// Between machines a barrier and a search each take several round trips, so they overlap.
 		s.requested, s.pending = true, logs.Request(want)
-	case lone && logs.Ready():
+	case s.lone && logs.Ready():
 		// The replica will obtain it. If the logs were in trouble, the query nodes' work might be wasted.
 	default:
 		s.Snapshot, s.err = logs.Acquire(ctx, want)

@@ -19,6 +19,9 @@ type Request struct {
 	Freshness shardclient.Freshness
 	View      ViewID
 	Reads     []Read
+	// MayMove lets another replica answer if At's is slow, at a snapshot of its own that satisfies Freshness.
+	// The caller must then use nothing that it has read at At.
+	MayMove bool
 }
 
 // Read is a question, and what the sealed side has said to it.

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
@@ -53,7 +54,7 @@ func (c *Collection) askHedged(ctx context.Context, n need, timeout time.Duratio
 	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
 		call := fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: func(w *codec.Writer, _ []fanout.Part) { w.Raw(body) }}
 		call.Class.Timeout = timeout
-		replies, err := call.Ask(ctx, asPart(replicas), nil)
+		replies, err := call.AskAssigned(ctx, []fanout.Assignment{{Peer: c.first(replicas, n.issuer).node.Peer, Parts: asPart(replicas)}}, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -104,6 +105,19 @@ func asPart(replicas []*replica) []fanout.Part {
 		owners[i] = r.node.Peer
 	}
 	return []fanout.Part{{Owners: owners}}
+}
+
+// first returns the replica that is an issuer, if that is among some replicas, and otherwise chooses one.
+func (c *Collection) first(replicas []*replica, issuer shardclient.Issuer) *replica {
+	if issuer == 0 {
+		return choose(replicas)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(replicas, func(r *replica) bool { return r.remote.Issuer == issuer }); i >= 0 {
+		return replicas[i]
+	}
+	return choose(replicas)
 }
 
 // choose returns one of some replicas, passing over any that reads have found to be slow.

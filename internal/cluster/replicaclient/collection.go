@@ -195,6 +195,7 @@ func (c *Collection) nextChange() <-chan struct{} {
 type need struct {
 	enough fitness             // any more is no advantage
 	suits  func(*replica) bool // or nil; it is called under Collection.mu
+	issuer shardclient.Issuer  // unless zero, the replica that a hedged call asks first
 }
 
 // fittest returns the fittest of the replicas that suit a need.

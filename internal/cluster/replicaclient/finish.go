@@ -68,7 +68,7 @@ func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, b
 		return readreplica.Reply{}, failure.Unavailable.Errorf("waiting for a read replica: %w", err)
 	case err != nil:
 		return readreplica.Reply{}, err
-	case !at.Taken():
+	case finished.Ticket.Issuer != at.Issuer:
 		at = finished.Ticket.Snapshot(asked)
 	}
 	for i := range finished.Outcomes {
@@ -77,17 +77,20 @@ func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, b
 	return readreplica.Reply{At: at, Time: finished.Time, Epoch: c.Epoch(), Outcomes: finished.Outcomes}, nil
 }
 
-// sendFinish sends a request to the replica that gave its snapshot, or to any if it has none.
+// sendFinish sends a request to the replica that gave its snapshot, or to any if it has none. One that may move is hedged on the others.
 func (c *Collection) sendFinish(ctx context.Context, request *readreplica.Request, finished *replicarpc.Finished) error {
-	body := c.marshal(ctx, &replicarpc.Finish{Ticket: request.At.Ticket(), Freshness: request.Freshness, View: request.View, Reads: request.Reads})
+	body := c.marshal(ctx, &replicarpc.Finish{
+		Ticket: request.At.Ticket(), MayMove: request.MayMove, Freshness: request.Freshness, View: request.View, Reads: request.Reads,
+	})
 	lane := transport.Fast
 	if len(body) > maxQuickBytes || slices.ContainsFunc(request.Reads, mayBeLong) {
 		lane = transport.Bulk
 	}
-	if request.At.Taken() {
+	hedged := request.MayMove && lane == transport.Fast
+	if request.At.Taken() && !hedged {
 		return c.redeem(ctx, request.At.Issuer, lane, body, finished)
 	}
-	n := need{enough: ready}
+	n := need{enough: ready, issuer: request.At.Issuer}
 	if some, _ := c.Holds(request.View); some {
 		n.suits = func(r *replica) bool { return slices.Contains(r.views, request.View) }
 	}

@@ -18,22 +18,23 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
+func listen(t *testing.T) *transport.Network {
+	net, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(net.Close)
+	return net
+}
+
 // The first replica to get the write says that it has lost a leader, and answers only once the second has it too.
 func TestAWriteThatEveryReplicaRefusesIsRefused(t *testing.T) {
-	listen := func() *transport.Network {
-		net, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(net.Close)
-		return net
-	}
 	var hosts []transport.Addr
 	var first atomic.Pointer[transport.Network]
 	resent, noteResent := context.WithCancel(t.Context())
 	defer noteResent()
 	for range 2 {
-		net := listen()
+		net := listen(t)
 		hosts = append(hosts, net.Self())
 		replicarpc.PollMethod.Serve(net, 8, func(context.Context, replicarpc.Poll) (replicarpc.Polled, error) {
 			status := shardclient.Status{Holder: 1, Clocks: []hlc.Timestamp{1}, Ready: true, Connected: first.Load() != net}
@@ -47,7 +48,7 @@ func TestAWriteThatEveryReplicaRefusesIsRefused(t *testing.T) {
 			return codec.Marshal(&replicarpc.Reply{Body: &shardclient.Outcome{Err: failure.Invalid}}), nil
 		})
 	}
-	net := listen()
+	net := listen(t)
 	client := New(net, fanout.NewClient(net, nil), nil)
 	go client.Run(t.Context(), func() []transport.Addr { return hosts })
 	c := client.Open(&catalog.Collection{ID: 1, Shards: make([]catalog.Shard, 1)})

@@ -16,6 +16,7 @@ import (
 // Of each sealed hit it carries just what a merge looks at, so its size does not depend on the fields that the client wants.
 type Finish struct {
 	Ticket    shardclient.Ticket // or the zero value
+	MayMove   bool
 	Freshness shardclient.Freshness
 	View      readreplica.ViewID
 	Reads     []readreplica.Read // for each of which CanFinish holds
@@ -30,6 +31,7 @@ func CanFinish(q *readreplica.Read) bool {
 // Encode implements codec.Encoder.
 func (m *Finish) Encode(w *codec.Writer) {
 	m.Ticket.Encode(w)
+	w.Bool(m.MayMove)
 	encodeFreshness(w, m.Freshness)
 	encodeView(w, m.View)
 	w.Count(len(m.Reads))
@@ -53,7 +55,7 @@ func (m *Finish) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (m *Finish) Decode(r *codec.Reader) {
 	m.Ticket.Decode(r)
-	m.Freshness, m.View = decodeFreshness(r), decodeView(r)
+	m.MayMove, m.Freshness, m.View = r.Bool(), decodeFreshness(r), decodeView(r)
 	m.Reads = make([]readreplica.Read, r.Count(16))
 	for i := range m.Reads {
 		q := &m.Reads[i]

@@ -177,7 +177,8 @@ func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ r
 	request := readreplica.Request{Freshness: m.Freshness, View: m.View, Reads: m.Reads}
 	if m.Ticket.Issuer != 0 {
 		request.At, err = c.logs.Redeem(m.Ticket)
-	} else {
+	}
+	if m.Ticket.Issuer == 0 || err != nil && m.MayMove {
 		request.At, err = c.logs.Acquire(ctx, m.Freshness)
 	}
 	if err != nil {
