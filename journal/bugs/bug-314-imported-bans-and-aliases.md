@@ -15,7 +15,7 @@ Imports bypass the forwarding of clients' bans, and the list of names to sync ha
 ## Fix
 
 An import reads the catalog afterwards, and repeats itself in the successor and in any collection that is taking or has taken one of the names. Aliases are synced.
-An import that falls between a rename's copy of the bans and its taking the name still reaches only the name's last holder, until the next sync.
+A free name has no holder to forward an import, so its taker copies the bans a second time before the call is acknowledged. Such a row can show between the two steps.
 
 ## Tests
 

@@ -84,16 +84,19 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     assert ids(client, "v2") == [2, 3, 4], "an imported ban was not forwarded"
     client.drop_collection_properties("v1", ["tidewater.forward_takedowns_to"])
 
+    def import_ban_during(route, name, **request):
+        k.failpoint(["gateway-2"], "alias/copied", "pause")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(eventually, lambda: rest(k, 1, route, **request)["code"] == 0)  # A stall can get it refused as delayed.
+            try:
+                assert eventually(lambda: "stopped" in k.proc("gateway-2", "status")), "set-up: the gateway did not stop"
+                k.cli("bans", "copy", "other", name, node="gateway-1")
+            finally:
+                k.signal("gateway-2", signal.SIGCONT)
+        assert eventually(lambda: k.rest(route, request))  # in case the pause outlasted the call
+
     k.cli("ban", "other", "2", "--reason", "counterfeit")
-    k.failpoint(["gateway-2"], "alias/copied", "pause")
-    with ThreadPoolExecutor() as pool:
-        pool.submit(rest, k, 1, "aliases/alter", collectionName="v2", aliasName="c")
-        try:
-            assert eventually(lambda: "stopped" in k.proc("gateway-2", "status")), "set-up: the gateway did not stop"
-            k.cli("bans", "copy", "other", "v1", node="gateway-1")
-        finally:
-            k.signal("gateway-2", signal.SIGCONT)
-    assert eventually(lambda: client.alter_alias("v2", "c") or True)  # in case the pause outlasted the call
+    import_ban_during("aliases/alter", "v1", collectionName="v2", aliasName="c")
     assert ids(client) == [3, 4], "a ban that was imported during the switch was left behind"
 
     k.cli("ban", "c", "3", "--reason", "counterfeit")
@@ -101,6 +104,11 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     k.cli("restore", "v1", place, "--as", "copy", "--release", "3", check=False)
     assert ids(client, "copy") == [4], "a restore brought back a row that is banned in the alias's next collection"
     assert "c: sent 3 " in k.cli("bans", "sync", tmp_path / "sync").stdout, "the bans of an alias were not synced under its name"
+
+    create(client, "v3"), client.insert("v3", [row(4), row(6)]), client.drop_alias("c")
+    k.cli("ban", "other", "4", "--reason", "counterfeit")
+    import_ban_during("collections/rename", "c", collectionName="v3", newCollectionName="c")
+    assert ids(client) == [6], "a ban that was imported during a rename was left behind"
 
     k.failpoint(["gateway-1", "gateway-2"], "gateway/purge", "fail")
     create_with(client, "auctions", "version", "ends", properties={"ttl_field": "ends"})

@@ -144,7 +144,10 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 		err = g.fenceChanged(ctx, lastHolder(before, name)) // It must have stopped taking bans under the name.
 	}
 	if err == nil {
-		err = g.copyBans(ctx, name, def)
+		err = g.copyBans(ctx, g.BanSource(name), def)
+	}
+	if err == nil {
+		err = failpoint.Hit("alias/copied")
 	}
 	if err != nil {
 		return errBansNotCopied(name, err)
@@ -160,6 +163,14 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 		return err
 	}
 	_ = clearLinks() // One that is left only costs a later holder a read.
+	// Bans may have been imported under the name while it was free.
+	imported, err := g.bansInLedger(ctx, name)
+	if taker := g.State.Catalog().Get(def.ID); err == nil && taker != nil {
+		err = g.copyBans(ctx, imported.Each, taker)
+	}
+	if err != nil {
+		return failure.Unknown.Errorf("the name %q has moved, but any sync or copy of bans that overlapped this call must be repeated: %v", name, err)
+	}
 	return g.fenceChanged(ctx, def.ID)
 }
 
@@ -298,7 +309,7 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 	if err != nil || to.ID == 0 {
 		return err
 	}
-	if err := g.copyBans(ctx, from.Name, to); err != nil {
+	if err := g.copyBans(ctx, g.BanSource(from.Name), to); err != nil {
 		return failure.Unknown.Errorf("collection %q may lack some earlier bans; repeat the call: %v", to.Name, err)
 	}
 	return nil
@@ -342,9 +353,9 @@ func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name s
 	return nil
 }
 
-// copyBans gives a collection the bans and lifts of a name, and deletes the rows that are then banned.
-func (g *Gateway) copyBans(ctx context.Context, name string, to *catalog.Collection) error {
-	_, err := ban.Copy(ctx, []ban.Source{g.BanSource(name)}, g.BanSource(to.Name), func(records []ban.Record) error {
+// copyBans gives a collection some bans and lifts, and deletes the rows that are then banned.
+func (g *Gateway) copyBans(ctx context.Context, from ban.Source, to *catalog.Collection) error {
+	_, err := ban.Copy(ctx, []ban.Source{from}, g.BanSource(to.Name), func(records []ban.Record) error {
 		return g.ImportBans(ctx, to.Name, records)
 	})
 	if err == nil {
