@@ -44,8 +44,8 @@ We chose the last, since a bulk delete then frees its space as soon as it did. T
 
 ### Fewer rounds
 
-Pauses of 20 ms between commits and 8 between requests, in place of 10 and 5, took the stream nodes from 445 and 431 µs to 370, at 1,800 queries/s on three cores.
-The other roles were slower in that run, and the machine was too noisy to show the cost in p99, so the pauses are unchanged. It is worth a trial on a quiet machine.
+Pauses of 20 ms between commits and 8 between requests, in place of 10 and 5, took the stream nodes from 445 and 431 µs to 370 and 364, at 1,800 queries/s on three cores.
+The other roles were slower in those runs, and the machine was too noisy to show the cost in p99, so the pauses are unchanged. It is worth a trial on a quiet machine.
 
 ### Growing rows
 
@@ -73,3 +73,19 @@ Writing zeros first doubles the bytes, and reusing old files would keep deleted 
 A partly filled block is written again with the next frame, as the page cache did. So frames are unchanged, but a file may end in zeros.
 `TestDirectWritesSurvivePowerCutsAndErrors` tears writes by the sector. We also killed a writer on a loop device and opened a copy of the device, which lacks whatever was only in the file system's cache.
 All acknowledged entries were there in 16 trials of 16, on ext4 with and without a journal.
+
+## Against the release
+
+679329c7 has these changes, and others' work on the search and the request path. It took turns with ef1d3e8 on a machine of its own, with 26 cores for `tidewater up` and six for the load.
+Each run loaded 10M × 128 into four shards with a fresh seed, kept the store in memory, and deleted as much as it inserted. Windows were 30 s, and then 25 s at the higher rate. Each cell gives three runs.
+
+| Offered | Build | Answered | Median, ms | Strong p99 | Recall | CPU a query, µs | Of that, stream nodes | Regions | Memory, bytes a row | Nodes' disks |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 9,000 | ef1d3e8 | 8,252, 8,998, 8,976 | 54, 18, 20 | refused, 164, 169 | 0.969, 0.969, 0.975 | 2,416, 2,419, 2,471 | 237, 204, 209 | 66, 88, 157 | 861, 793, 872 | 1,173, 1,195, 1,257 |
+| 9,000 | 679329c7 | all | 2.7, 3.2, 1.8 | 18, 18, 18 | 0.965, 0.967, 0.964 | 1,718, 1,730, 1,662 | 446, 418, 459 | 229, 234, 237 | 774, 782, 753 | 1,475, 1,483, 1,481 |
+| 25,000 | 679329c7 | 17,076, 18,469, 21,968 | 78, 50, 37 | refused | 0.951, 0.967, 0.960 | 1,367, 1,297, 1,084 | 134, 116, 100 | 234, 234, 238 | 1,191, 1,126, 1,073 | 1,753, 1,742, 1,745 |
+
+**25,000 was missed, and 2.5 times the release's rate was not shown.** The comparison flatters the new build: the windows began within a minute of the load, and ef1d3e8 had not finished splitting its regions.
+We had chosen 9,000 as a rate that both would hold. The host took processor time from both builds' first runs.
+
+At 9,000 the new build has cores to spare, and spends them on more commits, which is why its stream nodes cost twice as much. Its disks hold about a quarter more. We did not trace that.
