@@ -34,4 +34,4 @@ Its cost on the benchmark in a steady state is not known. Sizing the first round
 
 ## Tests
 
-`test_recall_of_queries_that_blend_several_rows`, in test/regression/test_search.py. Its data is smaller, and gives about 0.94, so it can pass by luck.
+`test_recall_of_queries_that_blend_several_rows`, in test/regression/test_search.py. It has the same clusters in 20 dimensions. Three runs gave 0.901, 0.944 and 0.948, so it can pass by luck.

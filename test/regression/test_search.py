@@ -423,14 +423,15 @@ def test_recall_of_a_rare_and_harder_kind_of_vector(up):
 @bug(324)
 def test_recall_of_queries_that_blend_several_rows(up):
     """One query in twenty is the mean of three rows, whose clusters are very uneven. Those have the default recall too."""
-    k, rng = up(), np.random.default_rng(1)
-    centres, layer = rng.normal(size=(300, 20)), rng.normal(size=(20, 128))
+    k, rng = up(), np.random.default_rng(5)
+    layer, centres = rng.standard_normal((20, 520), dtype="f4"), rng.standard_normal((300, 20), dtype="f4")
+    layer = np.linalg.cholesky(layer @ layer.T)  # gives the same distances in 20 dimensions
 
     def draw(n):
         return ((centres[rng.zipf(1.3, n) % 300] + 0.8 * rng.normal(size=(n, 20))) @ layer).astype("f4")
-    rows, queries, client = draw(100_000), draw(8000), k.client()
+    rows, queries, client = draw(150_000), draw(8000), k.client()
     queries[::20] = rows[rng.integers(0, len(rows), (400, 3))].mean(axis=1)
-    create(client, dimension=128, shards=0)
+    create(client, dimension=20, shards=0)
     k.load("c", rows)
     found = [{hit["id"] for hit in hits} for batch in np.split(queries, 800) for hits in client.search("c", batch, limit=10)]
     squares = (rows * rows).sum(axis=1)
