@@ -33,6 +33,8 @@ const (
 	maxPeersAsked = 8
 	// maxAvailableCalls bounds the calls from other gateways that are handled at once.
 	maxAvailableCalls = 256
+	// maxWoken bounds the idle collections that one check wakes.
+	maxWoken = 8
 )
 
 // readiness is what a gateway remembers of the collections that it cannot read.
@@ -42,6 +44,8 @@ type readiness struct {
 	outages sync.Map // from catalog.ID to outage; only watchOutages writes it
 	// isolatedChecks counts the latest checks, in a row, at which watchIsolation found another gateway to be the better choice.
 	isolatedChecks atomic.Int64
+	// unprovenChecks counts the latest checks, in a row, at which a collection was down and only idle ones were available.
+	unprovenChecks atomic.Int64
 }
 
 // outage counts the latest checks, in a row, at which a collection was unavailable here, and at
@@ -57,6 +61,18 @@ func (r *readiness) outageOf(id catalog.ID) outage {
 // available reports whether a bounded read of the collection, which may be nil, could be answered.
 func (c *Collection) available() bool {
 	return c != nil && len(c.views()) > 0 && !c.stuck() && c.Logs.Ready()
+}
+
+// proven reports whether the collection is available, and not just taken to be because it is idle.
+func (c *Collection) proven() bool { return c.available() && (c.logs == nil || c.logs.Following()) }
+
+// wake has the collection, which may be nil, follow its logs again. It reports whether it was idle.
+func (c *Collection) wake() bool {
+	if c == nil || c.logs == nil || !c.logs.Idle() {
+		return false
+	}
+	c.logs.Wake()
+	return true
 }
 
 // whyUnavailable names the reason for which available is false.
@@ -107,6 +123,9 @@ func (h *Host) Ready() bool {
 	if len(down) == 0 {
 		return true
 	}
+	if h.readiness.unprovenChecks.Load() >= outageChecks {
+		return false
+	}
 	onlyHere := func(def *catalog.Collection) bool { return h.readiness.outageOf(def.ID).onlyHere >= outageChecks }
 	return someAvailable && h.readiness.started.Load() && !slices.ContainsFunc(down, onlyHere)
 }
@@ -139,12 +158,34 @@ func (h *Host) watchOutages(ctx context.Context) {
 		if len(down) == 0 || time.Since(began) > settling {
 			h.readiness.started.Store(true)
 		}
+		if len(down) > 0 && !h.proveSome() {
+			h.readiness.unprovenChecks.Add(1)
+		} else {
+			h.readiness.unprovenChecks.Store(0)
+		}
 		ids := make([]catalog.ID, len(down))
 		for i, def := range down {
 			ids[i] = def.ID
 		}
 		h.readiness.record(ids, askNodes(ctx, h, h.OtherGateways(), protocol.AvailableMethod, ids))
 	}
+}
+
+// proveSome reports whether any collection is proven. If not, it wakes some idle ones, so that the next check can tell.
+func (h *Host) proveSome() bool {
+	open := *h.open.Load()
+	for _, c := range open {
+		if c.proven() {
+			return true
+		}
+	}
+	woken := 0
+	for _, c := range open {
+		if woken < maxWoken && c.wake() {
+			woken++
+		}
+	}
+	return false
 }
 
 // record counts one check, at which some collections were down here and some of those were available elsewhere.
@@ -188,8 +229,11 @@ func gather[Question, ID any](ctx context.Context, h *Host, others []transport.A
 	return slices.Concat(replies...)
 }
 
-// serveAvailable handles protocol.KindAvailable.
+// serveAvailable handles protocol.KindAvailable. An idle collection may be down here too, so it is woken for the next call.
 func (h *Host) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
 	open := *h.open.Load()
-	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].available() }), nil
+	for _, id := range ids {
+		open[id].wake()
+	}
+	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].proven() }), nil
 }

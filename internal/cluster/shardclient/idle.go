@@ -34,6 +34,12 @@ func (m *Machine) Idle(now time.Duration) bool {
 // Idle reports whether the Follower has stopped for lack of use.
 func (f *Follower) Idle() bool { return f.machine.idle.stopped.Load() }
 
+// Following is Ready, but false if the Follower is idle and so cannot know.
+func (f *Follower) Following() bool { return !f.Idle() && f.machine.Ready(f.now()) }
+
+// Wake has the Follower resume, as a call would.
+func (f *Follower) Wake() { f.do((*Machine).noteUse) }
+
 // noteRead counts as use a read that needs no barrier. It is safe for concurrent use.
 func (i *idleness) noteRead() {
 	if !i.read.Load() { // Most reads need not write to the shared cache line.
