@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/signal"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,8 +54,21 @@ func Hit(name string) error {
 	case "kill":
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	case "pause":
-		return errors.Join(Set(name, ""), syscall.Kill(os.Getpid(), syscall.SIGSTOP))
+		return errors.Join(Set(name, ""), pause())
 	}
+	return nil
+}
+
+// pause stops the process, and returns once it has been continued. Another thread may
+// take the signal, so without that wait the caller would run on past its failpoint.
+func pause() error {
+	continued := make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	defer signal.Stop(continued)
+	if err := syscall.Kill(os.Getpid(), syscall.SIGSTOP); err != nil {
+		return err
+	}
+	<-continued
 	return nil
 }
 
