@@ -23,6 +23,13 @@ one of them during the switch. A relay lost its replies and broke its connection
 | 4,866 partial updates, each copied with a `write_condition` | No row ended with an older version |
 | 3,553 appends across three shards, beside deletes of some of their keys | None was lost, and none applied twice |
 
+## Unsteady tests
+
+The new tests were run with all their processes stopped for 1 to 2 s at random moments. That showed two faults, both mended.
+
+- The failpoint action `pause` sent the process a signal that another thread could take, so its caller ran on. In 5 of 16 runs a gateway switched an alias after it should have stopped. The caller now waits to be continued.
+- A change of name that conflicts with an earlier one is stopped if a stall makes it look delayed. The tests repeat such calls.
+
 ## Not tried
 
 - The catalog's archive was only read. No way was found for it to hide a takedown without a gap being reported.
