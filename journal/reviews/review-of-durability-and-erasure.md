@@ -18,6 +18,7 @@ The simulator missed 323 and 326 because its idle stories run a load while they 
   probably because another test's mount namespace held it. A cut now mounts a copy of the image, and the same seed passes.
 - **Checkpoints and images,** with one query node that kept no vectors. In four rounds of churn, a backup, a restore and a warm restart, every row was as the model said.
   A deleted row that had reached a checkpoint and an image left every file.
+- **Other data.** A collection that ef1d3e8 wrote, and two with float16 and int8 vectors, took upserts, deletes, an added field and edits until each had a checkpoint. Every value was right, after a warm restart too.
 - **The first call after quiescing,** with read replicas in the gateways and on stream nodes: relisting a key, a backup, a restore, a drain and a compaction.
   With the leader paused, a delete took 0.4 to 0.7 s. With it killed, a strong count took 0.5 to 1 s.
 - **By reading only:** the table of recent writes, the Bloom filters of last writes, the reused buffers, the join of a checkpoint, and the dates by which checkpoints keep erasure's deadline.
@@ -27,7 +28,7 @@ but over the simulator's own limit for a shard in use.
 
 ## Not tried
 
-- Checkpoints over a store that ef1d3e8 wrote, or with narrow vectors, added fields, edits or ban filters, on a real cluster.
+- Ban filters and iterators across a checkpoint, on a real cluster.
 - A full or foreign disk under images, and a full disk under direct writes, beyond the existing tests.
 - A file system that accepts `O_DIRECT` and needs blocks of over 4 KiB. Every write of the log would fail there.
 - Idleness of hours, and the horizon across it.
