@@ -11,6 +11,8 @@
 
 The simulator missed 323 and 326 because its idle stories run a load while they wait for the cluster to heal.
 
+`s3-paused` [failed](../testing/fault-suite-on-s3.md) on an overloaded machine, and needs a run on cores of its own.
+
 ## What held
 
 - **Direct writes.** The new scenario `log-power-cuts` cuts the power of every stream node on ext4, with nothing sealed. It passes, and a build without `O_DSYNC` loses takedowns in it.

@@ -16,6 +16,7 @@ Each ran once, on four cores.
 | `s3-paused` | aa893e9 | Passed, with seed 7590607726704811666. We did not record its cores |
 | `s3-slowed` | aa893e9 | Passed, with seed 4485060902022829277 |
 | `s3-cut-from-store` | aa893e9 | Passed, with seed 13344667763707104792 |
+| `s3-paused` | 3a818702 | **Failed,** with seed 15257675477774033579, on four cores that other clusters were using too. It took 486 MiB while the leader was paused, and 88 while the coordinator was. SeaweedFS averaged 249 and 943 ms a get in those faults, which may be the whole cause; that is not shown. The run was cut short in its fourth fault, so its history was not judged |
 
 ## What changed while they were written
 
