@@ -220,6 +220,34 @@ func TestOnlyAConnectionThatNeverWaitsForItsClientTakesTurns(t *testing.T) {
 	}
 }
 
+// Bug 153: the reader must stop at the end of its turn, even if more calls have arrived.
+func TestAConnectionIsNotReadBeyondItsTurn(t *testing.T) {
+	const calls = 100
+	limited := acceptedConn(t)
+	finishTurn := func() (length int) {
+		for !limited.CountCall() {
+			length++
+		}
+		return length
+	}
+	finishTurn()
+	for range finishTurn() - calls/2 {
+		limited.CountCall()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newRawClient()
+		c.conn.limited = limited
+		c.start(t)
+		for range calls {
+			c.open("Hang", true)
+		}
+		c.send()
+		if batch := cap(c.conn.arrived); c.callsRead() != calls || batch >= calls {
+			t.Errorf("%d calls were read, in batches of up to %d", c.callsRead(), batch)
+		}
+	})
+}
+
 func acceptedConn(t *testing.T) *connlimit.Conn {
 	bare, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
