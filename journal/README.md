@@ -189,6 +189,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of edits, names, partitions and expiry](reviews/review-of-edits-and-names.md)
 - [An independent review of recall, pages, new types and import](reviews/review-of-answers-and-values.md)
 - [An independent review of security](reviews/review-of-security.md)
+- [An independent review of the gRPC server and stateless gateways](reviews/review-of-the-grpc-server-and-stateless-gateways.md)
 - [An independent review of checkpoints, images, direct writes and idle collections](reviews/review-of-durability-and-erasure.md)
 - [An independent review of the short codes, the order of ties and compaction's budget](reviews/review-of-short-codes-and-the-budget.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
