@@ -44,7 +44,7 @@ These runs used the production reader and query nodes in one process, with 100,0
 One fence was our first version. About 4% of the usual searches stray beyond it, and they outnumbered a kind with a share of 1%.
 
 We did not try narrower fixed bins, because [splitting the usual searches](../search/fewer-cells.md) into easy and hard classes had cost an eighth more cells.
-A harder kind whose depth and Spread both lie among the usual ones still shares their calibration.
+A harder kind whose depth and Spread both lie among the usual ones still shares their calibration: see [bug 324](bug-324-recall-of-blended-queries.md).
 
 ## Cost
 
@@ -55,3 +55,4 @@ There were 1,407 samples in place of 1,131, since the new classes need their own
 
 `test_recall_of_a_rare_and_harder_kind_of_vector`, in test/regression/test_search.py, and `TestAHarderSortOfSearchInTheCommonBinHasItsRecall`, in internal/index/recall, which gives 0.70 to 0.91 without the fences.
 That test takes the mean of eight seeds: one run of 500 searches varies by 0.007, and with a share of 1/4 the first seed that we tried gave 0.948 where the mean is 0.962.
+Those eight seeds are lucky, though. A later check with a hundred others gave means of 0.952, 0.968 and 0.976 for shares of 1/4, 1/10 and 1/100. At 1/4, 44 of them were below 0.95, and the worst was 0.916. So that case meets its target with almost nothing to spare.
