@@ -157,7 +157,7 @@ func newGatewayFor(t *testing.T, store blob.Store, v *view.View, metric vector.M
 func (s *shopper) keys(request read.Request, target float64) []int64 {
 	keys := s.search(request, target)
 	if len(s.host.samples) > 0 {
-		(<-s.host.samples).take(s.t.Context())
+		(<-s.host.samples).takeWithBlend(s.t.Context())
 	}
 	return keys
 }

@@ -22,6 +22,7 @@ type searchPlan struct {
 	calibration recall.Search // if nprobe is not zero
 	precise     bool          // the query nodes are to rank by raw vectors
 	reference   bool          // the search checks another's answer, and is not itself calibrated
+	blend       *sample       // set if the sampler made the query up; finish notes there how to check the answer
 }
 
 // plan decides whether the search can be approximate, and if so the size of its first round.

@@ -43,8 +43,13 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if s.reference {
 		return
 	}
+	if s.blend != nil {
+		*s.blend = s.sample(sealed, hits)
+		return
+	}
 	now := time.Duration(wait.Elapsed())
 	due := s.calibration.Finish(sealed.nprobe, sealed.reprobed, now)
+	s.calibration.OfferQuery(s.request.Vector)
 	if !due {
 		return
 	}
@@ -53,16 +58,21 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	if waiting == cap(s.host.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
 		return
 	}
-	reference := &search{Reader: s.Reader, view: s.view, snapshot: s.snapshot, request: s.request}
-	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true, reference: true}
-	reference.request.Vector = slices.Clone(s.request.Vector)
 	s.view.Readers.Add(1)
 	select {
-	case s.host.samples <- sample{reference, slices.Clone(hits), s.nearCells(sealed)}:
+	case s.host.samples <- s.sample(sealed, hits):
 		s.calibration.BeginSample(now)
 	default:
 		s.view.Readers.Add(-1)
 	}
+}
+
+// sample returns the means to check the search's answer.
+func (s *search) sample(sealed *sealedAnswer, hits []read.Hit) sample {
+	reference := &search{Reader: s.Reader, view: s.view, snapshot: s.snapshot, request: s.request}
+	reference.searchPlan = searchPlan{calibration: s.calibration, precise: true, reference: true}
+	reference.request.Vector = slices.Clone(s.request.Vector)
+	return sample{reference, slices.Clone(hits), s.nearCells(sealed), sealed.nprobe, s.precise}
 }
 
 // nearCells returns how many cells a near reference should probe, or zero if it would save too little,
@@ -79,7 +89,9 @@ func (s *search) nearCells(sealed *sealedAnswer) int {
 type sample struct {
 	reference *search
 	hits      []read.Hit
-	nearCells int // zero if only a full reference will do
+	nearCells int  // zero if only a full reference will do
+	nprobe    int  // of the answer
+	precise   bool // the answer was ranked by raw vectors
 }
 
 // TakeSamples checks one answer at a time, until ctx ends.
@@ -87,7 +99,7 @@ func (h *Host) TakeSamples(ctx context.Context) {
 	for {
 		select {
 		case next := <-h.samples:
-			cells := next.take(ctx)
+			cells := next.takeWithBlend(ctx)
 			_ = wait.Sleep(ctx, next.timeFor(cells, restPerCell))
 		case <-ctx.Done():
 			return

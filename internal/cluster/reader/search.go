@@ -121,7 +121,7 @@ func (s *search) askReplica(ctx context.Context, q readreplica.Read) (read.Merge
 	}
 	request := readreplica.Request{At: at.Snapshot, Freshness: at.want, View: s.view.ID(), Reads: []readreplica.Read{q}}
 	// A sample of recall shares the snapshot with its search, and with an exact search that follows that.
-	request.MayMove = at.lone && s.request.Approximate() && !s.reference
+	request.MayMove = at.lone && s.request.Approximate() && !s.reference && s.blend == nil
 	reply, err := s.replica.Finish(ctx, &request, make([]readreplica.Outcome, 0, 1))
 	if !at.Taken() || request.MayMove && reply.At.Issuer != at.Issuer {
 		at.Snapshot, at.err = reply.At, err

@@ -75,6 +75,7 @@ type kind struct {
 	sufficed   int     // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
 	baseline   baseline
+	blends     blends
 	pooled     class   // has the samples of all the classes
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
@@ -102,6 +103,8 @@ type Search struct {
 	budget     float64  // the fraction of the neighbours that the class plans to miss
 	allowed    float64  // the prediction at which it stops, in order to miss that much
 	predicted  float64  // as of the last call of Growth
+	blend      bool     // the query is a blend, and no client's
+	wanted     bool     // Finish chose the query for the next blend
 }
 
 // Begin starts a search of a collection that has so many cells.
@@ -144,7 +147,11 @@ func (c *Calibrator) addKind(of Kind) *kind {
 func (s *Search) Growth(p *Progress) float64 {
 	key, missed := p.class(), p.missed()
 	s.calibrator.mu.Lock()
-	if s.firstClass == nil {
+	switch {
+	case s.firstClass != nil:
+	case s.blend:
+		s.outlier = s.kind.baseline.beyond(p.hardness())
+	default:
 		s.outlier = s.kind.baseline.observe(p.hardness())
 	}
 	s.enter(key)
@@ -177,7 +184,7 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < youngClass {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor())
+	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor()) / k.blends.caution()
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -190,6 +197,7 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
+	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
 	return float64(s.class.unsampled) >= gap || now-s.class.sampledAt >= sampleAtLeastEvery
@@ -259,6 +267,7 @@ func (s *Search) add(taken sample) {
 		allowed = min(allowed, trustedOvershoot*s.predicted)
 	}
 	taken.kind, taken.class, taken.allowed, taken.budget = s.kind.Kind, s.classKey, allowed, s.budget
+	taken.blend = s.blend
 	s.kind.learn(s.class, &taken)
 	s.calibrator.pool.offer(&taken)
 }

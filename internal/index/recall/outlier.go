@@ -38,7 +38,7 @@ type baseline struct {
 }
 
 // observe notes a search, and returns how many fences it is beyond.
-func (b *baseline) observe(h hardness) (beyond uint8) {
+func (b *baseline) observe(h hardness) uint8 {
 	b.seen++
 	if b.remembered < baselineSearches || b.seen%baselineStride == 0 {
 		b.recent[b.remembered%baselineSearches] = h
@@ -47,6 +47,11 @@ func (b *baseline) observe(h hardness) (beyond uint8) {
 			b.setFences()
 		}
 	}
+	return b.beyond(h)
+}
+
+// beyond returns how many fences a search is beyond.
+func (b *baseline) beyond(h hardness) (beyond uint8) {
 	for _, fence := range b.fences {
 		if b.remembered >= fenceRefresh && (h[0] > fence[0] || h[1] > fence[1]) {
 			beyond++

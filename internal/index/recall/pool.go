@@ -32,11 +32,15 @@ type sample struct {
 	kind                    Kind
 	class                   classKey
 	missed, allowed, budget float64
-	audited                 bool
+	audited, blend          bool
 	unseen                  float64 // by the near reference, if it was audited
 }
 
 func (k *kind) learn(c *class, s *sample) {
+	if s.blend {
+		k.blends.learn(k.Kind, s.missed)
+		return
+	}
 	for _, c := range [...]*class{c, &k.pooled} {
 		if s.audited {
 			c.audits.add(s.unseen)
@@ -91,8 +95,10 @@ func (c *Calibrator) importOne(s *sample, now time.Duration) {
 		k.classes[s.class] = &class{}
 	}
 	c.pool.samplers[s.origin] = now
-	k.sampled++
-	k.classes[s.class].sampledAt, k.pooled.sampledAt = now, now
+	if !s.blend {
+		k.sampled++
+		k.classes[s.class].sampledAt, k.pooled.sampledAt = now, now
+	}
 	k.learn(k.classes[s.class], s)
 }
 
@@ -114,6 +120,7 @@ func (s *sample) Encode(w *codec.Writer) {
 	w.Bool(s.class.ranked)
 	w.Raw([]byte{byte(s.class.depth), byte(s.class.slope), s.class.limit, s.class.outlier})
 	w.Bool(s.audited)
+	w.Bool(s.blend)
 	for _, x := range [...]float64{s.missed, s.allowed, s.budget, s.unseen} {
 		w.Float64(x)
 	}
@@ -123,5 +130,6 @@ func (s *sample) Encode(w *codec.Writer) {
 func (s *sample) Decode(r *codec.Reader) {
 	s.origin, s.kind = r.Uint64(), Kind{r.Text(), r.Text(), int(r.Uint()), r.Float32()}
 	s.class, s.audited = classKey{r.Bool(), int8(r.Byte()), int8(r.Byte()), r.Byte(), r.Byte()}, r.Bool()
+	s.blend = r.Bool()
 	s.missed, s.allowed, s.budget, s.unseen = r.Float64(), r.Float64(), r.Float64(), r.Float64()
 }

@@ -1,0 +1,93 @@
+package recall
+
+import "math"
+
+// A class meets its budget on average, so its easy searches pay for the misses of its hard ones. Queries that
+// lie between the clusters of rows are nearly all hard, and on some data nothing that they see sets them apart
+// from the usual ones. If they are rare, samples of the traffic do not show what they miss. So each kind
+// makes such queries for itself: a blend is the mean of a few of its queries. It is searched and checked like
+// any other, and while blends miss too much, all the kind's searches go further.
+// journal/bugs/bug-324-recall-of-blended-queries.md has the measurements.
+const (
+	blendedQueries = 3
+	// Blends are made as often as a class is sampled, until there is one in maxBlendGap searches.
+	maxBlendGap = 3000
+
+	// Blends may use a share of the misses that the target allows. It leaves room for what the codes lose,
+	// which more cells would not cure, and which the check of a blend therefore does not count.
+	// It rises from the first to the second of these as a kind checks its first settledBlends.
+	firstBlendBudget, blendBudget = 0.35, 0.55
+	settledBlends                 = 300
+	// The logarithm of the caution moves by the misses beyond that budget, times a gain. That starts
+	// at firstGain, is half as much after gainHalvedAt blends, and falls until settledBlends.
+	firstGain, gainHalvedAt = 3, 30
+	// The misses of a limit below steadyLimit vary more, so its gain is lower.
+	steadyLimit = 8
+	// maxCaution is about twice what the most uneven data needed.
+	maxCaution = 6
+)
+
+// blends is what a kind knows about its blends.
+type blends struct {
+	sum     []float32 // of the queries in the next one, each divided by blendedQueries
+	queries int       // how many those are
+	skipped float64   // searches since the last of them
+
+	checked    float64
+	logCaution float64
+}
+
+// caution returns by how much the kind's searches divide the misses that their classes allow.
+func (b *blends) caution() float64 { return math.Exp(b.logCaution) }
+
+// wants counts a search, and reports whether its query should go into the next blend.
+func (b *blends) wants() bool {
+	b.skipped++
+	if b.queries == blendedQueries || blendedQueries*b.skipped < min(b.checked*b.checked/sampleRamp, maxBlendGap) {
+		return false
+	}
+	b.skipped = 0
+	return true
+}
+
+// learn moves the caution towards that at which blends keep to their budget, by stochastic approximation.
+func (b *blends) learn(of Kind, missed float64) {
+	known := min(b.checked, settledBlends)
+	b.checked++
+	budget := (1 - float64(of.Target)) * (firstBlendBudget + (blendBudget-firstBlendBudget)*known/settledBlends)
+	gain := firstGain / (1 + known/gainHalvedAt) * math.Sqrt(min(1, float64(of.Limit)/steadyLimit))
+	b.logCaution = min(max(b.logCaution+gain*(missed-budget), 0), math.Log(maxCaution))
+}
+
+// OfferQuery gives the calibrator the vector of a search that has finished, which it may put in a blend.
+func (s *Search) OfferQuery(query []float32) {
+	if !s.wanted {
+		return
+	}
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	b := &s.kind.blends
+	if len(b.sum) != len(query) {
+		b.sum, b.queries = make([]float32, len(query)), 0
+	}
+	if b.queries == blendedQueries {
+		return
+	}
+	b.queries++
+	for i, x := range query {
+		b.sum[i] += x / blendedQueries
+	}
+}
+
+// BeginBlend starts the search for a blend, with the kind and limit of s. The query is nil if none is due.
+// The new search is no part of the traffic: it takes a sample, and no call of Finish.
+func (s *Search) BeginBlend() (query []float32, search Search) {
+	s.calibrator.mu.Lock()
+	defer s.calibrator.mu.Unlock()
+	b := &s.kind.blends
+	if b.queries < blendedQueries {
+		return nil, Search{}
+	}
+	query, b.sum, b.queries = b.sum, nil, 0
+	return query, Search{NProbe: s.NProbe, calibrator: s.calibrator, kind: s.kind, limit: s.limit, blend: true}
+}
