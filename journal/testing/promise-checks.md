@@ -725,3 +725,62 @@ Since `late` is among them, and the runs are of several commits, the list of pro
 The new checks began with four errors of their own. They took a lifted ban in a lookup for one in force, which the guide had not explained. They wanted code 1100 for an unknown outcome, which has code 5.
 They counted a refusal for a ban or a failed condition as a failure to serve during an outage. And two threads shared a REST connection.
 Each of the seven new ways to falsify a record was caught.
+
+## 45ee9b7 to ba344f5, with edits, aliases, partitions and stateless gateways
+
+An independent review added P124 to P140, and the shops that check them. Each run had 90 s of faults, except the first of `shops`, which had 60.
+It had two cores of a busy machine, often shared with builds and tests. The nodes' folders were in memory, where the logs still use direct writes.
+Of 36 runs, 22 held, 11 gave no wrong answer but could not be judged on time, and 3 failed. A * marks a build just before that commit's last rebase.
+
+| Commit | Profile | Seed | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 45ee9b7 | `damage` | 733051 | 24,065 | 21 | held |
+| 45ee9b7 | `durability` | 71080 | 32,473 | 16 | held |
+| 45ee9b7 | `stateless-bans-operations` | 164380 | 21,366 | 14 | held |
+| 45ee9b7 | `stateless-catalog` | 270314 | 11,305 | 4 | **P58** (79), **P58 vectors** (1); see below |
+| 45ee9b7 | `stateless-retries` | 420577 | 11,973 | 14 | No wrong answer. **Times not judged** in 7 faults: the p99 was 2.68 s with no fault |
+| 45ee9b7 | `takedowns` | 153372 | 34,416 | 23 | **P66** (1), **a drill or client did not finish**; see below |
+| 45ee9b7 | `shops` | 817873 | 11,501 | 10 | **P121 reply** (89); see below. **Times not judged** in 6 faults: the p99 was 0.38 s with no fault |
+| 46a07b2 | `edits` | 739968 | 13,095 | 16 | No wrong answer. **Times not judged** in 7 faults: the p99 was 0.38 s with no fault |
+| 46a07b2 | `stateless-shops` | 821694 | 13,216 | 15 | No wrong answer. **Times not judged** in 6 faults: the p99 was 1.11 s with no fault |
+| 46a07b2 | `query-disks` | 789382 | 14,793 | 17 | No wrong answer. **Times not judged** in 11 faults: the p99 was 0.39 s with no fault |
+| 46a07b2 | `shops-harsh` | 743918 | 11,588 | 9 | held, but none of its faults has a limit on time |
+| 46a07b2 | `idle` | 338054 | 14,743 | 16 | No wrong answer. **Times not judged** in 12 faults: the p99 was 0.42 s with no fault |
+| 46a07b2 | `stateless-edits` | 119720 | 11,559 | 15 | No wrong answer. **Times not judged** in 5 faults: the p99 was 1.39 s with no fault |
+| b7a65b7* | `callers` | 144755 | 29,979 | 23 | held |
+| b7a65b7* | `bans-harsh` | 667458 | 19,649 | 13 | held, but none of its faults has a limit on time |
+| b7a65b7 | `takedowns` | 470881 | 30,430 | 27 | held |
+| b7a65b7 | `stateless-storms` | 508162 | 19,937 | 49 | held |
+| b7a65b7 | `stateless-catalog` | 561251 | 18,903 | 19 | No wrong answer. **Times not judged** in 2 faults: the p99 was 0.37 s with no fault |
+| b7a65b7 | `erasure` | 455566 | 44,732 | 33 | held |
+| b7a65b7 | `stateless-balancer` | 700137 | 17,050 | 16 | No wrong answer. **Times not judged** in 10 faults: the p99 was 0.29 s with no fault |
+| b7a65b7 | `retries` | 309295 | 21,682 | 21 | held |
+| b7a65b7 | `limits` | 336373 | 16,229 | 20 | held, but none of its faults has a limit on time |
+| b7a65b7 | `stateless-idle` | 906528 | 15,291 | 22 | held |
+| b7a65b7 | `stateless-balancer-auto` | 11652 | 16,051 | 23 | held |
+| b7a65b7 | `late-dated` | 387026 | 17,134 | 18 | No wrong answer. **Times not judged** in 11 faults: the p99 was 0.28 s with no fault |
+| 37ee08a | `shops` | 828370 | 17,407 | 15 | held |
+| 37ee08a | `stateless-retries` | 704939 | 18,165 | 17 | No wrong answer. **Times not judged** in 11 faults: the p99 was 0.49 s with no fault |
+| 37ee08a | `stateless-edits` | 231472 | 14,634 | 19 | held |
+| 37ee08a | `query-disks` | 480459 | 18,694 | 20 | held |
+| 37ee08a | `bans` | 568478 | 20,361 | 15 | No wrong answer. **Times not judged** in 5 faults: the p99 was 0.38 s with no fault |
+| 37ee08a | `stateless-shops` | 288263 | 16,950 | 21 | held |
+| ba344f5 | `harsh` | 857950 | 19,352 | 12 | held, but none of its faults has a limit on time |
+| ba344f5 | `stateless-timing` | 24696 | 14,720 | 15 | held |
+| ba344f5 | `edits` | 261574 | 14,743 | 21 | held |
+| ba344f5 | `stateless-bans-operations` | 475547 | 24,463 | 12 | held |
+| ba344f5 | `shops-harsh` | 386208 | 15,423 | 11 | held, but none of its faults has a limit on time |
+
+- **`takedowns` 153372** broke P66, which is [bug 327](../bugs/bug-327-idle-collection-keeps-a-gateway-ready.md), since fixed. Its drill `resent_removals` also stopped, because a new REST drop with a send time was refused as possibly older than its collection.
+  Probes at one gateway had taken 0.27 s half a second before, so the guard for paused gateways is the likely cause. That is not proven, and the guide lists that refusal only for calls with no send time.
+- **`stateless-catalog` 270314** broke P58: calls took up to 8 s or failed while the index nodes were dead, and for 45 s afterwards. Probes had already taken over a second before the first fault,
+  and another run was starting on the same cores. Saturation is the likely cause, but is not proven. The later run does not cancel this one.
+- **`shops` 817873** failed by an error in the new rule, which expected an edit with a losing version to list its rows. Those replies are now judged only for deleted keys.
+
+`run corrupt` falsified `stateless-shops` 821694 in 30 ways, and each was caught. P137 to P140 have no rules of their own: they are judged by all the others, once a metric shows that the mechanism was in use.
+This check cannot lose unsynced data, so the fault scenarios `log-power-cuts` and `query-power-cuts` were run once at 37ee08a, and passed (seed 11242507765068902307).
+
+Two things were safe but surprising. In the early runs, every append that pymilvus resent without a retry ID ended as `outcome unknown`.
+And a search iterator that spans a switch of its alias fails with "dropped and created again".
+
+The profiles that are not in the table were not run. Since `late` is among them, the list of promises keeps its earlier results up to P120. Its new results count only the runs that held.
