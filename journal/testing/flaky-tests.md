@@ -35,6 +35,11 @@ the generator ran 1.3 s late and every query was sent before any write was ackno
 
 The first two treated the symptom. The loads and assertions are unchanged. Calls would take no time on a fake clock, and so never overlap, so the fake now delays each request and reply by up to 4 ms, and one in sixteen by up to 100.
 
+## A case that needs its cores
+
+`test_inserts_go_on_while_one_query_node_is_paused` failed twice while other tests shared its cores, at loads above 100: once with a gap of 3.1 s, and once in its set-up.
+We suspected the new cost of writing images. With less beside them, 91741766 and 1f2e03c3 each had gaps of at most 0.1 s in two runs, and the builds before and after images both carried its load on 2.4 to 2.5 cores. The test is unchanged.
+
 ## Looking for the next one
 
 Tests were run again and again on two cores of a busy machine, with and without the race detector. That found nothing,
