@@ -364,3 +364,4 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [326](bug-326-quiet-replica-outlives-its-place.md) | A quiet replica that had been replaced kept its log | fixed |
 | [327](bug-327-idle-collection-keeps-a-gateway-ready.md) | An idle collection kept a gateway ready while it was cut off | fixed |
 | [324](bug-324-recall-of-blended-queries.md) | Rare queries that blend several rows can miss their recall | fixed |
+| [328](bug-328-restore-before-its-logs-are-up.md) | A restore gave up if its new logs were slow to start | fixed |

@@ -191,3 +191,19 @@ def test_ban_at_a_gateway_that_has_not_reached_etcd(up):
     assert eventually(lambda: live(k) == [1]), "set-up: the gateway does not serve"
     done = k.cli("ban", "c", "1", "--reason", "counterfeit", check=False)
     assert done.returncode == 0 and live(k) == [], f"the row was not banned: {done.stdout}"
+
+
+@bug(328)
+def test_restore_waits_for_its_new_logs(up):
+    """The log replicas stall for 8 s just as a restore creates its collection."""
+    k = up(gateways=1)
+    client, _ = one_sealed_row(k)
+    k.cli("backup", "c", k.dir / "backups")
+    client.drop_collection("c")
+    k.failpoint(k.streams, "log/sync", "sleep 8s")
+    command = k.spawn([BINARY, "restore", "c", k.dir / "backups", "--node", k.dir], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert eventually(lambda: command.poll() is not None or "RESTORING" in k.cli("status", check=False).stdout, 60), "set-up"
+    time.sleep(1)
+    k.failpoint(k.streams, "log/sync", "")
+    said, _ = command.communicate(timeout=120)
+    assert command.returncode == 0 and live(k) == [1], f"the restore gave up: {said}"

@@ -50,7 +50,22 @@ func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) 
 	if err != nil {
 		return err
 	}
+	if created := s.State.Catalog().Named(def.Name); created != nil {
+		s.awaitLogs(ctx, created.ID)
+	}
 	return s.describe(ctx, def.Name, out)
+}
+
+// awaitLogs gives a new collection's logs time to elect their leaders, which takes several syncs. Not every
+// later step of a restore can be repeated. If the logs do not come up, the next step reports that.
+func (s *Server) awaitLogs(ctx context.Context, id catalog.ID) {
+	_ = persist(ctx, func(ctx context.Context) error {
+		c, err := s.Gateway.AwaitOpen(ctx, id)
+		if err == nil {
+			_, err = c.Logs.Acquire(ctx, shardclient.Freshness{Level: shardclient.Strong})
+		}
+		return s.Gateway.Explain(id, err)
+	})
 }
 
 type writeRequest struct {
