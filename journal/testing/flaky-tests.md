@@ -40,6 +40,11 @@ The first two treated the symptom. The loads and assertions are unchanged. Calls
 `test_inserts_go_on_while_one_query_node_is_paused` failed twice while other tests shared its cores, at loads above 100: once with a gap of 3.1 s, and once in its set-up.
 We suspected the new cost of writing images. With less beside them, 91741766 and 1f2e03c3 each had gaps of at most 0.1 s in two runs, and the builds before and after images both carried its load on 2.4 to 2.5 cores. The test is unchanged.
 
+## A call that its own test cancelled
+
+`test_a_changed_index_needs_no_challenge` failed in a full run. It discarded the future of an `_async=True` call, and Python's gRPC cancels a call whose future is collected. The server may then stop the work, as promise 13 says.
+In a loop, 114 of 240 such calls were lost with the future discarded, and none of 240 with it kept. The test now waits for the result, and its assertion is unchanged.
+
 ## Looking for the next one
 
 Tests were run again and again on two cores of a busy machine, with and without the race detector. That found nothing,

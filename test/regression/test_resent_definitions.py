@@ -74,5 +74,6 @@ def test_a_changed_index_needs_no_challenge(up):
     _, _, operator = clients(k := up())
     operator.drop_index("c", "vector")
     connections.connect(uri=k.urls[0])
-    Collection("c").create_index("vector", {"index_type": "FLAT", "metric_type": "IP"}, _async=True)
+    # gRPC cancels a call whose future is discarded.
+    Collection("c").create_index("vector", {"index_type": "FLAT", "metric_type": "IP"}, _async=True).result()
     assert eventually(lambda: operator.list_indexes("c")), "the new index was not created"
