@@ -125,23 +125,24 @@ func (x Import) records(share *float64) record.Source {
 }
 
 func (x Import) write(ctx context.Context, def *catalog.Collection, options record.Options) (ResumePoint, error) {
-	send := x.Gateway.Write
+	l := loader{send: x.Gateway.Write, def: def, width: importWidth}
 	if x.DryRun {
-		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
+		l.send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
 	} else if options.WithoutKeys {
-		send = x.Gateway.Insert
+		l.send, l.width = x.Gateway.Insert, 1 // Resuming would insert again any batch that had overtaken a failed one.
 	}
 	progress := newImportProgress(def.ID, x.Skip)
 	source := func(write func(*schema.Rows) error) error {
 		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, write) })
 		return cmp.Or(err, progress.end())
 	}
-	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
+	l.wrote = func(_ int, banned []schema.Key) {
 		for _, key := range banned {
 			x.Banned(key)
 		}
 		share := progress.wrote()
 		x.Progress(progress.done.Rows, share)
-	})
+	}
+	err := l.run(ctx, source)
 	return progress.done, err
 }

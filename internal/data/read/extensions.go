@@ -8,6 +8,7 @@ const (
 	tagFacets
 	tagAfter
 	tagPage
+	tagField
 )
 
 func (q *Request) encodeExtensions(w *codec.Writer) {
@@ -23,6 +24,9 @@ func (q *Request) encodeExtensions(w *codec.Writer) {
 	if q.Page != nil {
 		w.Extension(tagPage, func() { q.Page.encode(w) })
 	}
+	if q.Field != nil {
+		w.Extension(tagField, func() { q.Field.Encode(w) })
+	}
 	w.EndExtensions()
 }
 
@@ -37,6 +41,8 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 			q.After = DecodeCursor(r)
 		case tagPage:
 			q.Page = decodePage(r)
+		case tagField:
+			q.Field = decodeFieldQuery(r)
 		default:
 			return false
 		}
@@ -48,6 +54,7 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 const (
 	tagValues = codec.Tag(iota+1) | codec.Required
 	tagBuckets
+	tagTerms
 )
 
 func (a *Result) encodeExtensions(w *codec.Writer) {
@@ -55,6 +62,14 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 		w.Extension(tagValues, func() {
 			for i := range a.Hits {
 				w.Bytes([]byte(a.Hits[i].Values))
+			}
+		})
+	}
+	if len(a.Terms) > 0 {
+		w.Extension(tagTerms, func() {
+			w.Count(len(a.Terms))
+			for _, n := range a.Terms {
+				w.Int(n)
 			}
 		})
 	}
@@ -70,12 +85,16 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 }
 
 func (a *Result) decodeExtensions(r *codec.Reader) {
-	a.Buckets = nil
+	a.Buckets, a.Terms = nil, nil
 	r.Extensions(func(tag codec.Tag) bool {
 		switch tag {
 		case tagValues:
 			for i := range a.Hits {
 				a.Hits[i].Values = string(r.Bytes())
+			}
+		case tagTerms:
+			for range r.Count(1) {
+				a.Terms = append(a.Terms, r.Int())
 			}
 		case tagBuckets:
 			for range r.Count(3) {
