@@ -1,6 +1,6 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
 # The tests of the Java SDK are skipped without a JDK and Maven, and the chart's without Helm, which CI=1 builds.
-# Whatever else a target needs, it installs under .tools/ or a node_modules folder.
+# Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
 # The slowest packages come first, so that the others run beside them.
@@ -45,7 +45,7 @@ fuzz: ## send random valid calls to a real cluster for DURATION, and check each 
 	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED)
 
 SECONDS ?= 90
-promises: build $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed ## check journal/testing/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+promises: build $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
 	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
@@ -54,23 +54,21 @@ mutants: ## plant bugs one at a time, and see the checks name the promise that e
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
 
-lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed tools/lint/node_modules/installed ## formatting, static checks, and builds for other machines
+lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, and builds for other machines
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
-	tools/lint/node_modules/.bin/oxlint --deny-warnings internal/api/console/page
-	tools/lint/node_modules/.bin/tsc --noEmit --strict --checkJs --allowJs --target es2024 --module preserve internal/api/console/page/console.js
 	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
-tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 clean:
-	rm -rf bin dist $(TOOLS) test/sdk/node_modules tools/lint/node_modules
+	rm -rf bin dist $(TOOLS) test/sdk/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
@@ -99,15 +97,13 @@ $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
 	javac -proc:none -cp '$(@D)/lib/*' -d $(@D) $<
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
-# LlamaIndex needs an older pymilvus than LangChain does.
-$(TOOLS)/llamaindex/installed: test/sdk/llamaindex-requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
 $(TOOLS)/lint/installed: tools/lint/requirements.txt
-$(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
+$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@
 
-%/node_modules/installed: %/package.json
-	cd $* && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
+test/sdk/node_modules/installed: test/sdk/package.json
+	cd test/sdk && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
 	@touch $@

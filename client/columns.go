@@ -34,16 +34,12 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 			}
 		}
 	}
-	var columns []*schemapb.FieldData
-	if c.vector != nil {
-		vectors, err := vectorColumn(c.vector.DataType, floats, len(floats)/max(len(rows), 1))
-		if err != nil {
-			return nil, err
-		}
-		columns = append(columns, &schemapb.FieldData{FieldName: c.vector.Name, Type: c.vector.DataType, Field: &schemapb.FieldData_Vectors{Vectors: vectors}})
-	} else if len(floats) > 0 {
-		return nil, refuse("collection %q has no field for Row.Vector", c.name)
+	vectors, err := vectorColumn(c.vector.DataType, floats, len(floats)/max(len(rows), 1))
+	if err != nil {
+		return nil, err
 	}
+	columns := []*schemapb.FieldData{{FieldName: c.vector.Name, Type: c.vector.DataType, Field: &schemapb.FieldData_Vectors{Vectors: vectors}}}
+
 	var failed error
 	add := func(f *schemapb.FieldSchema, values []any) {
 		column, err := fieldColumn(f, values)
@@ -195,37 +191,26 @@ func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K],
 	hits := make([]Hit[K], len(keys))
 	for i := range hits {
 		hits[i].Key = keys[i]
-	}
-	for _, column := range columns {
-		valid := 0 // A null takes no place in a column of vectors.
-		for i := range hits {
-			switch vectors := column.GetVectors(); {
-			case column.FieldName == c.key.Name || len(column.ValidData) > 0 && !column.ValidData[i]:
+		for _, column := range columns {
+			if column.FieldName == c.key.Name || len(column.ValidData) > 0 && !column.ValidData[i] {
 				continue
-			case vectors == nil:
-				if err := hits[i].set(column, i); err != nil {
-					return nil, err
-				}
-			case column.FieldName == c.vector.GetName():
-				hits[i].Vector = vectorAt(vectors, i)
-			default:
-				hits[i].makeFields()[column.FieldName] = furtherAt(vectors, valid)
 			}
-			valid++
+			if err := hits[i].set(column, i); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return hits, nil
 }
 
-func (r *Row[K]) makeFields() map[string]any {
+func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
+	if vectors := column.GetVectors(); vectors != nil {
+		r.Vector = vectorAt(vectors, i)
+		return nil
+	}
 	if r.Fields == nil {
 		r.Fields = make(map[string]any)
 	}
-	return r.Fields
-}
-
-func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
-	r.makeFields()
 	var value any
 	switch data := column.GetScalars().GetData().(type) {
 	case *schemapb.ScalarField_BoolData:

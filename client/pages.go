@@ -30,7 +30,7 @@ func (c *Collection[K]) SearchLike(ctx context.Context, key K, k int, o Options)
 	}
 	request := c.searchRequest(k, o)
 	request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: ids}
-	return c.search(ctx, "Search", request)
+	return c.search(ctx, request)
 }
 
 // SearchPage returns the next k rows nearest a vector. The cursor is empty for the first page, and then is the last page's

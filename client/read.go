@@ -10,6 +10,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
 )
 
 // Level is how fresh a read must be.
@@ -78,12 +80,19 @@ func (c *Collection[K]) searchRequest(k int, o Options, params ...string) *milvu
 }
 
 func (c *Collection[K]) searchNear(ctx context.Context, vector []float32, request *milvuspb.SearchRequest) (Result[K], error) {
-	return c.searchFor(ctx, ByVector(c.annsField, vector), request)
+	vectors, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
+		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{codec.FloatBytes(vector)}},
+	}})
+	if err != nil {
+		return Result[K]{}, err
+	}
+	request.SearchInput = &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors}
+	return c.search(ctx, request)
 }
 
-func (c *Collection[K]) search(ctx context.Context, method string, request proto.Message) (Result[K], error) {
+func (c *Collection[K]) search(ctx context.Context, request *milvuspb.SearchRequest) (Result[K], error) {
 	var reply milvuspb.SearchResults
-	if err := c.read(ctx, method, request, &reply); err != nil {
+	if err := c.read(ctx, "Search", request, &reply); err != nil {
 		return Result[K]{}, err
 	}
 	found := reply.GetResults()

@@ -16,18 +16,14 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Snapshots and ticks](log/snapshots-and-ticks.md)
 - [A leader that no gateway can reach](log/hidden-leader.md)
 - [Slow and lossy nodes](log/slow-nodes.md)
-- [A stream node's fault in a busy cluster](log/saturation.md)
 - [Where replicas and regions go after a fault](log/after-a-fault.md)
 - [Takedown leases](log/takedown-leases.md)
 - [Bans](log/bans.md)
-- [The audit log](log/audit-log.md)
 - [Retries, delayed requests and takedowns](log/retries.md)
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
 - [Where the growing rows are searched](log/growing-rows.md)
 - [The layout of a gateway's growing rows](log/growing-layout.md)
 - [Aliases and rename](api/aliases-and-rename.md), databases and truncate
-- [Copies that are owed at a switch](api/copies-owed-at-a-switch.md)
-- [What the catalogue's features cost](api/cost-of-the-catalogue.md): grouping under load, pages by offset, and a collection that uses none
 - [The edit record](log/edit-record.md): partial updates
 
 ## From growing to sealed
@@ -39,7 +35,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Mending a damaged region when its owners disagree](handoff/damaged-and-disputed.md)
 - [The files in the object store](handoff/segment-files.md)
 - [Bulk load](handoff/bulk-load.md)
-- [Building an import's regions directly](handoff/bulk-import.md)
 - [A load's memory and disk, backfills, and waves of splits](handoff/load-memory.md)
 - [Query nodes without float32, and a smaller store](handoff/vectors-on-disk.md)
 - [Lending encoded rows](handoff/lending-encoded-rows.md)
@@ -63,23 +58,12 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Better cells: their size, a second assignment, and rewriting sooner](search/cell-quality.md)
 - [When a search stops](search/stopping-rule.md), which replaced [one nprobe for all](search/recall-tuning.md)
 - [Probing fewer cells](search/fewer-cells.md)
-- [Guessing a ceiling for searches that visit many nodes](search/guessed-ceiling.md)
-- [Giving each query the cells that it needs](search/cells-for-each-query.md)
-- [Scoring close pairs again, to probe fewer cells](search/close-pairs.md)
-- [Regrouping cells for routing: measured, not built](search/regrouping-cells.md)
-- [Overlapping the misses of the TLB](search/overlapping-misses.md)
-- [Calibrating a collection of a million cells](search/calibrating-a-large-collection.md)
-- [Why a cluster's cells are worse than fresh ones, and a quicker k-means](search/quicker-k-means.md)
-- [Larger cells, to keep the routing table under 4 GB](search/larger-cells.md)
 - [A layout for filters: lists by value](search/filter-layout.md), which replaced most of [filtered search, and ranges](search/filters.md)
 - [Indexing arrays and points](search/indexing-arrays.md)
 - [Get by ID](search/get-by-id.md)
 - [Exact search by error bounds](search/exact-search.md)
 - [A read is a source, a filter, a collector and a projection](search/collector.md)
 - [A page of results is several plain reads of one snapshot](search/pages.md)
-- [Text and further vectors are attributes, with postings inside each region](search/text-and-hybrid.md)
-- [Text nodes are a cache in front of the regions' own postings](search/text-nodes.md)
-- [A keyword search takes all of a node's regions together](search/keyword-cost.md)
 - [One order for rows with equal scores](search/equal-scores.md)
 - [Queries with a limit](search/queries-with-a-limit.md)
 - [The query node](search/query-node.md)
@@ -105,14 +89,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [The read replica's call](cluster/read-replica-call.md)
 - [Stateless gateways](cluster/stateless-gateways.md)
-- [Hundreds of gateways](cluster/hundreds-of-gateways.md)
-- [Levelling searches as well as rows](cluster/levelling-heat.md)
-- [A mailbox for the read replica's client of the logs](cluster/follower-mailbox.md)
 - [The object store, and ledgers in it](cluster/object-store.md)
-- [Reloading tokens and certificates](cluster/reloading-credentials.md)
-- [Archives, containers and the chart](cluster/installing.md)
-- [IAM roles, and the other assumptions about object stores](cluster/iam-roles.md)
-- [Holding a released version's messages fixed](cluster/released-messages.md)
 - [Retries to S3, and what check-store proves](cluster/s3-retries.md)
 - [An etcd that can be thrown away](cluster/metadata.md)
 - [Messages between nodes](cluster/transport.md)
@@ -124,7 +101,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Partitions as a hidden field](api/partitions.md), and [expiry as a filter and then a delete](api/time-to-live.md)
 - [Narrow vectors](api/narrow-vectors.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
-- [The cost of handling a request](performance/request-path.md), [searches in batches](performance/batched-searches.md), [the search of growing rows](performance/growing-search.md), and [a read replica at full size](performance/replica-at-full-size.md)
+- [The cost of handling a request](performance/request-path.md)
 - [Waiting only when processors are scarce](cluster/waiting-under-pressure.md)
 - [Past saturation, and the cost of waking up](cluster/overload.md)
 - [Queries a core, in a steady state](performance/steady-state.md)
@@ -137,26 +114,18 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where the slowest searches came from](cluster/tails.md)
 - [The full load](performance/full-load.md)
 - [The full load on fewer cores](performance/fewer-cores.md)
-- [The full load under steady compaction](performance/steady-full-load.md)
-- [The full load, with room for a fault](performance/full-load-with-headroom.md)
 - [Cheaper writes](performance/cheaper-writes.md)
-- [Cheaper checkpoints, loads and retry IDs](performance/cheaper-upkeep.md)
-- [Faster imports and query iterators](performance/import-and-iterators.md)
-- [26 cores, against the release](performance/against-the-release.md)
 - [Six hundred machines](performance/six-hundred-machines.md)
-- [A rehearsal for 600 machines, with 1,000 processes](performance/rehearsal-for-600-machines.md)
 - [Views as differences](cluster/view-differences.md)
 
 ## The API
 
-- [Slow queries, traces and the dashboard](api/slow-queries-and-traces.md)
 - [The choice of API](api/api.md)
 - [Importing files as they are saved](api/import-of-saved-files.md)
 - [Bans and compare-and-set, as clients see them](api/bans-api.md)
 - [REST on the gRPC port, and what stock clients found](api/rest-and-clients.md)
 - [A gRPC server of our own](api/own-grpc-server.md)
 - [Costly reads: cancellation, a meter and classes](api/costly-reads.md)
-- [A console with history](api/console.md)
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)
 - [A delete by a misspelt field](api/misspelt-fields.md)
@@ -168,7 +137,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The benchmark](performance/benchmark.md)
 - [The marketplace workload, and real embeddings](performance/marketplace-workload.md)
 - [The baseline](performance/baseline.md)
-- [Results up to ef1d3e8](performance/earlier-results.md)
 - [One machine, against 5685f9e](performance/one-machine.md)
 - [The sealed search against Faiss](performance/against-faiss.md)
 - [Milvus under the same workload](performance/peers.md)
@@ -180,7 +148,6 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
 - [The API fuzzer](testing/api-fuzzer.md)
-- [Milvus's own tests, run whole](testing/milvus-suite.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [Four leads that nobody had reproduced](testing/leads.md)
 - [The fault scenarios on S3](testing/fault-suite-on-s3.md)
@@ -191,10 +158,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of damage and full disks](reviews/review-of-damage-and-full-disks.md)
 - [A review of what a busy node does differently](reviews/review-of-busy-nodes.md)
 - [What independent testers found](testing/testers.md)
-- [Every promise, with its last result](testing/promises.md)
-- [Checks of earlier builds](testing/earlier-checks.md)
 - [Runs of the promise check](testing/promise-checks.md)
-- [The closing check](testing/closing-check.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)
 - [An independent review of masks, ports and callers](reviews/review-of-masks-and-callers.md)
@@ -225,16 +189,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of edits, names, partitions and expiry](reviews/review-of-edits-and-names.md)
 - [An independent review of recall, pages, new types and import](reviews/review-of-answers-and-values.md)
 - [An independent review of security](reviews/review-of-security.md)
-- [An independent review of text and hybrid search](reviews/review-of-text-and-hybrid-search.md)
-- [An independent review of the fixes of bugs 310 to 331, and of the audit log](reviews/review-of-fixes-and-the-audit-log.md)
 - [An independent review of the gRPC server and stateless gateways](reviews/review-of-the-grpc-server-and-stateless-gateways.md)
 - [An independent review of checkpoints, images, direct writes and idle collections](reviews/review-of-durability-and-erasure.md)
 - [An independent review of the short codes, the order of ties and compaction's budget](reviews/review-of-short-codes-and-the-budget.md)
-- [An independent review of batched searches, the calibrator's limits and cheaper upkeep](reviews/review-of-batched-searches.md)
-- [An independent review of imports, tokens and the log of slow queries](reviews/review-of-imports-and-tokens.md)
-- [A new user's trial of the release](reviews/trial-of-the-release.md)
-- [A newcomer's reading: ten questions put to the docs and the code](reviews/a-newcomers-reading.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
-- [Checks of stateless gateways, checkpoints, warm restarts and batched searches](testing/checks-of-the-new-design.md)
-- [Why a cluster with stateless gateways stalled for 50 s](testing/starved-stateless-cluster.md)
 - [The stages of CI, and the data of earlier releases](testing/ci-stages.md)

@@ -4,6 +4,8 @@ package node
 
 import "time"
 
+func gatherProgram() {}
+
 func gatherHeap(func(time.Duration) bool) {}
 
 func dropPages([]byte) {}

@@ -193,7 +193,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | shown impossible |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | tried and failed |
-| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | fixed |
+| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
 | [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
@@ -226,10 +226,10 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [187](bug-187-tags-from-a-gateway-that-lacks-cells.md) | A gateway that could not read a region's centroids put rows where searches might not look | fixed |
 | [188](bug-188-revert-to-a-damaged-file.md) | Undoing a view can give up the only sound copy of a damaged file | fixed |
 | [189](bug-189-folder-that-cannot-be-listed.md) | A replica whose folder could not be listed was never replaced | fixed |
-| [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | fixed |
+| [190](bug-190-reads-of-a-busy-store-share-one-queue.md) | One caller's reads of a saturated store can shut out another's | open |
 | [191](bug-191-lost-write-overruled-a-takedown.md) | A write that force-recover had given up overruled a takedown in a restore | fixed |
 | [192](bug-192-forgotten-copy-removed-live-rows.md) | A copy that a rollback had lost removed live rows from every later backup | fixed |
-| [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | fixed |
+| [193](bug-193-vectors-on-a-disk-that-fills-at-once.md) | A query node whose disk fills at once cannot give up its spare vectors | open |
 | [194](bug-194-drop-with-replicas-that-panic.md) | A collection whose log replicas panic at every start cannot be dropped | open |
 | [195](bug-195-quick-retry-of-a-delete-by-filter.md) | A delete by filter misses a retry that ends within 200 ms | partly fixed |
 | [196](bug-196-recall-after-a-class-becomes-harder.md) | Recall stays low for thousands of searches after a settled class becomes harder | fixed |
@@ -263,7 +263,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | fixed |
 | [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | fixed |
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | fixed |
-| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | fixed |
+| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | fixed |
@@ -365,34 +365,3 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [327](bug-327-idle-collection-keeps-a-gateway-ready.md) | An idle collection kept a gateway ready while it was cut off | fixed |
 | [324](bug-324-recall-of-blended-queries.md) | Rare queries that blend several rows can miss their recall | fixed |
 | [328](bug-328-restore-before-its-logs-are-up.md) | A restore gave up if its new logs were slow to start | fixed |
-| [329](bug-329-backfill-without-its-condition.md) | A backfill by an older pymilvus brought back deleted rows | fixed |
-| [330](bug-330-copy-of-an-expired-row.md) | A row that expired during a backfill showed again | fixed |
-| [331](bug-331-delete-by-filter-missed-a-copy.md) | A delete by filter missed a row that was being copied | fixed |
-| [332](bug-332-recall-of-broad-categories.md) | The queries about a broad category miss their recall | fixed |
-| [333](bug-333-renewed-row-lost-at-a-switch.md) | A row that was renewed at its last moment was lost in a change of model | fixed |
-| [334](bug-334-write-taken-for-a-copy.md) | A write after a change of model could make its row expire at once | fixed |
-| [335](bug-335-calls-restart-between-busy-replicas.md) | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
-| [336](bug-336-audit-of-an-alias-missed-a-takedown.md) | The audit of an alias could leave out a takedown | fixed |
-| [337](bug-337-erasure-recorded-early.md) | The audit log could date an erasure before it had happened | fixed |
-| [338](bug-338-repeated-takedown-has-no-record.md) | A delete that looks like a retry and finds no row leaves no audit record | fixed |
-| [339](bug-339-convoy-on-the-growing-index.md) | On a starved gateway, searches formed a convoy at the growing rows' index | open |
-| [342](bug-342-nprobe-runs-away.md) | A gateway's searches run away to ten times the cells | fixed |
-| [343](bug-343-hybrid-search-called-too-large.md) | A hybrid search of ten rows was refused as too large | fixed |
-| [344](bug-344-combining-marks-split-words.md) | A combining mark split its word | fixed |
-| [345](bug-345-index-name-ambiguous.md) | An index on a JSON path could not be dropped by its own name | fixed |
-| [340](bug-340-test-reads-sustain-an-overload.md) | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
-| [341](bug-341-skipped-cells-inflate-searches.md) | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
-| [348](bug-348-read-before-new-logs-are-up.md) | A read gave up on a new collection whose logs were slow to start | fixed |
-| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) | At the full load, a stream node's fault overloads the others | fixed |
-| [346](bug-346-retry-deletes-an-imported-row.md) | A retry of an earlier delete removed a row that a bulk import had added | fixed |
-| [349](bug-349-mixed-traffic-stops-inserts.md) | At full size, mixed traffic made nearly every insert time out | fixed |
-| [350](bug-350-data-race-in-the-go-client.md) | The Go client had a data race when opening a collection was slow | fixed |
-| [355](bug-355-copies-beyond-a-guessed-ceiling.md) | A guessed ceiling could leave out the copies with the lowest keys | fixed |
-| [351](bug-351-write-acts-on-an-outdated-copy.md) | Just after a change of model, a write acted on a row's earlier version | fixed |
-| [352](bug-352-renewal-across-a-switch.md) | A renewal whose copy spanned both its old expiry and the switch was lost | fixed |
-| [353](bug-353-replicas-stall-at-a-view.md) | At full size, a read replica stalled for up to two seconds at some views | fixed |
-| [356](bug-356-compaction-debt-rises.md) | Compaction's debt counted regions that were not due, and a new coordinator made half the collection due | fixed |
-| [357](bug-357-scan-returns-a-replaced-row.md) | A query that chose its keys first could return the sealed version of a replaced row | fixed |
-| [358](bug-358-calls-in-flight-at-a-stop.md) | A gateway that was stopped politely failed its calls in flight | fixed |
-| [359](bug-359-retry-id-across-a-restart.md) | A write with a retry ID can be stopped after the whole cluster restarts | open |
-| [360](bug-360-no-loan-of-a-damaged-region.md) | A query node did not borrow a region whose file was damaged | fixed |

@@ -22,17 +22,12 @@ import (
 // insist repeats a call that a stall of the machine has made look like a delayed one.
 func insist(t *testing.T, change func(context.Context) error) {
 	t.Helper()
-	must(t, undelayed(t, change))
-}
-
-// undelayed is insist for a call that may fail in other ways.
-func undelayed(t *testing.T, change func(context.Context) error) error {
 	err := change(t.Context())
 	for deadline := time.Now().Add(time.Minute); err != nil && strings.Contains(err.Error(), "delayed") && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
 		err = change(t.Context())
 	}
-	return err
+	must(t, err)
 }
 
 func liveKeys[K client.Key](t *testing.T, c *client.Collection[K]) (keys []K) {
@@ -51,14 +46,6 @@ func TestNamesThatMove(t *testing.T) {
 	must(t, err)
 	defer admin.Close()
 	t.Run("takedowns hold through a change of model", func(t *testing.T) { changeModel(t, nodes, admin) })
-	var waiting sync.WaitGroup // The next three mostly wait, so they overlap.
-	waiting.Go(func() {
-		t.Run("no write acts on an outdated copy", func(t *testing.T) { writeOverOutdatedCopies(t, nodes, admin) })
-	})
-	t.Run("a copy expires with its original", func(t *testing.T) { copyExpiringRows(t, nodes, admin) })
-	t.Run("a copy is renewed with its original", func(t *testing.T) { copyRenewedRows(t, nodes, admin) })
-	t.Run("a delete by filter covers a copy that is under way", func(t *testing.T) { deleteUncopiedRows(t, nodes, admin) })
-	waiting.Wait()
 	t.Run("bans follow a name", func(t *testing.T) { passBansOn(t, nodes, admin) })
 	t.Run("a gateway that cannot read the catalog takes nothing for the old collection", func(t *testing.T) {
 		old := open[int64](t, nodes, client.Spec{Name: "blue", Dim: 2})

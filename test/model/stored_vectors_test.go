@@ -139,13 +139,7 @@ func TestAnIteratorKeepsTheFilesOfItsVectors(t *testing.T) {
 	}
 }
 
-func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) { restartWithoutBases(t, 8) }
-
-// Bug 360. With no deltas, the region would be cheaper to read from the store.
-func TestARestartedNodeBorrowsARegionWhoseFileIsDamaged(t *testing.T) { restartWithoutBases(t, 0) }
-
-// restartWithoutBases makes some rounds of large deletes, empties the base files, and restarts each query node.
-func restartWithoutBases(t *testing.T, rounds int) {
+func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) {
 	const rows = 50
 	nodes, c := startWithoutVectors(t)
 	queries := nodes.WithRole(meta.QueryRole)
@@ -156,7 +150,7 @@ func restartWithoutBases(t *testing.T, rounds int) {
 		setFailpoint(t, n, "compact/before", "fail")
 	}
 	absent := make([]int64, 10_000)
-	for round := range rounds {
+	for round := range 8 {
 		for i := range absent {
 			absent[i] = rows + int64(round*len(absent)+i)
 		}
@@ -176,7 +170,7 @@ func restartWithoutBases(t *testing.T, rounds int) {
 	for _, n := range queries {
 		n.Kill()
 		must(t, nodes.Launch(n))
-		awaitReady(t, nodes)
+		must(t, nodes.AwaitReady(t.Context(), n))
 		awaitMetric(t, "tidewater_query_borrowed_total", []*local.Node{n}, positive, func() {})
 	}
 	for key := range int64(rows) {

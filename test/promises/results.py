@@ -1,15 +1,14 @@
-"""Fills in the column "Last result" of journal/testing/promises.md from the verdicts of some runs, and prints those runs' rows for the journal."""
+"""Fills in the column "Last result" of docs/promises.md from the verdicts of some runs, and prints those runs' rows for the journal."""
 import json, re, sys
 from pathlib import Path
 
-PAGE = Path(__file__).resolve().parents[2] / "journal/testing/promises.md"
+PAGE = Path(__file__).resolve().parents[2] / "docs/promises.md"
 RESULT = 3  # The column's place, after the number, the promise and its source.
 # These promises have no rule of their own. Each is judged through other promises, in the profiles that set its scene (None means any).
 THROUGH = {
     "P60": (["P52", "P53", "P54"], ["machines", "bulk", "busy"]), "P70": (["P71"], ["metrics", "catalog", "operations", "takedowns"]),
     "P81": (["P48"], ["catalog", "calm", "machines"]), "P88": (["P57"], None), "P89": (["P57", "P66"], None),
     "P91": (["P2", "P14", "P40", "P52", "P53", "P54", "P57"], ["s3"]),
-    "P150": (["P2", "P3", "P15", "P40", "P57"], ["power", "power-shops", "power-owners"]),
 }
 # The checker charges a wrong answer to one promise. A row that comes back breaks these wider ones too.
 ALSO_BROKEN = {"P41": ["P15", "P40"], "P42": ["P15", "P40"], "P43": ["P15", "P40"], "P15": ["P40"]}

@@ -9,7 +9,6 @@
 package main
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -23,7 +22,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
@@ -47,7 +45,6 @@ var (
 	seed        = flag.Uint64("seed", 1, "of the synthetic rows and queries")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
-	nodes       = flag.Int("nodes", 1, "query nodes, each of which finds the best rows of its own regions")
 	queries     = flag.Int("queries", 2000, "held-out queries")
 	rowsPerCell = flag.Int("cell", ivf.RowsPerCell, "mean rows a cell")
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
@@ -96,8 +93,6 @@ type searcher struct {
 	byOwner [][]uint32
 	owners  []int
 	routing time.Duration
-	hits    []rabitq.Hit
-	work    rabitq.Work
 }
 
 func (s *searcher) search(query []float32, nprobe float64) []rabitq.Hit {
@@ -116,39 +111,22 @@ func (s *searcher) scan(query []float32) []rabitq.Hit {
 		}
 		s.byOwner[p.Region] = append(s.byOwner[p.Region], p.Cell)
 	}
-	s.hits, s.work = s.hits[:0], rabitq.Work{}
-	for node := range *nodes {
-		s.scanNode(query, node)
-	}
-	slices.SortFunc(s.hits, func(a, b rabitq.Hit) int { return cmp.Compare(a.Distance, b.Distance) })
-	return s.hits[:min(*k, len(s.hits))]
-}
-
-// scanNode does one query node's share of a search.
-func (s *searcher) scanNode(query []float32, node int) {
-	s.cells.Reset(query, s.metric, read.Collector{Limit: *k}.FirstAsk().Limit)
+	s.cells.Reset(query, s.metric, *k)
 	for _, r := range s.owners {
-		if r%*nodes == node {
-			s.cells.Scan(s.indexes[r], s.byOwner[r], func(uint32) bool { return true })
-			s.byOwner[r] = s.byOwner[r][:0]
-		}
+		s.cells.Scan(s.indexes[r], s.byOwner[r], func(uint32) bool { return true })
+		s.byOwner[r] = s.byOwner[r][:0]
 	}
 	hits, err := s.cells.Finish(func(_ int, row uint32, dst []float32) error {
 		copy(dst, s.row(int(row)))
 		return nil
 	})
 	check(err)
-	s.hits = append(s.hits, hits...)
-	work := s.cells.Work()
-	s.work.Scanned += work.Scanned
-	s.work.Reranked += work.Reranked
-	s.work.Read += work.Read
+	return hits
 }
 
 // measure runs every query three times, and reports the median pass.
 func (c *catalogue) measure(nprobe float64) {
 	s := searcher{catalogue: c, byOwner: make([][]uint32, len(c.indexes))}
-	s.cells.Cached = func(_ int, row uint32) ([]float32, bool) { return c.row(int(row)), false }
 	var found, regions, cells, scanned, reranked, read int
 	var passes []time.Duration
 	answers := make([]rabitq.Hit, *queries**k)
@@ -156,7 +134,7 @@ func (c *catalogue) measure(nprobe float64) {
 		start := threadTime()
 		for q := range *queries {
 			copy(answers[q**k:], s.search(c.queries[q**dim:][:*dim], nprobe))
-			work := s.work
+			work := s.cells.Work()
 			regions, cells = regions+len(s.owners), cells+len(s.probes)
 			scanned, reranked, read = scanned+work.Scanned, reranked+work.Reranked, read+work.Read
 		}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -26,9 +25,6 @@ func measure(ctx context.Context, cluster *local.Cluster) (usage, error) {
 	u := usage{}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
-		if folder == ".drafts" && !abandoned(filepath.Join(cluster.Dir, "store", path)) {
-			return
-		}
 		u["store KB: "+folder] += kb
 		u["store objects: "+folder]++
 	})
@@ -50,12 +46,6 @@ func measure(ctx context.Context, cluster *local.Cluster) (usage, error) {
 	keys, err := etcdKeys(ctx, cluster.WithRole(meta.MetaRole)[0])
 	u["etcd keys"] = float64(keys)
 	return u, err
-}
-
-// abandoned tells a draft that has leaked from one of a put that is under way, which a sample sees only by chance.
-func abandoned(draft string) bool {
-	info, err := os.Stat(draft)
-	return err == nil && time.Since(info.ModTime()) > sampleEvery
 }
 
 func eachFile(dir string, visit func(path string, kb float64)) {

@@ -55,16 +55,15 @@ func (c Client) Find(ctx context.Context, what string, match func(meta.Member) b
 // Ask makes a request that has no body, of any path on the status port, and
 // decodes the JSON reply into answer.
 func (c Client) Ask(ctx context.Context, method, path string, answer any) error {
-	return c.send(ctx, method, path, nil, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(answer) })
+	return c.send(ctx, method, path, nil, func(body io.Reader) error { return json.NewDecoder(body).Decode(answer) })
 }
 
-func (c Client) send(ctx context.Context, method, path string, rows, body []byte, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(slices.Concat(rows, body)))
+func (c Client) send(ctx context.Context, method, path string, body []byte, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header.Set(versionHeader, fmt.Sprint(compat.Newest))
-	request.Header.Set(rowsHeader, fmt.Sprint(len(rows)))
 	response, err := c.web.Do(request)
 	if err != nil {
 		return failure.Unavailable.Errorf("%w", err)
@@ -83,11 +82,7 @@ func (c Client) call(ctx context.Context, route string, request, answer any, vis
 	if err != nil {
 		return err
 	}
-	var rows []byte
-	if attached, ok := request.(interface{ attachment() []byte }); ok {
-		rows = attached.attachment()
-	}
-	return c.send(ctx, http.MethodPost, root+version+"/"+route, rows, body, func(body io.Reader) (err error) {
+	return c.send(ctx, http.MethodPost, root+version+"/"+route, body, func(body io.Reader) (err error) {
 		for in := gob.NewDecoder(body); err == nil; {
 			var next chunk
 			switch err = in.Decode(&next); {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -14,13 +15,13 @@ import (
 
 type insertRequest struct {
 	Collection catalog.ID
-	attachedRows
+	Rows       []byte
 }
 
 // Insert writes valid rows under new auto IDs, so no key is ever banned. A second attempt would store them
 // twice, so it tries again only after the gateway has said that it is overloaded.
 func (c Client) Insert(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	request := insertRequest{def.ID, attach(rows)}
+	request := insertRequest{def.ID, codec.Marshal(rows)}
 	return nil, persist(ctx, func(ctx context.Context) error {
 		err := c.call(ctx, "insert", request, nil, nil)
 		if code := failure.CodeOf(err); err != nil && (code == failure.Unknown || code == failure.Unavailable || code == failure.Internal) {
@@ -35,15 +36,9 @@ func (s *Server) insert(ctx context.Context, r insertRequest, _ reply) error {
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
-	if !def.Schema.AutoID {
-		return failure.Invalid.Errorf("collection %q does not choose its own IDs", def.Name)
-	}
-	rows, err := rowsOf(ctx, def)
-	if err == nil {
-		err = s.Pace(ctx, &rows)
-	}
-	if err != nil {
-		return err
+	var rows schema.Rows
+	if err := codec.Unmarshal(r.Rows, &rows); err != nil || rows.Dim() != def.Schema.Dim || !def.Schema.AutoID {
+		return failure.Invalid.Errorf("these are not new rows of collection %q", def.Name)
 	}
 	retry := shardclient.Retry{Fingerprint: rand.Uint64()} // which chooses the shard
 	free, err := gateway.ChooseKeys(ctx, s.Gateway, def, rows.Keys, retry)

@@ -92,9 +92,9 @@ func (s *Server) viewThrough(ctx context.Context, def *catalog.Collection, seale
 
 func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Expr, h *hold, out reply) error {
 	var rows schema.Rows
-	size, done := 0, 0.0 // the stored rows, live or dead, that the rows so far stand for
+	size, read := 0, 0
 	send := func() error {
-		err := out.data(codec.Marshal(&rows), min(done/float64(max(v.StoredRows(), 1)), 1))
+		err := out.data(codec.Marshal(&rows), float64(read)/float64(len(v.Regions)))
 		if rows, size = (schema.Rows{}), 0; err != nil {
 			return err
 		}
@@ -102,13 +102,8 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 	}
 	for regions := range slices.Chunk(v.Regions, regionsAtOnce) {
 		holdings, err := segment.Replay(ctx, s.Store, regions, v)
-		for at, holding := range holdings {
-			weight := float64(regions[at].Rows+regions[at].Added) / float64(max(holding.Len(), 1))
-			if holding.Len() == 0 {
-				done += weight
-			}
+		for _, holding := range holdings {
 			for i := 0; i < holding.Len() && err == nil; i++ {
-				done += weight
 				row := holding.Row(i)
 				if !visible.Match(row.Key, row.Attrs) {
 					continue
@@ -118,6 +113,7 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 					err = send()
 				}
 			}
+			read++
 		}
 		if err != nil {
 			return err
@@ -126,7 +122,6 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 	if rows.Len() == 0 {
 		return nil
 	}
-	done = float64(v.StoredRows())
 	return send()
 }
 
@@ -137,9 +132,6 @@ func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection,
 	defer cancel()
 	def, err := s.Gateway.Collection(ctx, name)
 	if err != nil {
-		return nil, 0, err
-	}
-	if err := s.Gateway.RefuseIfImporting(ctx, def); err != nil {
 		return nil, 0, err
 	}
 	now, err := s.Gateway.Now(ctx, def.ID)

@@ -70,7 +70,7 @@ func (s *Server) awaitLogs(ctx context.Context, id catalog.ID) {
 
 type writeRequest struct {
 	Collection catalog.ID
-	attachedRows
+	Rows       []byte // if there are any
 	Deletes    []byte // if there are any
 	Restore    bool
 	SkipBanned bool
@@ -95,7 +95,7 @@ const (
 // up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
 // It leaves out the rows whose keys are banned, and returns the key of each.
 func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, attachedRows: attach(rows)}, &banned)
+	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, Rows: codec.Marshal(rows)}, &banned)
 	return banned, err
 }
 
@@ -118,7 +118,7 @@ func (c Client) write(ctx context.Context, request writeRequest, skipped *[]sche
 	request.Retry = shardclient.Retry{Expiry: hlc.At(began.Add(writePatience))}
 	rand.Read(request.Retry.ID[:])
 	return persist(ctx, func(ctx context.Context) (err error) {
-		if request.encoded != nil && !request.Restore {
+		if request.Rows != nil && !request.Restore {
 			request.Began, err = c.readingAt(ctx, began)
 		}
 		if err == nil {
@@ -141,10 +141,8 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		}
 		return s.deleteRestored(ctx, def.ID, deletes)
 	}
-	var err error
-	m.Rows, err = rowsOf(ctx, def)
-	if err != nil {
-		return err
+	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim {
+		return failure.Invalid.Errorf("these are not rows of collection %q", def.Name)
 	}
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
@@ -157,9 +155,6 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	if r.Restore {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.
 		return write(r.Retry)
-	}
-	if err := s.Pace(ctx, &m.Rows); err != nil {
-		return err
 	}
 	return r.writeImported(ctx, write)
 }

@@ -125,24 +125,23 @@ func (x Import) records(share *float64) record.Source {
 }
 
 func (x Import) write(ctx context.Context, def *catalog.Collection, options record.Options) (ResumePoint, error) {
-	l := loader{send: x.Gateway.Write, def: def, width: importWidth}
+	send := x.Gateway.Write
 	if x.DryRun {
-		l.send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
+		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
 	} else if options.WithoutKeys {
-		l.send, l.width = x.Gateway.Insert, 1 // Resuming would insert again any batch that had overtaken a failed one.
+		send = x.Gateway.Insert
 	}
 	progress := newImportProgress(def.ID, x.Skip)
 	source := func(write func(*schema.Rows) error) error {
 		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, write) })
 		return cmp.Or(err, progress.end())
 	}
-	l.wrote = func(_ int, banned []schema.Key) {
+	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
 		for _, key := range banned {
 			x.Banned(key)
 		}
 		share := progress.wrote()
 		x.Progress(progress.done.Rows, share)
-	}
-	err := l.run(ctx, source)
+	})
 	return progress.done, err
 }

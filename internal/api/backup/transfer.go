@@ -10,9 +10,12 @@ import (
 	"context"
 	"io"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 )
 
@@ -49,4 +52,42 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 		return 0, rows, err
 	}
 	return s.Time, rows, w.Close()
+}
+
+// load writes one batch at a time, so that the last row with a key wins, while the
+// next is being read. A fault in the source stops it after the batches before.
+// It tells wrote the size of each batch, and the keys of the rows in it that were left out as banned.
+func (j Job) load(ctx context.Context, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(rows int, banned []schema.Key)) error {
+	return loadWith(ctx, j.Gateway.Write, def, source, wrote)
+}
+
+// A sender writes a batch, and returns the keys of the rows that it left out as banned.
+type sender func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error)
+
+func loadWith(ctx context.Context, send sender, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(rows int, banned []schema.Key)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan *schema.Rows, 1)
+	group.Go(func() error {
+		for rows := range batches {
+			banned, err := send(ctx, def, rows)
+			if err != nil {
+				return err
+			}
+			wrote(rows.Len(), banned)
+		}
+		return nil
+	})
+	err := source(func(rows *schema.Rows) error {
+		select {
+		case batches <- rows:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	close(batches)
+	if failed := group.Wait(); failed != nil {
+		return failed
+	}
+	return err
 }

@@ -22,8 +22,6 @@ type Names interface {
 	DropAlias(ctx context.Context, alias string, call gateway.CatalogCall) error
 	Rename(ctx context.Context, from, to string, call gateway.CatalogCall) error
 	SetSuccessor(ctx context.Context, name, successor string, call gateway.CatalogCall) error
-	CompareCopies(ctx context.Context, id catalog.ID, keys []schema.Key, reserve func(int64) error) (gateway.Copies, error)
-	AwaitCopies(ctx context.Context, id catalog.ID, keys []schema.Key, reserve func(int64) error) error
 	ChangeDatabases(ctx context.Context, edit func(*catalog.Catalog) error) error
 }
 

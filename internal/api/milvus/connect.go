@@ -8,7 +8,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
-	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -21,7 +20,6 @@ const (
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
 	identifier := s.callers.Connect(ctx, r.GetClientInfo().GetSdkType(), r.GetClientInfo().GetLocalTime())
-	identifier = sdkretry.WithVersion(identifier, r.GetClientInfo().GetSdkVersion())
 	return &milvuspb.ConnectResponse{
 		Status: success, Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},

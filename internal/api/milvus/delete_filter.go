@@ -2,32 +2,321 @@ package milvus
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
-	"github.com/parcelbright/tidewater/internal/role/gateway/filterdelete"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
-// deleteMatching completes a request for the rows of c, and runs it.
-func (s *server) deleteMatching(ctx context.Context, c *collection, r filterdelete.Request) (*milvuspb.MutationResult, error) {
+const (
+	// recheckKeys is how many skipped keys are read again at once. The read must be quick,
+	// so that its snapshot is still in the shards' logs when the delete arrives.
+	recheckKeys = 2048
+	// maxFruitlessRechecks ends a delete whose keys the shards go on skipping, as they do if
+	// the rows keep changing and the filter is too expensive for a leader to evaluate.
+	maxFruitlessRechecks = 50
+	// pageKeyBytes is about how much text the keys of one page may have.
+	pageKeyBytes = 16 << 20
+)
+
+// filterDelete is one delete by filter in progress. It deletes a row only if the row matches
+// at the point in its shard's log where the delete lands. A row that matches from the start
+// of the call to its end is always deleted, however often it is rewritten.
+type filterDelete struct {
+	gateway    Gateway
+	collection *collection
+	which      *filter.Expr
+	retry      shardclient.Retry
+	deleted    int64
+	options    deleteOptions
+	changed    []schema.Key // the matching keys that options.unchangedSince has spared
+	// startedBanning is server.startedBanning.
+	startedBanning func(context.Context, *collection) (bool, error)
+	began          hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
+	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
+	others shardclient.Retry
+}
+
+// firstSnapshot is the Strong snapshot that an attempt asks for as soon as it arrives. The attempt need not
+// delete a row that is written after it. The request runs beside the attempt, so that it delays no challenge.
+type firstSnapshot struct {
+	arrived time.Time
+	at      hlc.Timestamp // set before done is closed
+	done    chan struct{}
+	cancel  context.CancelFunc
+}
+
+func (s *server) takeFirstSnapshot(ctx context.Context, c *collection, arrived time.Time) *firstSnapshot {
+	raceEnds := arrived.Add(protocol.RaceWindow)
+	ctx, cancel := context.WithDeadline(ctx, raceEnds)
+	f := &firstSnapshot{arrived: arrived, done: make(chan struct{}), cancel: cancel}
+	go func() {
+		defer close(f.done)
+		at, err := s.gateway.Now(ctx, c.ID)
+		if err == nil && time.Now().Before(raceEnds) {
+			f.at = at
+		}
+	}()
+	return f
+}
+
+// wait returns the snapshot, or zero if it did not come within protocol.RaceWindow of the attempt's arrival.
+func (f *firstSnapshot) wait() hlc.Timestamp {
+	<-f.done
+	return f.at
+}
+
+func (f *firstSnapshot) stop() {
+	f.cancel()
+	<-f.done
+}
+
+// deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's SDK resends
+// deletes, another attempt at the same call may run beside this one. Otherwise start is nil.
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, options deleteOptions, retry shardclient.Retry, start *firstSnapshot) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
 	}
-	r.Reserve = callOf(ctx).reserveScratch
-	r.Redefined = func(ctx context.Context) error { return s.checkNotBanning(ctx, c) }
-	result, err := filterdelete.Run(ctx, s.gateway, r)
-	if err == nil && len(result.Changed) > 0 {
-		return nil, &changedError{keys: result.Changed, applied: int(result.Deleted), at: result.At, resent: usesSDK(ctx)}
+	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
+	d.options, d.startedBanning = options, s.startedBanning
+	d.retry.Stated = retry.Stated
+	if start != nil {
+		d.others = shardclient.Retry{
+			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
+			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
+		}
+		d.began = start.wait()
+		if d.began == 0 {
+			// Nothing shows which rows are newer than this attempt, so any call that has ended since its arrival stops it.
+			d.others.Earliest = start.arrived
+		}
 	}
-	return &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: result.Deleted, Timestamp: uint64(result.At)}, err
+	err := d.checkAge(ctx, retry)
+	if err == nil {
+		err = d.checkSpelling(ctx)
+	}
+	if err == nil {
+		err = d.deletePages(ctx)
+	}
+	if errors.Is(err, shardclient.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which) {
+		err = nil // Its rows are gone, so there is nothing to repeat.
+	}
+	result := &milvuspb.MutationResult{Status: success, Acknowledged: true, DeleteCnt: d.deleted}
+	if err == nil {
+		// A row may have been missed only because somebody else's delete, not yet
+		// acknowledged, got there first. This write waits until every gateway
+		// knows of that one too. It also records that this call has run to its end.
+		var t hlc.Timestamp
+		ended := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Began: d.began}}
+		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ended})
+		result.Timestamp = uint64(t)
+	}
+	if err == nil && len(d.changed) > 0 {
+		return nil, &changedError{keys: d.changed, applied: int(d.deleted), at: hlc.Timestamp(result.Timestamp), resent: usesSDK(ctx)}
+	}
+	if err != nil && result.DeleteCnt > 0 {
+		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
+	}
+	return result, err
 }
 
-// checkNotBanning stops a plain delete in a collection whose deletes have become bans. Once a row is gone, no filter can ban its key.
-func (s *server) checkNotBanning(ctx context.Context, c *collection) error {
-	banning, err := s.startedBanning(ctx, c)
+// checkAge returns shardclient.ErrSuperseded if the call may have run to its end before. It also does if the
+// attempt may be late, since any row that it would find may then be newer than it is.
+func (d *filterDelete) checkAge(ctx context.Context, retry shardclient.Retry) error {
+	if retry.Late {
+		return failure.Invalid.Errorf("%w: this delete may have been held up", shardclient.ErrSuperseded)
+	}
+	if retry.ResentSince.IsZero() {
+		return nil
+	}
+	retry.DryRun = true
+	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: retry})
+	return err
+}
+
+// checkOthers returns shardclient.ErrSuperseded if another attempt at the call may have ended while this one was
+// running. The caller has then moved on, and the rows that this one has just found may be its later writes.
+func (d *filterDelete) checkOthers(ctx context.Context) error {
+	now := time.Now()
+	if d.others.Fingerprint == 0 || !now.After(d.others.Earliest) {
+		return nil
+	}
+	d.others.Began = d.began
+	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: d.others})
+	d.others.Earliest = now // A long delete must not need the shards to remember back to its start.
+	return err
+}
+
+// deletePages deletes the matching rows in the order of their keys. Many collections allow far longer
+// keys than they have, so each page but the first is sized by the longest key of the one before.
+func (d *filterDelete) deletePages(ctx context.Context) error {
+	limit, whole := firstLimit(d.which)
+	safeLimit := pageLimit(d.collection.Schema.Key.MaxLength)
+	if !whole {
+		limit = safeLimit
+	}
+	for rest := d.which; ; {
+		keys, at, err := d.find(ctx, rest, limit)
+		if errors.Is(err, failure.TooLarge) && !whole && limit > safeLimit {
+			limit = safeLimit
+			continue
+		}
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		err = d.deleteKeys(ctx, keys, at)
+		if err != nil || whole || len(keys) < limit {
+			return err
+		}
+		rest = d.which.After(&d.collection.Schema, keys[len(keys)-1])
+		longest := slices.MaxFunc(keys, func(a, b schema.Key) int { return len(a.Str) - len(b.Str) })
+		limit = pageLimit(len(longest.Str))
+	}
+}
+
+// pageLimit returns how many keys of some length a page may have.
+func pageLimit(keyLength int) int { return min(read.MaxLimit, pageKeyBytes/max(keyLength, 1)) }
+
+// find returns the lowest keys whose rows pass a filter, and the Strong snapshot at which they do.
+func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) ([]schema.Key, hlc.Timestamp, error) {
+	request := read.Scan(which, limit)
+	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
+	if err == nil && d.began == 0 {
+		d.began = answer.Snapshot
+	}
+	if err == nil && answer.Epoch > d.collection.Epoch && d.options.ban == nil {
+		err = d.checkProperty(ctx)
+	}
+	if err == nil && len(answer.Results[0].Hits) > 0 {
+		err = d.checkOthers(ctx)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return convert(answer.Results[0].Hits, keyOf), answer.Snapshot, nil
+}
+
+// checkProperty stops a plain delete in a collection whose deletes have become bans. Once a row is gone, no filter can ban its key.
+func (d *filterDelete) checkProperty(ctx context.Context) error {
+	banning, err := d.startedBanning(ctx, d.collection)
 	if banning {
 		return errRedefined
 	}
 	return err
+}
+
+// deleteUnchanged is deleteKeys for a call with a condition of its own, which spares the keys that have changed.
+func (d *filterDelete) deleteUnchanged(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	if d.options.unchangedSince > at {
+		return invalid("%s is later than the collection's newest snapshot", conditionKey)
+	}
+	for len(keys) > 0 {
+		n := gateway.ConditionalBatch(keys)
+		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: d.options.unchangedSince, FromClient: true})
+		if err != nil {
+			return err
+		}
+		d.changed, keys = append(d.changed, skipped...), keys[n:]
+		if len(d.changed) > read.MaxLimit || gateway.ConditionalBatch(d.changed) < len(d.changed) {
+			return invalid("too many matching rows have changed since %s, or that snapshot is too old to tell", conditionKey)
+		}
+	}
+	return nil
+}
+
+// deleteKeys deletes rows that matched at a snapshot, and rechecks those that may have changed since.
+func (d *filterDelete) deleteKeys(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	if d.options.unchangedSince != 0 {
+		return d.deleteUnchanged(ctx, keys, at)
+	}
+	for len(keys) > 0 {
+		n := gateway.ConditionalBatch(keys)
+		skipped, err := d.deleteIf(ctx, keys[:n], protocol.Condition{UnchangedSince: at})
+		if err != nil {
+			return err
+		}
+		for again := range slices.Chunk(skipped, recheckKeys) {
+			if err := d.recheck(ctx, again); err != nil {
+				return err
+			}
+		}
+		keys = keys[n:]
+	}
+	return nil
+}
+
+// recheck reads some keys again and deletes those that still match, until none is skipped.
+// These keys may be hot, so the filter goes with the delete for the leaders to evaluate.
+func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
+	for fruitless := 0; fruitless < maxFruitlessRechecks; {
+		matching, at, err := d.find(ctx, d.which.Among(&d.collection.Schema, keys), len(keys))
+		if err != nil || len(matching) == 0 {
+			return err
+		}
+		skipped, err := d.deleteIf(ctx, matching, protocol.Condition{UnchangedSince: at, OrMatches: d.which})
+		if err == nil {
+			skipped, err = d.dropCovered(ctx, skipped)
+		}
+		if err != nil || len(skipped) == 0 {
+			return err
+		}
+		if len(skipped) == len(keys) {
+			fruitless++
+		} else {
+			keys, fruitless = skipped, 0
+		}
+	}
+	return failure.Unavailable.Errorf("%d matching rows could not be deleted because they keep changing; "+
+		"retry, use a simpler filter, or delete them by key", len(keys))
+}
+
+// dropCovered returns the keys for which no identical call has done this one's work. The shards would go on skipping the others.
+func (d *filterDelete) dropCovered(ctx context.Context, keys []schema.Key) ([]schema.Key, error) {
+	if d.others.Fingerprint == 0 || len(keys) == 0 {
+		return keys, nil
+	}
+	ask := shardclient.Retry{Fingerprint: d.others.Fingerprint, GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true, Began: d.began}}
+	_, covered, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: ask}, protocol.Condition{UnchangedSince: d.began})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(covered, schema.Key.Compare)
+	return slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool {
+		_, found := slices.BinarySearchFunc(covered, key, schema.Key.Compare)
+		return found
+	}), nil
+}
+
+// deleteIf deletes the keys that meet a condition, counts them, and returns the others in order.
+func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, condition protocol.Condition) ([]schema.Key, error) {
+	copies := min(len(keys), len(d.collection.Shards)) // Each shard is sent the condition's filter.
+	if err := callOf(ctx).reserveScratch(int64(copies * condition.OrMatches.Size())); err != nil {
+		return nil, err
+	}
+	retry := d.retry
+	if d.others.Fingerprint != 0 {
+		retry.Fingerprint, retry.Unkeyed, retry.Began = d.others.Fingerprint, true, d.began
+		if condition.OrMatches != nil {
+			// Another attempt may end after checkOthers has answered, so the shards must check again as they delete.
+			retry.Earliest = d.others.Earliest
+		}
+	}
+	_, skipped, err := d.gateway.WriteIf(ctx, d.collection.ID, gateway.Mutation{Deletes: keys, Retry: retry, Ban: d.options.ban}, condition)
+	if err != nil {
+		return nil, err
+	}
+	d.deleted += int64(len(keys) - len(skipped))
+	slices.SortFunc(skipped, schema.Key.Compare)
+	return skipped, nil
 }

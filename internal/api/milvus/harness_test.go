@@ -61,7 +61,6 @@ func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protoco
 }
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
-func (g *stub) CachedCatalog() *catalog.Catalog                         { return &g.catalog }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
 func (g *stub) Purge(context.Context, catalog.ID) error                 { return nil }
 func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }

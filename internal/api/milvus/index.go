@@ -16,6 +16,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -25,6 +26,13 @@ var (
 	scalarIndexes   = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID")
 	geometryIndexes = strings.Fields("AUTOINDEX RTREE")
 )
+
+func parseMetric(name string) (vector.Metric, error) {
+	if metric, ok := vector.ParseMetric(name); ok {
+		return metric, nil
+	}
+	return 0, unsupported("the metric type %.40q, or any but L2, IP and COSINE,", name)
+}
 
 func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
 	return success, s.createIndexes(ctx, r.CollectionName, r)
@@ -59,41 +67,11 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 			return err
 		}
 		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
-		x := catalog.Index{Field: r.FieldName, Params: params, Nested: nestedKeys(r.ExtraParams)}
-		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), x); err != nil {
+		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), catalog.Index{Field: r.FieldName, Params: params}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// nestedKeys returns the keys in an index's valid parameter "params", but for its type and its metric.
-func nestedKeys(pairs []*commonpb.KeyValuePair) (keys []string) {
-	text, _ := propertyIn(pairs, "params")
-	nested, _ := parseParams(text) // It fails only if there is none.
-	for _, p := range nested {
-		if p.key != "index_type" && p.key != "metric_type" {
-			keys = append(keys, p.key)
-		}
-	}
-	return keys
-}
-
-// describedParams returns an index's parameters in the form in which its client gave them.
-func describedParams(x catalog.Index) (pairs []*commonpb.KeyValuePair) {
-	var nested []*commonpb.KeyValuePair
-	for _, key := range slices.Sorted(maps.Keys(x.Params)) {
-		pair := &commonpb.KeyValuePair{Key: key, Value: x.Params[key]}
-		if slices.Contains(x.Nested, key) {
-			nested = append(nested, pair)
-		} else {
-			pairs = append(pairs, pair)
-		}
-	}
-	if nested != nil {
-		pairs = append(pairs, &commonpb.KeyValuePair{Key: "params", Value: buildParams(nested)})
-	}
-	return pairs
 }
 
 var pathSpeller = strings.NewReplacer("[", "/", "]", "", `"`, "", "'", "")
@@ -103,41 +81,23 @@ func (c *collection) indexNameFor(field, path string) string {
 	if first, taken := c.Indexes[field]; !taken || path == "" || first.Params["json_path"] == path {
 		return field
 	}
-	return pathName(field, path)
-}
-
-func pathName(field, path string) string {
 	return field + "/" + strings.TrimPrefix(pathSpeller.Replace(strings.TrimPrefix(path, field)), "/")
 }
 
-// indexAnswersTo reports whether an index goes by a name. One on a path that was given no name also goes by that which Milvus would give it,
-// unless another index has that name.
-func (c *collection) indexAnswersTo(own, name string) bool {
-	if _, taken := c.Indexes[name]; taken {
-		return name == own
-	}
-	x := c.Indexes[own]
-	full := pathName(x.Field, x.Params["json_path"])
-	unnamed := own == x.Field || own == full
-	if c.field(x.Field) == nil {
-		full = schema.DynamicField + "/" + full
-	}
-	return unnamed && name == strings.TrimSuffix(full, "/")
-}
-
-func (c *collection) addIndex(name string, x catalog.Index) error {
-	types, f := scalarIndexes, c.field(x.Field)
-	isVector := f != nil && f.isVector()
-	if isVector {
-		types, _ = f.indexChoices()
-		if err := c.setMetric(f, x.Params); err != nil {
-			return err
-		}
-	} else if f != nil && f.Type == schema.Geometry {
+func (c *collection) addIndex(name string, x catalog.Index) (err error) {
+	types := scalarIndexes
+	if f := c.field(x.Field); f != nil && f.Type == schema.Geometry {
 		types = geometryIndexes
 	}
+	if x.Field == c.Schema.Vector {
+		// COSINE is what Milvus takes if no metric is named.
+		if c.Metric, err = parseMetric(cmp.Or(x.Params["metric_type"], "COSINE")); err != nil {
+			return err
+		}
+		types, x.Params["metric_type"] = vectorIndexes, c.Metric.String()
+	}
 	switch {
-	case f == nil && (!c.Schema.Dynamic || x.Params["json_cast_type"] == ""):
+	case c.field(x.Field) == nil && (!c.Schema.Dynamic || x.Params["json_cast_type"] == ""):
 		return invalid("field %.80q does not exist", x.Field)
 	case !slices.Contains(types, x.Params["index_type"]):
 		return unsupported("the index type %.40q on field %.80q", x.Params["index_type"], x.Field)
@@ -145,7 +105,7 @@ func (c *collection) addIndex(name string, x catalog.Index) error {
 		return invalid("a collection can have %d indexes at most", schema.MaxFields)
 	}
 	for otherName, other := range c.Indexes {
-		clashes := otherName == name || other.Field == x.Field && isVector
+		clashes := otherName == name || other.Field == x.Field && x.Field == c.Schema.Vector
 		if same := otherName == name && other.Field == x.Field && maps.Equal(other.Params, x.Params); clashes && !same {
 			return failure.Exists.Errorf("field %q already has a different index, %q; drop it first", other.Field, otherName)
 		}
@@ -158,7 +118,7 @@ func (c *collection) addIndex(name string, x catalog.Index) error {
 // be empty to match any.
 func (c *collection) indexNames(field, name string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Indexes)), func(other string) bool {
-		return name != "" && !c.indexAnswersTo(other, name) || field != "" && field != c.Indexes[other].Field
+		return name != "" && name != other || field != "" && field != c.Indexes[other].Field
 	})
 }
 
@@ -235,8 +195,11 @@ func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeInde
 	for i, name := range names {
 		x := c.Indexes[name]
 		description := &milvuspb.IndexDescription{
-			IndexName: cmp.Or(r.IndexName, name), IndexID: int64(i + 1), FieldName: x.Field, Params: describedParams(x),
+			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field,
 			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),
+		}
+		for _, key := range slices.Sorted(maps.Keys(x.Params)) {
+			description.Params = append(description.Params, &commonpb.KeyValuePair{Key: key, Value: x.Params[key]})
 		}
 		reply.IndexDescriptions = append(reply.IndexDescriptions, description)
 	}

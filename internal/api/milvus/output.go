@@ -36,15 +36,11 @@ func (c *collection) output(names []string) (output, error) {
 	}
 	for _, name := range names {
 		switch f := c.field(name); {
-		case f != nil && f.Computed():
-			return out, invalid("field %q is the output of a BM25 function, which cannot be read; ask for %q", name, f.BM25Of)
 		case f != nil:
 			out.add(f)
 		case name == "*":
 			for i := range c.fields {
-				if !c.fields[i].Computed() {
-					out.add(&c.fields[i])
-				}
+				out.add(&c.fields[i])
 			}
 		case !c.Schema.Dynamic:
 			return out, invalid("output field %.80q does not exist", name)
@@ -88,9 +84,6 @@ func (out *output) size(hits int64) int64 {
 	}
 	if out.wantAttrs {
 		each += usualAttrBytes
-		for i := range out.Schema.Attrs {
-			each += int64(out.Schema.Attrs[i].VectorBytes())
-		}
 	}
 	return hits * each
 }
@@ -112,11 +105,7 @@ func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.Field
 		if f.Nullable && !f.dynamic() {
 			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
 		}
-		if f.Type.IsVector() {
-			data.Field = &schemapb.FieldData_Vectors{Vectors: vectorAttrColumn(values, &f.Field)}
-		} else {
-			data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(f, values)}
-		}
+		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(f, values)}
 	}
 	return columns, nil
 }

@@ -1,15 +1,12 @@
 package milvus
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-
-	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 func (s *server) restDrop(ctx context.Context, r inCollection) (restReply, error) {
@@ -77,7 +74,7 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 	}
 	return restReply{Data: record{
 		"collectionName": c.declared.Name, "collectionID": c.ID, "description": c.declared.Description,
-		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields, "functions": convert(c.declared.Functions, functionRecord),
+		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields,
 		"indexes": convert(c.indexNames("", ""), c.indexRecord), "load": c.loadState().String(),
 		"shardsNum": len(c.Shards), "partitionsNum": len(c.AllPartitions()), "consistencyLevel": c.level.String(),
 		"aliases": aliasesOf(c.Collection), "properties": convert(s.describedProperties(ctx, c), pairRecord),
@@ -99,13 +96,6 @@ func (s *server) restListIndexes(ctx context.Context, r inCollection) (restReply
 	return restReply{Data: append([]string{}, c.indexNames("", "")...)}, nil
 }
 
-func (s *server) restDropIndex(ctx context.Context, r struct {
-	inCollection
-	IndexName string
-}) (restReply, error) {
-	return done(s.dropIndex(ctx, &milvuspb.DropIndexRequest{CollectionName: r.CollectionName, IndexName: r.IndexName}))
-}
-
 func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	inCollection
 	IndexName string
@@ -116,11 +106,9 @@ func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	}
 	reply, err := s.describeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: c.Name, IndexName: r.IndexName})
 	return restReply{Data: convert(reply.GetIndexDescriptions(), func(d *milvuspb.IndexDescription) record {
-		name := cmp.Or(append(c.indexNames("", d.IndexName), d.IndexName)...)
-		x := c.indexRecord(name)
+		x := c.indexRecord(d.IndexName)
 		x["totalRows"], x["indexedRows"], x["pendingRows"] = d.TotalRows, d.IndexedRows, d.PendingIndexRows
-		params := describedParams(catalog.Index{Params: c.Indexes[name].Params})
-		x["indexParams"] = append(convert(params, pairRecord), record{"key": "params", "value": buildParams(params)})
+		x["indexParams"] = append(convert(d.Params, pairRecord), record{"key": "params", "value": buildParams(d.Params)})
 		x["indexState"], x["failReason"] = d.State.String(), ""
 		return x
 	})}, err

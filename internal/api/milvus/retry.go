@@ -51,7 +51,7 @@ type writeCall struct {
 
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
-	age, err := s.date(ctx)
+	age, err := s.callers.Date(ctx, maxCallTime)
 	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64()}
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened

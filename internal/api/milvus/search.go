@@ -1,7 +1,6 @@
 package milvus
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -28,192 +27,121 @@ func (s *server) search(ctx context.Context, r *milvuspb.SearchRequest) (*milvus
 }
 
 func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*milvuspb.SearchResults, error) {
-	var p preparedSearch
-	if err := s.prepareSearch(ctx, r, &p); err != nil {
-		return nil, err
-	}
-	answer, err := s.read(ctx, p.out.collection, p.query)
-	if err != nil {
-		return nil, err
-	}
-	return s.searchReply(ctx, r, &p, answer)
-}
-
-// preparedSearch is a search that has been checked and charged for, and is ready to be read.
-type preparedSearch struct {
-	options  options
-	out      output
-	order    *read.Order      // or nil
-	iterator *paging.Iterator // or nil
-	rerank   *reranking       // or nil
-	query    gateway.Query
-	reply    replyRoom
-}
-
-// replyRoom is the memory of a search's reply, which the protocol spreads over a dozen small objects.
-type replyRoom struct {
-	results  milvuspb.SearchResults
-	data     schemapb.SearchResultData
-	ids      schemapb.IDs
-	idField  schemapb.IDs_IntId
-	integers schemapb.LongArray
-	topks    [1]int64
-	keys     [16]int64
-	scores   [16]float32
-}
-
-func (room *replyRoom) idsOf(t schema.Type, hits []read.Hit) *schemapb.IDs {
-	if t == schema.String {
-		return idsOf(t, hits, keyOf)
-	}
-	keys := slices.Grow(room.keys[:0], len(hits))
-	for i := range hits {
-		keys = append(keys, hits[i].Key.Int)
-	}
-	room.ids.IdField, room.idField.IntId, room.integers.Data = &room.idField, &room.integers, keys
-	return &room.ids
-}
-
-// prepareSearch fills in p. It must wait for nothing but the collection's definition.
-func (s *server) prepareSearch(ctx context.Context, r *milvuspb.SearchRequest, p *preparedSearch) error {
 	c, err := s.readableIn(ctx, r, r.SearchParams)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	*p = preparedSearch{}
-	o := &p.options
-	*o, err = s.options(r.SearchParams)
+	o, err := s.options(r.SearchParams)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(r.FunctionScore.GetFunctions()) > 0 {
-		ranker, err := c.functionRanker(r.FunctionScore, 1)
-		if err := cmp.Or(err, o.checkReranked()); err != nil {
-			return err
-		}
-		p.rerank = &reranking{Ranker: ranker}
-	}
-	if err := p.chooseOutput(ctx, c, r.OutputFields); err != nil {
-		return err
-	}
-	p.query, err = p.out.searchQuery(ctx, r, o)
-	if err == nil && o.iterator {
-		p.iterator, err = s.resumeIterator(c, &p.query, o)
-	}
+	out, err := c.output(r.OutputFields)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if p.rerank != nil {
-		p.rerank.branches = []options{*o}
-	}
-	return p.reserveHits(ctx, len(p.query.Requests), o.hitsPerVector())
-}
-
-// chooseOutput sets p.out and p.order, given p's options and its ranker.
-func (p *preparedSearch) chooseOutput(ctx context.Context, c *collection, fields []string) (err error) {
-	p.out, err = c.output(fields)
-	if err != nil {
-		return err
-	}
-	if err := callOf(ctx).reserveNames(p.out.members); err != nil {
-		return err
+	if err := callOf(ctx).reserveNames(out.members); err != nil {
+		return nil, err
 	}
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
-		p.out.add(c.key) // that SDK reads only columns, and would show scores with no keys
+		out.add(c.key) // that SDK reads only columns, and would show scores with no keys
 	}
-	p.order, err = c.order(p.options.orderBy)
-	p.out.wantAttrs = p.out.wantAttrs || p.order != nil || len(p.options.groupBy) > 0 || p.rerank != nil && p.rerank.Decay != nil
-	return err
-}
+	order, err := c.order(o.orderBy)
+	if err != nil {
+		return nil, err
+	}
+	out.wantAttrs = out.wantAttrs || order != nil || len(o.groupBy) > 0
+	query, err := out.searchQuery(ctx, r, o)
+	if err != nil {
+		return nil, err
+	}
+	var iterator *paging.Iterator
+	if o.iterator {
+		iterator, err = s.resumeIterator(c, &query, &o)
+		if err != nil {
+			return nil, err
+		}
+	}
 
-// reserveHits charges the call for the requests of p's query, and for the hits of one search with so many vectors.
-func (p *preparedSearch) reserveHits(ctx context.Context, vectors int, hitsEach int64) error {
-	size := p.out.size(int64(vectors) * hitsEach)
+	size := out.size(int64(len(query.Requests)) * o.hitsPerVector())
 	if size > read.MaxBytes {
-		return invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", vectors, hitsEach)
+		return nil, invalid("%d vectors (nq) with a limit (topk) of %d make too large a result; ask for fewer at a time", len(query.Requests), o.limit)
 	}
-	return callOf(ctx).reserveResult(size + int64(len(p.query.Requests))*vectorBytes)
-}
+	if err := callOf(ctx).reserveResult(size + int64(len(query.Requests))*vectorBytes); err != nil {
+		return nil, err
+	}
 
-// searchReply turns a search's answer into its reply. It waits for nothing.
-func (s *server) searchReply(ctx context.Context, r *milvuspb.SearchRequest, p *preparedSearch, answer gateway.Answer) (*milvuspb.SearchResults, error) {
-	c, o := p.out.collection, &p.options
-	if p.rerank != nil {
-		answer.Results = p.rerank.fuse(answer.Results, o)
+	answer, err := s.read(ctx, c, query)
+	if err != nil {
+		return nil, err
 	}
-	if err := s.cutPages(ctx, c, r, p.query.Requests, answer.Results, p.order, o); err != nil {
+	if err := s.cutPages(ctx, c, r, query.Requests, answer.Results, order, &o); err != nil {
 		return nil, err
 	}
 	var pageEnd *schemapb.SearchIteratorV2Results
-	if p.iterator != nil {
-		pageEnd = s.advanceIterator(p.iterator, answer, o.limit)
+	if iterator != nil {
+		pageEnd = s.advanceIterator(iterator, answer, o.limit)
 	}
-	results, err := p.out.searchResult(ctx, &p.reply, answer.Results, p.query.Requests[0].Page, o)
+	results, err := out.searchResult(ctx, answer.Results, query.Requests[0].Page, &o)
 	if err != nil {
 		return nil, err
 	}
 	results.SearchIteratorV2Results = pageEnd
-	p.reply.results = milvuspb.SearchResults{
+	return &milvuspb.SearchResults{
 		Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot),
 		Results: results,
-	}
-	return &p.reply.results, nil
+	}, nil
 }
 
-// searchQuery also sets o.searched.
-func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o *options) (q gateway.Query, err error) {
+func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
-	o.searched, err = out.searchedField(o)
-	if err != nil {
-		return q, err
-	}
 	request := read.Request{
-		Source:     o.searched.source(),
+		Source:     read.Source{Metric: out.Metric},
 		Collector:  read.Collector{Limit: int(o.limit + o.offset)},
 		Projection: read.Projection{WantAttrs: out.wantAttrs, WantVector: out.wantVector},
 	}
 	q.Recall = float32(o.recall)
-	request.Exact = o.exact || o.retainOrder || o.searched.flat || o.recall == 1
-	if request.Floor, err = o.floor(request.Metric); err != nil {
+	request.Exact = o.exact || o.retainOrder || out.exact || o.recall == 1
+	if request.Floor, err = o.floor(out.Metric); err != nil {
 		return q, err
 	}
-	if q.Freshness, err = out.freshness(r, *o); err != nil {
+	if q.Freshness, err = out.freshness(r, o); err != nil {
 		return q, err
 	}
 	if request.Filter, err = out.filter(ctx, r.Dsl, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
-	if request.Page, err = out.searchPage(o, !request.Approximate() || len(r.FunctionScore.GetFunctions()) > 0); err != nil {
+	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {
 		return q, err
-	}
-	if o.searched.Computed() {
-		request.Page = cmp.Or(request.Page, &read.Page{}) // Its terms are counted first.
 	}
 	if ids := r.GetIds(); ids != nil {
 		q.Requests, err = out.forEachID(ids, request)
 	} else {
-		q.Requests, err = out.forEachVector(ctx, r, o.searched, request)
+		q.Requests, err = out.forEachVector(ctx, r, request)
 	}
 	return q, err
 }
 
-func (c *collection) checkSearch(r *milvuspb.SearchRequest, o *options) error {
+func (c *collection) checkSearch(r *milvuspb.SearchRequest, o options) error {
 	if err := o.checkSearchPage(); err != nil {
 		return err
 	}
 	switch {
-	case len(r.SubReqs) > 0 || r.Highlighter != nil:
-		return unsupported("highlighting, or sub_reqs in place of HybridSearch,")
+	case len(r.SubReqs) > 0 || len(r.FunctionScore.GetFunctions()) > 0 || r.Highlighter != nil:
+		return unsupported("hybrid search, reranking or highlighting")
 	case o.limit == unset:
 		return invalid("a search needs a limit (topk) from 1 to %d", read.MaxLimit)
+	case o.vectorField != "" && o.vectorField != c.Schema.Vector:
+		return invalid("anns_field is %.80q, but the vector field is %q", o.vectorField, c.Schema.Vector)
+	case o.metric != "" && !strings.EqualFold(o.metric, c.Metric.String()):
+		return invalid("metric type not match: the search asks for %.40s and the collection uses %v, which its index sets", o.metric, c.Metric)
 	}
 	return nil
 }
 
 // forEachVector returns a copy of request for each of a search's vectors.
-func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchRequest, f *field, request read.Request) ([]read.Request, error) {
+func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchRequest, request read.Request) ([]read.Request, error) {
 	var group commonpb.PlaceholderGroup
 	if err := decode(ctx, r.GetPlaceholderGroup(), &group); err != nil {
 		return nil, err
@@ -221,8 +149,11 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 	if len(group.Placeholders) != 1 {
 		return nil, invalid("a search needs one placeholder with its vectors, and has %d", len(group.Placeholders))
 	}
-	vectors, kind := group.Placeholders[0].Values, group.Placeholders[0].Type
+	vectors, dim := group.Placeholders[0].Values, c.Schema.Dim
+	precision, err := c.searchPrecision(group.Placeholders[0].Type)
 	switch {
+	case err != nil:
+		return nil, err
 	case len(vectors) < 1 || len(vectors) > maxVectors:
 		return nil, invalid("the search has %d vectors (nq); it must have 1 to %d", len(vectors), maxVectors)
 	case r.Nq != 0 && r.Nq != int64(len(vectors)):
@@ -230,18 +161,22 @@ func (c *collection) forEachVector(ctx context.Context, r *milvuspb.SearchReques
 	}
 	requests := make([]read.Request, len(vectors))
 	for i, encoded := range vectors {
-		if err := c.setQuery(ctx, &request.Source, f, kind, encoded); err != nil {
-			return nil, inPart(err, "search vector %d", i)
+		if size := precision.Size(); len(encoded) != size*dim {
+			return nil, invalid("search vector %d has dimension %g, but field %q has dimension %d", i, float64(len(encoded))/float64(size), c.Schema.Vector, dim)
+		}
+		request.Vector = make([]float32, dim)
+		precision.Unpack(request.Vector, encoded)
+		if err := schema.CheckVector(request.Vector); err != nil {
+			return nil, invalid("search vector %d: %v", i, err)
 		}
 		requests[i] = request
 	}
 	return requests, nil
 }
 
-func (out *output) searchResult(ctx context.Context, room *replyRoom, results []read.Result, page *read.Page, o *options) (_ *schemapb.SearchResultData, err error) {
-	data := &room.data
-	*data = schemapb.SearchResultData{
-		NumQueries: int64(len(results)), Topks: slices.Grow(room.topks[:0], len(results))[:len(results)],
+func (out *output) searchResult(ctx context.Context, results []read.Result, page *read.Page, o *options) (_ *schemapb.SearchResultData, err error) {
+	data := &schemapb.SearchResultData{
+		NumQueries: int64(len(results)), Topks: make([]int64, len(results)),
 		PrimaryFieldName: out.key.Name, OutputFields: out.names(),
 	}
 	var all []read.Hit
@@ -254,10 +189,8 @@ func (out *output) searchResult(ctx context.Context, room *replyRoom, results []
 			all = append(all, hits...)
 		}
 	}
-	data.Ids, data.Scores = room.idsOf(out.key.Type, all), slices.Grow(room.scores[:0], len(all))
-	for i := range all {
-		data.Scores = append(data.Scores, round(o.searched.metric.Score(all[i].Distance), o.decimals))
-	}
+	data.Ids = idsOf(out.key.Type, all, keyOf)
+	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
 	data.FieldsData, err = out.data(ctx, all)
 	if err == nil && page != nil && page.Group != nil {
 		data.GroupByFieldValue, err = out.groupColumn(page.Group, all, o)

@@ -19,8 +19,6 @@ type grpcCall struct {
 	stream *rpcserver.Stream
 	prefix [rpcserver.PrefixBytes]byte // of the request
 	reply  grpcReply
-
-	stranger bool // it has no valid token
 }
 
 func (s *server) beginCall(stream *rpcserver.Stream) *grpcCall {
@@ -72,14 +70,14 @@ type grpcReply struct {
 const mostPooled = 32 << 10
 
 // send queues a reply.
-func (c *grpcCall) send(m proto.Message) {
+func (c *grpcCall) send(m proto.Message, stranger bool) {
 	r := &c.reply
 	body, err := r.encode(m)
 	if err != nil {
 		c.stream.Fail(err)
 		return
 	}
-	c.budgets.HoldReply(&r.hold, len(body), c.stranger, r)
+	c.budgets.HoldReply(&r.hold, len(body), stranger, r)
 	c.stream.Reply(body, r)
 }
 

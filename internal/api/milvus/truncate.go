@@ -7,7 +7,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // truncateCollection is a delete by filter of every row. Each key is therefore on record as
@@ -16,7 +15,6 @@ func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCol
 	if _, err := s.described(ctx, r.CollectionName); err != nil {
 		return nil, err
 	}
-	ctx = audit.WithAction(ctx, audit.Truncate)
 	_, err := s.writeTo(ctx, writeTarget{name: r.CollectionName}, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
 		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
 			return nil, invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty)

@@ -18,9 +18,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
-	"github.com/parcelbright/tidewater/internal/role/gateway/filterdelete"
 )
 
 // putRequest is what an insert and an upsert have in common.
@@ -47,11 +48,6 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 }
 
 func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
-	if upsert {
-		if err := s.checkUnconditionalCopy(ctx, c); err != nil {
-			return nil, err
-		}
-	}
 	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
@@ -232,10 +228,10 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	} else {
 		call.Identify(sdkretry.Unkeyed, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())
 	}
-	var start *filterdelete.FirstSnapshot
+	var start *firstSnapshot
 	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {
-		start = filterdelete.TakeFirstSnapshot(ctx, s.gateway, c.ID, call.Arrived)
-		defer start.Stop()
+		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
+		defer start.stop()
 	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)
@@ -251,26 +247,20 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		if sufficient {
 			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
-			result, err = s.deleteMatching(ctx, c, filterdelete.Request{
-				Rows: filterdelete.Rows{Collection: c.Collection, Filter: which},
-				Ban:  options.ban, UnchangedSince: options.unchangedSince,
-				Retry: retry, Start: start, Replaced: s.justReplaced(ctx, c, r),
-			})
+			result, err = s.deleteMatching(ctx, c, which, options, retry, start)
 		}
 		return s.explainDrop(ctx, c, err)
 	})
 	// A delete by filter records that it has ended. One by keys must not, since its record
-	// would say that they were absent at a time after the read. Only the audit log gets its keys.
+	// would say that they were absent at a time after the read.
 	confirm := gateway.Mutation{Confirm: true}
-	if sufficient {
-		confirm.AuditOnly = possible
-	} else {
+	if !sufficient {
 		confirm.Retry.Fingerprint = call.Fingerprint
 	}
 	if call.stopped && start != nil {
-		confirm.Retry.Began = start.Wait()
+		confirm.Retry.Began = start.wait()
 	}
-	if call.stopped && filterdelete.NoneMatch(ctx, s.gateway, c.ID, which, s.justReplaced(ctx, c, r)) && confirmInBatches(confirm, write) == nil {
+	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		return result, nil
 	}
@@ -278,20 +268,6 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
 	}
 	return result, err
-}
-
-// maxAuditOnlyKeys bounds the AuditOnly keys of one write, since such writes are not staged.
-const maxAuditOnlyKeys = 1 << 16
-
-// confirmInBatches writes confirm, in as many parts as its AuditOnly keys need.
-func confirmInBatches(confirm gateway.Mutation, write func(gateway.Mutation) error) error {
-	for keys := confirm.AuditOnly; ; {
-		n := gateway.ConditionalBatch(keys[:min(len(keys), maxAuditOnlyKeys)])
-		confirm.AuditOnly, keys = keys[:n], keys[n:]
-		if err := write(confirm); err != nil || len(keys) == 0 {
-			return err
-		}
-	}
 }
 
 // possibleKeys leaves out the keys that are too long for any row. A log entry holds whole keys, so one
@@ -305,5 +281,9 @@ func possibleKeys(keys []schema.Key) []schema.Key {
 	return slices.DeleteFunc(slices.Clone(keys), tooLong)
 }
 
-// Pace returns when rows that come by another door may be written. They share the pace of clients' bulk inserts.
-func (a *API) Pace(ctx context.Context, rows *schema.Rows) error { return a.s.limiter.Pace(ctx, rows) }
+// noneMatch reports whether it is known that no live row passes a filter. If the read fails, a
+// resent delete is therefore not repeated. A new call still is, so takedowns do not depend on the query nodes.
+func (s *server) noneMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Scan(which, 1)}})
+	return err == nil && len(answer.Results[0].Hits) == 0
+}

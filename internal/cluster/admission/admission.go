@@ -28,8 +28,6 @@
 // While the Limiter is refusing reads, those that it lets in also start a few at a time, so that rank 1 does
 // not wait behind them for a processor.
 //
-// A stateless gateway also keeps its searches within what the read replicas can answer: see [NewRemoteSearchQueue].
-//
 // Reads that have failed and are to be tried again take turns in a [RetryQueue], so that an outage of
 // the query nodes does not become an overload of the gateway.
 //

@@ -10,7 +10,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -112,15 +111,16 @@ func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *test
 }
 
 func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
-	var in inbox
-	in.open(new(task.Task), 3)
-	if in.put(outcome{}) != nil {
+	in := &newRunner().inbox
+	in.expect(3)
+	if in.put(outcome{}); len(in.wake) != 0 {
 		t.Error("woken with two subs still out")
 	}
-	if in.put(outcome{err: failure.NotServed}) == nil {
+	if in.put(outcome{err: failure.NotServed}); len(in.wake) == 0 {
 		t.Fatal("not woken by a failure")
 	}
-	if in.put(outcome{}) == nil {
+	<-in.wake
+	if in.put(outcome{}); len(in.wake) == 0 {
 		t.Error("not woken by the last leg")
 	}
 }
@@ -252,8 +252,8 @@ func TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline(t *testing.T) {
 }
 
 // begunAMinuteAgo starts a call of one assignment, and leaves it to the test to give the machine its events.
-func begunAMinuteAgo(t *testing.T, call *Call, only Assignment) *Exchange {
-	r := newExchange()
+func begunAMinuteAgo(t *testing.T, call *Call, only Assignment) *runner {
+	r := newRunner()
 	r.ctx = t.Context()
 	r.begin(wait.Elapsed()-int64(time.Minute), call, []Assignment{only}, nil)
 	return r

@@ -20,8 +20,7 @@ const leastSuspicion, mostSuspicion = 30 * time.Millisecond, 500 * time.Millisec
 // Peer is what this process has seen of a node that answers reads.
 type Peer struct {
 	Addr         transport.Addr
-	local        bool         // it is a role of this process
-	number       atomic.Int32 // see index
+	local        bool // it is a role of this process
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
@@ -31,21 +30,10 @@ type Peer struct {
 	tooSlowUntil atomic.Int64 // see TooSlow
 	probationEnd atomic.Int64 // until when its slow reads are hedged early; see noteOvertaken
 
-	small     atomic.Bool   // it has one core; the rest are kept only if so
-	oneOfMany atomic.Bool   // if it is late, so are many others; see noteLateNodes
-	work      atomic.Int64  // asked of it since it was last weighed; see callWork
-	workRate  atomic.Int64  // asked of it each second, by all the gateways
-	gap       time.Duration // between packets to it; for Client.weigh alone
-}
-
-var peersNumbered atomic.Int32
-
-// index returns a small number that no other Peer has.
-func (p *Peer) index() int {
-	if p.number.Load() == 0 {
-		p.number.CompareAndSwap(0, peersNumbered.Add(1))
-	}
-	return int(p.number.Load())
+	small    atomic.Bool   // it has one core; the rest are kept only if so
+	work     atomic.Int64  // asked of it since it was last weighed; see callWork
+	workRate atomic.Int64  // asked of it each second, by all the gateways
+	gap      time.Duration // between packets to it; for Client.weigh alone
 }
 
 // suspected reports whether the node should be passed over.

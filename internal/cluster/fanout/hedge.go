@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -74,11 +73,6 @@ func (f *fanOut) admitHedge(sub *subRequest, silent bool, now int64) bool {
 		return true
 	}
 	return f.Client.hedges.spend() && f.hasHealthyBackups(sub, now)
-}
-
-// admitFailover decides whether a sub-request that has failed is sent to its backups. It may spend from the hedge budget.
-func (f *fanOut) admitFailover(err error) bool {
-	return !f.OwnersShareLoad || !errors.Is(err, failure.Overloaded) || f.Client.hedges.spend()
 }
 
 // retryFailedAttempt repeats the attempt at a sub-request that has failed, if the other attempt seems to be waiting for a
@@ -194,7 +188,7 @@ func (f *fanOut) hedge(i int, now int64) bool {
 	sub := &f.subs[i]
 	sub.hedged, sub.hedgedAt = true, now
 	avoid := append(slices.Clip(f.avoid), sub.Peer)
-	assignments, ok := assign(sub.Parts, avoid, f.Prune && !sub.Peer.oneOfMany.Load(), now)
+	assignments, ok := assign(sub.Parts, avoid, f.Prune, now)
 	if !ok {
 		return false
 	}

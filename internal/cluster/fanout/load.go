@@ -25,8 +25,6 @@ const (
 	// A node's work is weighed this often, and each weighing counts for one part in
 	// weighings. At a few dozen calls a second, a shorter memory would be mostly noise.
 	weighEvery, weighings = 200 * time.Millisecond, 4
-	// Each of many gateways sees only its part of those calls, and needs a longer memory for as many.
-	gatewaysPerWeighing = 5
 	// So many calls in flight double the load score of a large node, and of a small one.
 	longQueue, smallQueue = 128, 8
 	// localScore is that of the query node in this process, which is asked without a message.
@@ -67,30 +65,6 @@ func (c *Client) spareSmallNodes(ctx context.Context, members func() []meta.Memb
 	}
 }
 
-// manyLateFor outlasts the gaps between one gateway's searches, which are all that it has to go by.
-const manyLateFor = 3 * time.Second
-
-// noteLateNodes decides whether searches may skip the weak cells of a small node that is late. For a few nodes that
-// loses hardly any recall. For many it loses so much that the calibrator calls for more cells, which makes more nodes late.
-func (c *Client) noteLateNodes(now int64) {
-	late, wasMany := 0, c.manyLateUntil != 0
-	for _, p := range c.QueryNodes.byAddr.Range {
-		if p.(*Peer).small.Load() && p.(*Peer).lagging(now) {
-			late++
-		}
-	}
-	if late > fewNodes {
-		c.manyLateUntil = now + int64(manyLateFor)
-	} else if now >= c.manyLateUntil {
-		c.manyLateUntil = 0
-	}
-	if many := c.manyLateUntil != 0; many != wasMany {
-		for _, p := range c.QueryNodes.byAddr.Range {
-			p.(*Peer).oneOfMany.Store(many)
-		}
-	}
-}
-
 // weigh takes in the work of a period. It supposes that the other gateways ask much the same.
 func (c *Client) weigh(members []meta.Member, period time.Duration) {
 	gateways := 0
@@ -99,8 +73,6 @@ func (c *Client) weigh(members []meta.Member, period time.Duration) {
 			gateways++
 		}
 	}
-	c.gateways.Store(int64(gateways))
-	c.noteLateNodes(wait.Elapsed())
 	for _, m := range members {
 		if !m.Serves(meta.QueryRole) {
 			continue
@@ -108,7 +80,7 @@ func (c *Client) weigh(members []meta.Member, period time.Duration) {
 		p, small, gap := c.QueryNodes.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
 		if p.small.Store(small); small {
 			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
-			rate = old + (rate-old)/int64(max(weighings, gateways/gatewaysPerWeighing))
+			rate = old + (rate-old)/weighings
 			p.workRate.Store(rate)
 			if gap = min(time.Duration(gateways)*packetGap, longestGap); rate > 2*easyWork {
 				gap += gap / 2

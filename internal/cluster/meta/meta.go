@@ -40,7 +40,6 @@ const (
 	QueryRole   = "query"
 	IndexRole   = "index"
 	GatewayRole = "gateway"
-	TextRole    = "text" // optional, and never beside QueryRole
 )
 
 // The values of Member.ReadReplica.

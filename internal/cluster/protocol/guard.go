@@ -85,18 +85,13 @@ type GuardFlags struct {
 	Unique bool
 	// Restored says that the collection has a past in another cluster, of which this one has no record.
 	Restored bool
-	// Imported, unless zero, is when a bulk import wrote its rows. No log has their keys, so every key counts as inserted then.
-	Imported hlc.Timestamp
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
-	// AuditOnly has the write's Deletes recorded in the audit log, and not applied. It is for a
-	// delete that may be a retry, and whose rows a Strong read has shown to be gone already.
-	AuditOnly bool
 }
 
-func (f *GuardFlags) all() [10]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.AuditOnly}
+func (f *GuardFlags) all() [9]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
 }
 
 // Encode implements codec.Encoder.
@@ -116,7 +111,6 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
 	w.Uint(uint64(g.BeforeEpoch))
-	w.Uint(uint64(g.Imported))
 }
 
 // Decode implements codec.Decoder.
@@ -127,5 +121,5 @@ func (g *Guard) Decode(r *codec.Reader) {
 		*flag = bits&(1<<i) != 0
 	}
 	g.GapsSince, g.Began, g.Stated = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
-	g.BeforeEpoch, g.Imported = catalog.Epoch(r.Uint()), hlc.Timestamp(r.Uint())
+	g.BeforeEpoch = catalog.Epoch(r.Uint())
 }

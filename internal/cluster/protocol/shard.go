@@ -7,7 +7,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -74,7 +73,6 @@ type Attempt struct {
 	// Bans become those of the growing.Change, less any whose keys the Condition skips.
 	Bans    []ban.Record
 	BanMode BanMode
-	Cause   audit.Cause // of the deletes, if there are any
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
@@ -89,7 +87,7 @@ func (a *Attempt) InsertedKeys() []schema.Key {
 
 // Size returns roughly how many bytes the attempt's write, edit, condition and bans take when encoded.
 func (a *Attempt) Size() int {
-	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans) + len(a.Cause)
+	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans)
 }
 
 // Encode implements codec.Encoder.
@@ -116,7 +114,6 @@ func (m *Request) Encode(w *codec.Writer) {
 		a.Condition.Encode(w)
 		ban.Encode(w, a.Bans)
 		w.Byte(byte(a.BanMode))
-		w.Text(string(a.Cause))
 		a.Edit.Encode(w)
 		a.Write.Encode(w)
 	}
@@ -139,7 +136,6 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Guard.Decode(r)
 		a.Condition.Decode(r)
 		a.Bans, a.BanMode = ban.Decode(r), BanMode(r.Byte())
-		a.Cause = audit.Cause(r.Text())
 		a.Edit = DecodeEdit(r)
 		a.Encoded = r.Decode(&a.Write)
 	}

@@ -22,19 +22,6 @@ func (s *search) gainsFromKeysOnly() bool {
 	return !s.request.Ranked() && s.request.Order == nil && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
 }
 
-// manyOwners is the fewest query nodes for which a second round costs less than a whole page of vectors from each.
-// See journal/performance/import-and-iterators.md.
-const manyOwners = 6
-
-// beginsWithKeysOnly reports whether even the first round should ask for keys alone. Each node returns up to
-// the limit of rows, so with many nodes nearly all of the vectors would be read and sent in vain.
-func (s *search) beginsWithKeysOnly() bool {
-	if !s.wantsManyVectors() || !s.gainsFromKeysOnly() || s.request.Aggregates() || s.replica.Local() == nil {
-		return false
-	}
-	return len(s.view.Owners()) >= manyOwners
-}
-
 // fillRows gives attributes and vectors to those hits that came from the sealed side without them.
 // It does not consult the mask again: the hits passed it after the read arrived, which is enough.
 func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
@@ -48,9 +35,8 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 			keys = append(keys, hit.Key)
 		}
 	}
-	// If the mirrors have been trimmed meanwhile, growing rows may have been taken for sealed ones.
-	if err := mask.Intact(); err != nil || len(keys) == 0 {
-		return err
+	if len(keys) == 0 {
+		return nil
 	}
 	request := s.request
 	request.Filter, request.Collector = request.Filter.Among(s.view.Schema, keys), read.Collector{Limit: len(keys)}
@@ -68,6 +54,7 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 		}
 	}
 	if filled != len(keys) {
+		// The log may have been trimmed meanwhile, so that growing rows were taken for sealed ones.
 		return failure.NotServed.Errorf("the view has %d of the %d rows that it listed", filled, len(keys))
 	}
 	return nil

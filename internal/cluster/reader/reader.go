@@ -43,20 +43,17 @@ func NewHost(client *fanout.Client, log *slog.Logger, registry prometheus.Regist
 
 // Reader reads one collection. It is safe for concurrent use.
 type Reader struct {
-	host          *Host
-	replica       readreplica.Finisher
-	onPanic       func(work string, recovered any)
-	calibrator    recall.Calibrator
-	terms         termCache
-	remoteQueue   *admission.Queue // used only if the replica is on another node
-	nextAudit     time.Duration    // when a sample is next due a full reference; it belongs to the sampler
-	earliestAudit time.Duration    // likewise, when it next may have one; see largeAudit
+	host       *Host
+	replica    readreplica.Finisher
+	onPanic    func(work string, recovered any)
+	calibrator recall.Calibrator
+	nextAudit  time.Duration // when a sample is next due a full reference; it belongs to the sampler
 }
 
 // Open returns a reader whose reads a replica finishes. If the sampling of one of its
 // searches panics, onPanic is given what was recovered. Any other panic is the caller's own.
 func (h *Host) Open(replica readreplica.Finisher, onPanic func(work string, recovered any)) *Reader {
-	return &Reader{host: h, replica: replica, onPanic: onPanic, remoteQueue: admission.NewRemoteSearchQueue()}
+	return &Reader{host: h, replica: replica, onPanic: onPanic}
 }
 
 // Estimates returns what the samples show of each kind of search.

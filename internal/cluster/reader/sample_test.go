@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
@@ -104,14 +103,5 @@ func TestNearReferencesTakeOverFromAuditsAndGiveTheSameRecall(t *testing.T) {
 	t.Logf("%d of %d samples searched every cell; the recall is %.3f, and is estimated at %.3f", audits, samples, truth, estimate)
 	if audits == 0 || 2*audits > samples || math.Abs(truth-estimate) > 0.02 {
 		t.Error("want a few such samples, and an estimate within 0.02")
-	}
-}
-
-func TestOnlyALargeAuditThatIsNeededWaitsForTheLast(t *testing.T) {
-	s := search{Reader: &Reader{nextAudit: time.Minute, earliestAudit: 10 * time.Second}}
-	s.calibration = s.calibrator.Begin(recall.Kind{Limit: 10, Target: recall.Default}, largeAudit)
-	small, early, late := s.auditIsDue(largeAudit, time.Second), s.auditIsDue(largeAudit+1, time.Second), s.auditIsDue(largeAudit+1, 10*time.Second)
-	if !small || early || !late {
-		t.Errorf("a small audit is due: %v; a large one, early: %v, and later: %v", small, early, late)
 	}
 }

@@ -39,32 +39,22 @@ func (c *Collection) Ask(ctx context.Context, lane transport.Lane, kind transpor
 
 // ask is Ask for some of the replicas. It returns the one that answered, if any did.
 func (c *Collection) ask(ctx context.Context, n need, lane transport.Lane, kind transport.Kind, body []byte, answer replicarpc.Message) (r *replica, err error) {
-	sent := c.newAttempts(n, lane, kind)
-	defer sent.cancel()
-	var refusal error
-	_, err = c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
-		sent.turnTo(replicas, func(*replica) []byte { return body })
-		for {
-			call, reply, err := sent.next(ctx)
-			if err == nil {
-				r, refusal = call.to, c.unmarshal(reply, answer)
-			}
-			if call == sent.current || err == nil && refusal == nil {
-				return nil, err
-			}
-		}
+	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
+		r = choose(replicas)
+		return c.call(ctx, r, n, lane, kind, body)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return r, refusal
+	return r, c.unmarshal(reply, answer)
 }
 
 // askHedged is ask for a quick question. A replica that is waiting for the logs may be silent for as long as timeout.
 func (c *Collection) askHedged(ctx context.Context, n need, timeout time.Duration, kind transport.Kind, body []byte, answer replicarpc.Message) error {
 	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
-		var h hedgedCall
-		replies, err := h.call.AskAssigned(ctx, h.prepare(c, replicas, n.issuer, timeout, kind, body), nil)
+		call := fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: func(w *codec.Writer, _ []fanout.Part) { w.Raw(body) }}
+		call.Class.Timeout = timeout
+		replies, err := call.AskAssigned(ctx, []fanout.Assignment{{Peer: c.first(replicas, n.issuer).node.Peer, Parts: asPart(replicas)}}, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -88,9 +78,6 @@ func (c *Collection) retry(ctx context.Context, n need, attempt func([]*replica)
 			if !fanout.Retryable(err) {
 				break
 			}
-			if errors.Is(err, errOvertaken) { // A replica is ready, however long the call has run.
-				end = c.client.now() + replicaWait
-			}
 		}
 		if c.pause(ctx, attempts) != nil {
 			break
@@ -111,35 +98,14 @@ func (c *Collection) pause(ctx context.Context, earlierAttempts int) error {
 	return wait.Sleep(ctx, retryPause)
 }
 
-// hedgedCall is a call that any of some replicas can answer. It keeps its memory from one use to the next.
-type hedgedCall struct {
-	call       fanout.Call
-	body       []byte
-	part       [1]fanout.Part
-	assignment [1]fanout.Assignment
-}
-
-// prepare sets h.call, and returns whom to ask first.
-func (h *hedgedCall) prepare(c *Collection, replicas []*replica, issuer shardclient.Issuer, timeout time.Duration, kind transport.Kind, body []byte) []fanout.Assignment {
-	h.body, h.call = body, fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: h.call.Encode, OwnersShareLoad: true}
-	h.call.Class.Timeout = timeout
-	if h.call.Encode == nil {
-		h.call.Encode = func(w *codec.Writer, _ []fanout.Part) { w.Raw(h.body) }
+// asPart describes a call that any of some replicas can answer.
+func asPart(replicas []*replica) []fanout.Part {
+	owners := make([]*fanout.Peer, len(replicas))
+	for i, r := range replicas {
+		owners[i] = r.node.Peer
 	}
-	h.part[0].Owners = appendPeers(h.part[0].Owners[:0], replicas)
-	h.assignment[0] = fanout.Assignment{Peer: c.first(replicas, issuer).node.Peer, Parts: h.part[:]}
-	return h.assignment[:]
+	return []fanout.Part{{Owners: owners}}
 }
-
-func appendPeers(peers []*fanout.Peer, replicas []*replica) []*fanout.Peer {
-	for _, r := range replicas {
-		peers = append(peers, r.node.Peer)
-	}
-	return peers
-}
-
-// usualReplicas is room for the replicas of a collection.
-const usualReplicas = 8
 
 // first returns the replica that is an issuer, if that is among some replicas, and otherwise chooses one.
 func (c *Collection) first(replicas []*replica, issuer shardclient.Issuer) *replica {
@@ -156,29 +122,61 @@ func (c *Collection) first(replicas []*replica, issuer shardclient.Issuer) *repl
 
 // choose returns one of some replicas, passing over any that reads have found to be slow.
 func choose(replicas []*replica) *replica {
-	return replicas[fanout.Choose(appendPeers(make([]*fanout.Peer, 0, usualReplicas), replicas))]
+	assignments, _ := fanout.Assign(asPart(replicas), nil, false)
+	return replicas[slices.IndexFunc(replicas, func(r *replica) bool { return r.node.Peer == assignments[0].Peer })]
 }
 
 // call waits for one replica's reply, unless another becomes fitter for the need.
 func (c *Collection) call(ctx context.Context, r *replica, n need, lane transport.Lane, kind transport.Kind, body []byte) ([]byte, error) {
-	sent := c.newAttempts(n, lane, kind)
-	defer sent.cancel()
-	sent.turnTo([]*replica{r}, func(*replica) []byte { return body })
-	_, reply, err := sent.next(ctx)
-	return reply, err
+	call := c.start(r, lane, kind, body)
+	defer call.Cancel()
+	return c.await(ctx, call, n)
+}
+
+// openCall is a call to one replica. Whoever starts it must cancel it in the end.
+type openCall struct {
+	transport.Pending
+	to    *replica
+	asked time.Duration
+	done  chan callResult
+}
+
+type callResult struct {
+	reply []byte
+	err   error
+}
+
+func (c *Collection) start(r *replica, lane transport.Lane, kind transport.Kind, body []byte) *openCall {
+	call := &openCall{to: r, asked: c.client.now(), done: make(chan callResult, 1)}
+	call.Pending = c.client.net.Go(r.node.Addr, lane, kind, body, func(reply []byte, err error) { call.done <- callResult{reply, err} })
+	return call
+}
+
+// await returns errOvertaken, and leaves the call open, if another replica becomes fitter for the need.
+func (c *Collection) await(ctx context.Context, call *openCall, n need) ([]byte, error) {
+	for changed := c.nextChange(); ; {
+		select {
+		case result := <-call.done:
+			return result.reply, result.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-changed:
+		}
+		changed = c.nextChange()
+		if others, best := c.fittest(n); best >= ready && !slices.Contains(others, call.to) && len(call.done) == 0 {
+			c.client.failovers.Inc()
+			return nil, errOvertaken
+		}
+	}
 }
 
 func (c *Collection) marshal(ctx context.Context, question replicarpc.Message) []byte {
-	const usualSize = 2 << 10
-	return protocol.MarshalLarge(new(c.envelope(ctx, question)), usualSize)
-}
-
-func (c *Collection) envelope(ctx context.Context, question replicarpc.Message) replicarpc.Call {
 	call := replicarpc.Call{Collection: c.id, Body: question}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), 1)
 	}
-	return call
+	const usualSize = 2 << 10
+	return protocol.MarshalLarge(&call, usualSize)
 }
 
 // unmarshal decodes a reply into answer, and returns the replica's error if it gave one.

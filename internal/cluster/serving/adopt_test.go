@@ -95,10 +95,9 @@ func BenchmarkRefile(b *testing.B) {
 		}
 		mirror.Append(c)
 	}
-	cells := growing.NewCells(0, g.views()[0].Growing, mirror)
+	cells := growing.NewCells(mirror, 0, g.views()[0].Growing)
 	for b.ReportAllocs(); b.Loop(); {
 		cells = cells.Next(0, g.views()[0].Growing)
-		cells.File()
 	}
 }
 

@@ -315,31 +315,20 @@ func (c *Collection) checkSpareAutoIDs(ctx context.Context) error {
 	return nil
 }
 
-// spareAutoIDs keeps a spare block of auto IDs for each open collection that has them.
-type spareAutoIDs struct {
-	*registry
-	newCollections wait.Signal // some may have been opened
-	newSpares      wait.Signal // some have gained a spare block
-}
-
-func newSpareAutoIDs(collections *registry) *spareAutoIDs {
-	return &spareAutoIDs{registry: collections, newCollections: wait.NewSignal(), newSpares: wait.NewSignal()}
-}
-
-// keepChecking has the spare blocks read as soon as they are reserved, until ctx ends.
-func (s *spareAutoIDs) keepChecking(ctx context.Context) {
+// keepCheckingSpareAutoIDs has the spare blocks read as soon as they are reserved, until ctx ends.
+func (h *Host) keepCheckingSpareAutoIDs(ctx context.Context) {
 	ticker := time.NewTicker(sparePause)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-s.newSpares:
+		case <-h.newSpares:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 		var checks panics.Group
 		checks.SetLimit(spareChecksAtOnce)
-		for _, c := range *s.open.Load() {
+		for _, c := range *h.open.Load() {
 			if c.remote == nil && c.def.Load().Schema.AutoID {
 				checks.Go(func() error { return c.checkSpareAutoIDs(ctx) })
 			}
@@ -348,15 +337,15 @@ func (s *spareAutoIDs) keepChecking(ctx context.Context) {
 	}
 }
 
-// keepReserving reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
-func (s *spareAutoIDs) keepReserving(ctx context.Context) {
+// keepSpareAutoIDs reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
+func (h *Host) keepSpareAutoIDs(ctx context.Context) {
 	for {
 		select {
-		case <-s.newCollections:
+		case <-h.newCollections:
 		case <-ctx.Done():
 			return
 		}
-		for s.reserve(ctx) != nil {
+		for h.reserveSpareAutoIDs(ctx) != nil {
 			if wait.Sleep(ctx, sparePause) != nil {
 				return
 			}
@@ -364,10 +353,10 @@ func (s *spareAutoIDs) keepReserving(ctx context.Context) {
 	}
 }
 
-// reserve serves all the collections that have no block with one change of the catalog.
-func (s *spareAutoIDs) reserve(ctx context.Context) error {
+// reserveSpareAutoIDs serves all the collections that have no block with one change of the catalog.
+func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
 	blocks := map[*Collection]idBlock{}
-	for _, c := range *s.open.Load() {
+	for _, c := range *h.open.Load() {
 		if c.remote == nil && c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
 			blocks[c] = idBlock{}
 		}
@@ -377,7 +366,7 @@ func (s *spareAutoIDs) reserve(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
 	defer cancel()
-	err := s.State.Update(ctx, func(next *catalog.Catalog) error {
+	err := h.State.Update(ctx, func(next *catalog.Catalog) error {
 		for c := range blocks {
 			blocks[c] = newIDBlock(next.ReserveSpareAutoIDs(c.def.Load()))
 		}
@@ -389,7 +378,7 @@ func (s *spareAutoIDs) reserve(ctx context.Context) error {
 	for c, b := range blocks {
 		c.autoIDs.swapSpare(b)
 	}
-	s.newSpares.Raise()
+	h.newSpares.Raise()
 	return nil
 }
 

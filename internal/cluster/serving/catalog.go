@@ -17,25 +17,25 @@ const (
 )
 
 // Refresh reads the catalog now.
-func (r *registry) Refresh(ctx context.Context) error {
+func (h *Host) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
 	defer cancel()
-	if err := r.State.Refresh(ctx); err != nil {
+	if err := h.State.Refresh(ctx); err != nil {
 		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
 	}
 	return nil
 }
 
 // Superseded reports whether the logs have told this gateway of a later epoch than def's.
-func (r *registry) Superseded(def *catalog.Collection) bool {
-	c := (*r.open.Load())[def.ID]
+func (h *Host) Superseded(def *catalog.Collection) bool {
+	c := (*h.open.Load())[def.ID]
 	return c != nil && c.Logs.Epoch() > def.Epoch
 }
 
 // Clock returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
-func (r *registry) Clock(def *catalog.Collection) hlc.Timestamp {
+func (h *Host) Clock(def *catalog.Collection) hlc.Timestamp {
 	at := hlc.At(time.Now())
-	if c := (*r.open.Load())[def.ID]; c != nil {
+	if c := (*h.open.Load())[def.ID]; c != nil {
 		if c.remote != nil {
 			return max(at, c.remote.Clock())
 		}

@@ -129,9 +129,9 @@ func (c *Collection) forwardPage(ctx context.Context, q Query, lacking error) (A
 }
 
 // OtherGateways lists the live gateways but this node.
-func (r *registry) OtherGateways() (addrs []transport.Addr) {
-	for _, m := range r.Meta.Members() {
-		if m.Serves(meta.GatewayRole) && m.Addr != r.Net.Self() {
+func (h *Host) OtherGateways() (addrs []transport.Addr) {
+	for _, m := range h.Meta.Members() {
+		if m.Serves(meta.GatewayRole) && m.Addr != h.Net.Self() {
 			addrs = append(addrs, m.Addr)
 		}
 	}

@@ -96,14 +96,6 @@ func (h *Host) awaitMembers() {
 	}
 }
 
-// noteReplicasWanted is told that another node's gateway uses this node's replicas.
-func (h *Host) noteReplicasWanted() {
-	h.modes.noteWanted(wait.Elapsed())
-	if !h.HasReplica() {
-		h.wake.Raise()
-	}
-}
-
 // HasReplica reports whether this node is to follow the logs.
 func (h *Host) HasReplica() bool { return h.modes.mode() == modeLocal }
 
@@ -137,8 +129,8 @@ func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudg
 			h.replace(ctx, c, nil, helpers)
 		}
 	case next == nil:
-		h.changing.Lock()
-		defer h.changing.Unlock()
+		h.following.Lock()
+		defer h.following.Unlock()
 		if v := h.State.View(def.ID); v != nil && h.Opened(def.ID) == c {
 			c.successor.Store(h.openCollection(def, v, false))
 			h.wake.Raise()
@@ -160,8 +152,8 @@ func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudg
 
 // replace puts next, which may be nil, in the place of an open collection.
 func (h *Host) replace(ctx context.Context, c, next *Collection, helpers *sync.WaitGroup) {
-	h.changing.Lock()
-	defer h.changing.Unlock()
+	h.following.Lock()
+	defer h.following.Unlock()
 	id, open := c.Def().ID, maps.Clone(*h.open.Load())
 	if open[id] != c {
 		return
@@ -172,7 +164,7 @@ func (h *Host) replace(ctx context.Context, c, next *Collection, helpers *sync.W
 		open[id] = next
 	}
 	h.open.Store(&open)
-	h.spares.newCollections.Raise()
+	h.newCollections.Raise()
 	helpers.Go(func() {
 		_ = wait.Sleep(ctx, drainTime)
 		c.Logs.Close()

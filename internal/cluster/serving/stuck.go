@@ -3,7 +3,6 @@ package serving
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -146,16 +145,13 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 		if h.HasReplica() {
 			peers = h.otherReplicas
 		}
-		elsewhere := askNodes(ctx, h.Net, peers(), protocol.UpToDateMethod, ids)
+		elsewhere := askNodes(ctx, h, peers(), protocol.UpToDateMethod, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
 			c := open[ids[i]]
 			if !v.dispensable.Load() && (!h.State.Follows(ids[i]) || c.openError.Load() != nil) {
 				c.proxied.Store(true)
 			}
-		}
-		if rand.IntN(max(h.fanout.Gateways(), 1)) >= testersAtOnce {
-			continue
 		}
 		_ = admission.Each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
 			if views[i].givenUp.Load() {
@@ -170,9 +166,23 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 	}
 }
 
+// testRead looks for one key in every region, of each held view in turn until one is served.
+func (c *Collection) testRead(ctx context.Context) (err error) {
+	defer c.RecoverPanic("a test of an old view", &err)
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for _, v := range c.views() {
+		err = c.reader.Test(ctx, v.Routes)
+		if !fanout.Retryable(err) {
+			break
+		}
+	}
+	return err
+}
+
 // serveUpToDate handles protocol.KindUpToDate.
-func (r *registry) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
-	open := *r.open.Load()
+func (h *Host) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *h.open.Load()
 	return slices.DeleteFunc(ids, func(id catalog.ID) bool {
 		return !open[id].available() || open[id].views()[0].outdated.Load() || open[id].proxied.Load()
 	}), nil

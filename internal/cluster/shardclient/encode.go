@@ -10,7 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -22,7 +21,6 @@ func (f *Forwarded) Encode(w *codec.Writer) {
 	}
 	w.Bool(f.Confirm)
 	w.Byte(byte(f.BanMode))
-	w.Text(string(f.Cause))
 	w.Bool(f.Bans != nil)
 	w.Bool(f.Edits != nil)
 	encodeRetry(w, &f.Retry)
@@ -52,7 +50,6 @@ func (f *Forwarded) Decode(r *codec.Reader) {
 		*d = time.Duration(r.Int())
 	}
 	f.Confirm, f.BanMode = r.Bool(), protocol.BanMode(r.Byte())
-	f.Cause = audit.Cause(r.Text())
 	hasBans, hasEdits := r.Bool(), r.Bool()
 	decodeRetry(r, &f.Retry)
 	f.Condition.Decode(r)
@@ -112,7 +109,7 @@ func (o *Outcome) Decode(r *codec.Reader) {
 }
 
 // sentinels are the errors that callers match. Their positions are sent, so add new ones at the end.
-var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined, ErrNeverFed}
+var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined}
 
 // EncodeError writes an error, which may be nil, with its text, its code and whichever of this package's errors it matches.
 func EncodeError(w *codec.Writer, err error) {

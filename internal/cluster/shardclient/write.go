@@ -12,7 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -51,8 +50,6 @@ type Write struct {
 	// Bans is nil, or has the bans and lifts of each shard. A part that has any is acknowledged as a delete is.
 	Bans    [][]ban.Record
 	BanMode protocol.BanMode
-	// Cause is logged with each part that deletes keys.
-	Cause audit.Cause
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
@@ -128,10 +125,9 @@ type part struct {
 	doubts        int           // attempts that were sent and not refused
 	attempts      int
 	resendAt      time.Duration
-	sentAt        time.Duration // of the last attempt, or zero once that is answered
-	busy          bool          // the last outcome was Busy, or its window is full
-	loadingBans   bool          // the last outcome was LoadingBans
-	refused       bool          // some outcome has been Busy since the call's deadline was set
+	busy          bool // the last outcome was Busy, or its window is full
+	loadingBans   bool // the last outcome was LoadingBans
+	refused       bool // some outcome has been Busy since the call's deadline was set
 }
 
 // Write starts w and calls done once, with its timestamp or an error. Any error
@@ -159,10 +155,7 @@ func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Time
 			p := &c.parts[len(c.parts)-1]
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
 			p.Edit = w.editOf(i)
-			if len(write.Deletes) > 0 && !c.dryRun {
-				p.Cause = w.Cause
-			}
-			p.size += p.Edit.Size() + len(p.Cause)
+			p.size += p.Edit.Size()
 			if expiries != nil && !p.ClientExpiry {
 				p.Expiry, p.fixedExpiry = expiries[i], true
 			}
@@ -256,8 +249,7 @@ func (p *part) enqueue() {
 
 // takeAttempts empties the queue, and returns the attempts with their size.
 func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, size int) {
-	const likelyMost = 256 // The rest of a long queue will probably find its window full.
-	attempts = make([]protocol.Attempt, 0, min(len(l.queued), likelyMost))
+	attempts = make([]protocol.Attempt, 0, len(l.queued))
 	for _, p := range l.queued {
 		if p.ended || !p.enterWindow() {
 			continue
@@ -286,7 +278,6 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			p.Sent = l.clock.Add(p.call.started - l.clockAt)
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
-		p.sentAt = now
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
 		attempts, size = append(attempts, p.Attempt), size+p.Size()
 	}
@@ -298,9 +289,6 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 // settle takes the outcome of one of the part's attempts.
 func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	p.leaveWindow()
-	if p.sentAt != 0 {
-		*p.lastAnswer(), p.sentAt = answer{sent: p.sentAt, arrived: now}, 0
-	}
 	if outcome.Verdict > protocol.InDoubt {
 		p.doubts--
 	}
@@ -385,30 +373,12 @@ func (c cause) As(target any) bool {
 	return wanted && errors.As(c.error, target)
 }
 
-// answer says when an attempt was sent, and when its outcome arrived.
-type answer struct{ sent, arrived time.Duration }
-
-// lastAnswer returns the shard's latest answer to a part of the same kind. Deletes overtake inserts.
-func (p *part) lastAnswer() *answer {
-	if p.Takedown {
-		return &p.link.deleteAnswered
-	}
-	return &p.link.insertAnswered
-}
-
-// awaitsTurn reports whether the leader is still answering attempts that were sent no later than the part's. It is
-// then probably in a queue, and a second copy would only make that longer.
-func (p *part) awaitsTurn(now time.Duration) bool {
-	last := p.lastAnswer()
-	return p.sentAt != 0 && last.sent <= p.sentAt && now < last.arrived+resendAfter
-}
-
 // resend queues the parts whose last attempts have gone unanswered, or were
 // refused for the moment. Any order will do, so long as it is always the same.
 func (m *Machine) resend(now time.Duration) {
 	for _, c := range m.calls {
 		for i := range c.parts {
-			if p := &c.parts[i]; !p.ended && p.attempts > 0 && now >= p.resendAt && !p.awaitsTurn(now) {
+			if p := &c.parts[i]; !p.ended && p.attempts > 0 && now >= p.resendAt {
 				p.enqueue()
 			}
 		}

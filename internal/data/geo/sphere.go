@@ -6,11 +6,6 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 )
 
-// Metres returns the distance between two longitudes and latitudes.
-func Metres(x1, y1, x2, y2 float64) float64 {
-	return distance(geom.XY{X: x1, Y: y1}, geom.XY{X: x2, Y: y2})
-}
-
 // distance is the haversine formula.
 func distance(a, b geom.XY) float64 {
 	north, east := math.Sin((b.Y-a.Y)*radians/2), math.Sin((b.X-a.X)*radians/2)

@@ -8,7 +8,6 @@ const (
 	tagFacets
 	tagAfter
 	tagPage
-	tagField
 )
 
 func (q *Request) encodeExtensions(w *codec.Writer) {
@@ -24,9 +23,6 @@ func (q *Request) encodeExtensions(w *codec.Writer) {
 	if q.Page != nil {
 		w.Extension(tagPage, func() { q.Page.encode(w) })
 	}
-	if q.Field != nil {
-		w.Extension(tagField, func() { q.Field.Encode(w) })
-	}
 	w.EndExtensions()
 }
 
@@ -41,8 +37,6 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 			q.After = DecodeCursor(r)
 		case tagPage:
 			q.Page = decodePage(r)
-		case tagField:
-			q.Field = decodeFieldQuery(r)
 		default:
 			return false
 		}
@@ -54,7 +48,6 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 const (
 	tagValues = codec.Tag(iota+1) | codec.Required
 	tagBuckets
-	tagTerms
 )
 
 func (a *Result) encodeExtensions(w *codec.Writer) {
@@ -62,14 +55,6 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 		w.Extension(tagValues, func() {
 			for i := range a.Hits {
 				w.Bytes([]byte(a.Hits[i].Values))
-			}
-		})
-	}
-	if len(a.Terms) > 0 {
-		w.Extension(tagTerms, func() {
-			w.Count(len(a.Terms))
-			for _, n := range a.Terms {
-				w.Int(n)
 			}
 		})
 	}
@@ -85,16 +70,12 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 }
 
 func (a *Result) decodeExtensions(r *codec.Reader) {
-	a.Buckets, a.Terms = nil, nil
+	a.Buckets = nil
 	r.Extensions(func(tag codec.Tag) bool {
 		switch tag {
 		case tagValues:
 			for i := range a.Hits {
 				a.Hits[i].Values = string(r.Bytes())
-			}
-		case tagTerms:
-			for range r.Count(1) {
-				a.Terms = append(a.Terms, r.Int())
 			}
 		case tagBuckets:
 			for range r.Count(3) {

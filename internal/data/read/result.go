@@ -2,7 +2,6 @@ package read
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -44,8 +43,6 @@ type Result struct {
 	Count int64
 	// Buckets are those of Collector.Facets, in no order.
 	Buckets []Bucket
-	// Terms answers CountTerms.
-	Terms TermCounts
 	// Complete lists the regions that an approximate search searched whole, though it was not asked to.
 	Complete []uint32
 }
@@ -59,7 +56,7 @@ func (a *Result) Size() (size int64) {
 	for i := range a.Buckets {
 		size += int64(a.Buckets[i].size())
 	}
-	return size + int64(4*len(a.Complete)+10*len(a.Terms))
+	return size + int64(4*len(a.Complete))
 }
 
 // Encode implements codec.Encoder.
@@ -85,17 +82,12 @@ func (a *Result) Encode(w *codec.Writer) {
 }
 
 // Decode implements codec.Decoder.
-func (a *Result) Decode(r *codec.Reader) { a.DecodeAfter(r, []Hit{}) }
-
-// DecodeAfter is Decode for a caller that reuses memory. It appends the hits to room, which they then share, and returns that.
-func (a *Result) DecodeAfter(r *codec.Reader, room []Hit) []Hit {
+func (a *Result) Decode(r *codec.Reader) {
 	a.Count, a.Complete = r.Int(), nil
 	for range r.Count(1) {
 		a.Complete = append(a.Complete, uint32(r.Uint()))
 	}
-	first := len(room)
-	room = append(room, make([]Hit, r.Count(8))...)
-	a.Hits = slices.Clip(room[first:])
+	a.Hits = make([]Hit, r.Count(8))
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		hit.Key.Decode(r)
@@ -104,5 +96,4 @@ func (a *Result) DecodeAfter(r *codec.Reader, room []Hit) []Hit {
 		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
 	}
 	a.decodeExtensions(r)
-	return room
 }

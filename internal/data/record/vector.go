@@ -5,21 +5,20 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// appendDense appends to an empty vector the elements of a value for a field of some dimension and precision.
-func appendDense(vector []float32, value any, dim int, p schema.Precision) ([]float32, error) {
+func (b *builder) takeVector(value any) (err error) {
+	s := b.schema
 	// pymilvus's bulk writer saves a 16-bit vector as a list of its bytes, in Parquet and NumPy.
-	if list, _ := value.([]any); p.Size() == 2 && len(list) == 2*dim {
+	if list, _ := value.([]any); s.Precision.Size() == 2 && len(list) == 2*s.Dim {
 		if packed, ok := asBytes(list); ok {
-			vector = slices.Grow(vector, dim)[:dim]
-			p.Unpack(vector, packed)
-			return vector, nil
+			b.vector = slices.Grow(b.vector, s.Dim)[:s.Dim]
+			s.Precision.Unpack(b.vector, packed)
+			return nil
 		}
 	}
-	return appendVector(vector, value)
+	b.vector, err = appendVector(b.vector, value)
+	return err
 }
 
 func asBytes(list []any) (packed []byte, ok bool) {

@@ -7,20 +7,15 @@ import (
 )
 
 // These were fitted on ten million rows, where they need 22% fewer cells than a
-// fixed count for the same recall. A power of 6 gives the same mean, but less to hard
-// queries; see journal/search/cells-for-each-query.md.
+// fixed count for the same recall. Powers from 4 to 8 do as well.
 const (
-	adaptivePower = 20
+	adaptivePower = 6
 	// adaptiveBudget makes the mean number of cells come near the nprobe.
-	adaptiveBudget = 1400
+	adaptiveBudget = 10
 	// The reference is the cell at 1/referenceRank of the nprobe. The very
 	// nearest would be noisier, and at a distance of zero for a duplicate.
 	referenceRank = 20
 )
-
-// MaxRouteFactor times the nprobe is the most cells that a query gets for being hard. Most queries
-// of text reached a limit of 2, and so were all treated alike; see journal/search/effort-on-text.md.
-const MaxRouteFactor = 4
 
 // adaptiveLimit spends nprobe where it is needed. It returns a limit below which lie
 // between a quarter of nprobe and most of the squared distances to cells.

@@ -100,10 +100,8 @@ func (s *Searcher) refine(c *candidate, r Refinement) {
 		stored, code := r.high(s.width)
 		step, high = *stored, code
 	} else {
-		if c.record == nil {
-			c.record = x.recordOf(int(header.cell), c.row)
-		}
-		step, high = c.record.step, x.code(c.record)
+		sq8 := x.recordOf(int(header.cell), c.row)
+		step, high = sq8.step, x.code(sq8)
 	}
 	low, deviation := r.low(s.width), header.step*s.rounding+s.noise(&p)
 	if s.metric == vector.IP {

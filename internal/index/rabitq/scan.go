@@ -20,20 +20,13 @@ type scanner struct {
 	// These are for the cell being scanned. The table is local or shared.
 	table    *lookupTable
 	estimate kernel.Estimate
-	spare    float32 // times a row's scale, what is added to its bound to test it against a guessed ceiling
 
 	local, shared lookupTable
 	sharedFor     *float32 // the rotated query of which shared is the table
 
 	pending pending
-	// Rows that have been chosen for reranking wait here, so that their records are fetched together.
+	// Rows that have been chosen for reranking wait here while their records arrive.
 	waiting []queuedRow
-
-	// These are scratch space for kernel.PrefetchEach, and for screenWaiting.
-	headers []*cell
-	lines   []*byte
-	coded   []kernel.Coded
-	squares []float32
 }
 
 // queuedRow is a row that its short code could not rule out.
@@ -86,5 +79,7 @@ func (s *Searcher) noise(p *probe) float32 {
 }
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {
-	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, s.recordIn(p.runs, n), bound})
+	r := s.recordIn(p.runs, n)
+	kernel.Prefetch(s.bytes(r))
+	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, r, bound})
 }

@@ -15,7 +15,6 @@ const maxTies = 16384
 
 // candidate is an accepted row, whose distance is known to within a Gaussian error.
 type candidate struct {
-	record                     *record // nil if the row was found without its codes
 	distance, sigma            float32
 	source                     int32
 	row                        uint32

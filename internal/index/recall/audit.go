@@ -22,23 +22,11 @@ func (a *audits) add(unseen float64) {
 	a.count, a.unseen = kept*a.count+1, kept*a.unseen+unseen
 }
 
-func (a audits) mean() float64 { return a.unseen / max(a.count, 1) }
-
 // blindSpot returns the fraction of the true neighbours that the search is expected to have
 // missed unnoticed by a near reference. The calibrator must be locked.
 func (s *Search) blindSpot() float64 {
 	kind, class := s.kind.pooled.audits, s.class.audits
-	return (class.unseen + auditPrior*kind.mean()) / (class.count + auditPrior)
-}
-
-// chargedFor returns how much of a blind spot is added to a near sample. One that calls for audits is left to them,
-// but for a small part. It may be a single miss, and if it filled the budget, no number of cells would satisfy the class.
-func (k *kind) chargedFor(blindSpot float64) float64 {
-	most := maxBlindShare * (1 - float64(k.Target))
-	if blindSpot <= most && k.cells <= slewedCells { // A larger collection has few audits for many minutes.
-		return blindSpot
-	}
-	return min(blindSpot, most*k.pooled.audits.count/auditWindow)
+	return (class.unseen + auditPrior*kind.unseen/max(kind.count, 1)) / (class.count + auditPrior)
 }
 
 // NeedsAudit reports whether a near reference cannot be trusted to sample the search.
@@ -55,13 +43,8 @@ func (s *Search) AddAudit(missed, seen float64) {
 
 // AddNearSample is AddSample for the misses that a near reference showed.
 func (s *Search) AddNearSample(seen float64) {
-	if s.blend { // Only the misses that more cells would cure are to count.
-		s.AddSample(seen)
-		return
-	}
 	s.calibrator.mu.Lock()
-	charged := s.kind.chargedFor(s.blindSpot())
-	s.uncharged = s.blindSpot() - charged
+	missed := min(1, seen+s.blindSpot())
 	s.calibrator.mu.Unlock()
-	s.AddSample(min(1, seen+charged))
+	s.AddSample(missed)
 }

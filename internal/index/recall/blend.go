@@ -91,6 +91,3 @@ func (s *Search) BeginBlend() (query []float32, search Search) {
 	query, b.sum, b.queries = b.sum, nil, 0
 	return query, Search{NProbe: s.NProbe, calibrator: s.calibrator, kind: s.kind, limit: s.limit, blend: true}
 }
-
-// IsBlend reports whether the search came from BeginBlend.
-func (s *Search) IsBlend() bool { return s.blend }

@@ -26,13 +26,12 @@ const (
 	// trafficWindow is how many searches of a kind pass before its counts are halved.
 	trafficWindow = 4096
 
-	// A class plans to use only part of the misses that its target allows. The queries about a broad
-	// category look like the rest of their class, and miss up to 1.6 times its mean; see
-	// journal/bugs/bug-332-recall-of-broad-categories.md. A rare class uses less than a common
+	// A class plans to use only part of the misses that its target allows, so that somebody
+	// else's sample of queries also finds the target met. A rare class uses less than a common
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
 	// keywords among whole listings, falls mostly in the rare classes. A class that the rule
 	// misjudges counts as rare too, since its recall swings with its penalty.
-	commonBudget, rareBudget = 0.6, 0.45
+	commonBudget, rareBudget = 0.85, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
 	// youngKind is added to a kind's searches in working out that fraction, so that no class of
@@ -42,7 +41,7 @@ const (
 	// The first round's size is adjusted until this fraction of the searches needs another.
 	// A filter's selectivity varies from one search to the next, so a first round that suited
 	// nearly all would be far too large for most.
-	unfilteredReprobes, filteredReprobes = 0.03, 0.3
+	unfilteredReprobes, filteredReprobes = 0.06, 0.3
 	// A round costs about as much as a usual first round's cells. So where the first round is over hardFirstRound
 	// times the usual, as for text embeddings, the unfiltered fraction rises with its square, up to the filtered one.
 	// See journal/search/effort-on-text.md.
@@ -72,21 +71,15 @@ type Calibrator struct {
 type kind struct {
 	Kind
 	lastUsed   uint64
-	cells      int           // of the collection, as of the last search
-	finishedAt time.Duration // when that ended
-	firstRound float64       // as a multiple of usualNProbe
-	sufficed   int           // for how many searches in a row the first round has been the last
+	firstRound float64 // as a multiple of usualNProbe
+	sufficed   int     // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
 	baseline   baseline
 	blends     blends
-	uncharged  float64 // the recent mean, for each sample, of the blind spot that chargedFor left out
-	guesses    guesses
 	pooled     class   // has the samples of all the classes
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
 	probed     float64 // cells that those searches probed
-
-	auditShortfall shortfall // of the audits alone
 }
 
 // usualNProbe is about what data as hard as SIFT needs for the default recall. It only sets
@@ -99,7 +92,6 @@ func usualNProbe(cells, limit int) float64 {
 type Search struct {
 	// NProbe is about how many cells the first round should probe.
 	NProbe float64
-	Guess  Guess
 
 	calibrator *Calibrator
 	kind       *kind
@@ -111,7 +103,6 @@ type Search struct {
 	budget     float64  // the fraction of the neighbours that the class plans to miss
 	allowed    float64  // the prediction at which it stops, in order to miss that much
 	predicted  float64  // as of the last call of Growth
-	uncharged  float64  // as in kind, for its near sample
 	blend      bool     // the query is a blend, and no client's
 	wanted     bool     // Finish chose the query for the next blend
 }
@@ -129,8 +120,8 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 		k = c.addKind(of)
 	}
 	c.begun++
-	k.lastUsed, k.cells = c.begun, cells
-	return Search{NProbe: max(usual*k.firstRound, MinNProbe), Guess: k.guesses.next(), calibrator: c, kind: k, limit: leading}
+	k.lastUsed = c.begun
+	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
 }
 
 func (c *Calibrator) addKind(of Kind) *kind {
@@ -193,8 +184,7 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < youngClass {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	factor := k.limitFactor(s.class, s.class.correction(prior)*penalty)
-	s.allowed = s.budget / factor / k.blends.caution()
+	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor()) / k.blends.caution()
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -207,8 +197,6 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
-	s.kind.finishedAt = max(s.kind.finishedAt, now)
-	s.kind.guesses.learn(s.Guess)
 	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
@@ -280,9 +268,6 @@ func (s *Search) add(taken sample) {
 	}
 	taken.kind, taken.class, taken.allowed, taken.budget = s.kind.Kind, s.classKey, allowed, s.budget
 	taken.blend = s.blend
-	if !s.blend {
-		s.kind.uncharged += (s.uncharged - s.kind.uncharged) / min(s.kind.pooled.samples+1, reportWindow)
-	}
 	s.kind.learn(s.class, &taken)
 	s.calibrator.pool.offer(&taken)
 }
@@ -292,9 +277,6 @@ type Estimate struct {
 	Kind
 	Recall float64 // of the answers that were sampled, weighted by the traffic of their classes
 	NProbe float64 // the mean
-	// These explain a high NProbe. See blends.caution and Search.blindSpot.
-	Caution, BlindSpot float64
-	Samples            int
 }
 
 // Estimates returns an estimate for each kind that has been sampled, in no order.
@@ -311,11 +293,7 @@ func (c *Calibrator) Estimates() []Estimate {
 			}
 		}
 		if searches > 0 {
-			missed = min(missed+searches*k.uncharged, searches)
-			estimates = append(estimates, Estimate{
-				Kind: k.Kind, Recall: 1 - missed/searches, NProbe: k.probed / k.searches,
-				Caution: k.blends.caution(), BlindSpot: k.pooled.audits.mean(), Samples: k.sampled,
-			})
+			estimates = append(estimates, Estimate{k.Kind, 1 - missed/searches, k.probed / k.searches})
 		}
 	}
 	return estimates

@@ -1,7 +1,6 @@
 package recall
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -14,12 +13,7 @@ type traffic struct {
 	Calibrator
 	random *rand.Rand
 	now    time.Duration
-	cells  int     // of the collection, unless zero
 	lost   float64 // the fraction of the neighbours that is missed however many cells are probed
-
-	// If auditEvery is set, a near reference overlooks the share unseen of the misses.
-	unseen                float64
-	auditEvery, nextAudit time.Duration
 
 	samples     int
 	sampleTakes time.Duration // of the gateway's one sampler
@@ -31,7 +25,7 @@ func newTraffic() *traffic { return &traffic{random: rand.New(rand.NewPCG(1, 2))
 // search runs one search whose kth row lies at some depth, and returns the fraction of ten
 // neighbours that it missed and the cells that it probed.
 func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64) {
-	s := tr.Begin(kind, cmp.Or(tr.cells, 40_000))
+	s := tr.Begin(kind, 40_000)
 	slope := 0.08 + 0.04*tr.random.Float64()
 	var p Progress
 	rounds := 0
@@ -51,24 +45,9 @@ func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64
 	if s.Finish(p.Probed, rounds > 1, tr.now) && tr.samplerHasRoom(&s) {
 		tr.samples, tr.samplerFree = tr.samples+1, max(tr.samplerFree, tr.now)+tr.sampleTakes
 		s.BeginSample(tr.now)
-		tr.sample(&s, missed)
+		s.AddSample(missed)
 	}
 	return missed, float64(p.Probed)
-}
-
-func (tr *traffic) sample(s *Search, missed float64) {
-	seen := missed
-	for range int(math.Round(10 * missed)) {
-		if tr.auditEvery > 0 && tr.random.Float64() < tr.unseen {
-			seen = max(0, seen-0.1)
-		}
-	}
-	if tr.auditEvery > 0 && tr.now >= tr.nextAudit {
-		tr.nextAudit = tr.now + tr.auditEvery
-		s.AddAudit(missed, seen)
-		return
-	}
-	s.AddNearSample(seen) // the same as AddSample, unless there have been audits
 }
 
 // samplerHasRoom imitates the gateway's queue, in which one ordinary sample may wait, or four urgent ones.
@@ -95,7 +74,7 @@ func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
 			first, _ := tr.run(100, kind, 0.3, bias)
 			tr.run(100_000, kind, 0.3, bias)
 			later, _ := tr.run(100_000, kind, 0.3, bias)
-			if 1-first > allowed || 1-later > allowed || 1-later < allowed/3 {
+			if 1-first > allowed || 1-later > allowed || 1-later < allowed/2 {
 				t.Errorf("with a bias of %v, a target of %v gave %.3f at first and %.3f later", bias, target, first, later)
 			}
 			if estimate := tr.Estimates()[0].Recall; math.Abs(estimate-later) > 0.02 {

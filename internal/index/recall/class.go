@@ -14,8 +14,8 @@ const (
 	unlikeKind      = 2
 	priorWeight     = 0.2
 	// The correction is kept within these bounds. The lower one makes even the easiest class
-	// go on when the rule predicts about four times the misses that its recall allows.
-	minCorrection, maxCorrection = 0.14, 100
+	// go on when the rule predicts five times the misses that its recall allows.
+	minCorrection, maxCorrection = 0.2, 100
 
 	// The correction rests on about correctionWindow samples. A search's recall has a standard
 	// deviation near 0.08, so that many give the mean to within 0.003. The recall that is
@@ -43,10 +43,10 @@ const (
 	penaltyRate = 2
 	maxOverrun  = 12
 
-	// Most samples search five times their answer's cells, so one in maxSampleGap adds about 1%. A longer
-	// gap lets a few lucky samples hide a change for thousands of searches. A class with n samples is sampled
+	// A sample searches every cell, so at a million rows one in maxSampleGap is about 8% of the cells
+	// searched. The gateway bounds that cost in a larger collection. A class with n samples is sampled
 	// once in n²/sampleRamp searches: each of its first twenty, and one in 25 when it has a hundred.
-	maxSampleGap = 400
+	maxSampleGap = 800
 	sampleRamp   = 400
 	// sampleAtLeastEvery keeps the samples of a class with little traffic from growing old.
 	sampleAtLeastEvery = 2 * time.Second
@@ -61,10 +61,6 @@ type class struct {
 	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
 
 	audits audits
-	slew   slewLimiter
-
-	shortfall        shortfall
-	sufficientFactor float64 // the factor in use when there was last no shortfall
 
 	harder, easier cusum
 	// These are set when a settled class becomes harder.

@@ -41,10 +41,6 @@ func (k *kind) learn(c *class, s *sample) {
 		k.blends.learn(k.Kind, s.missed)
 		return
 	}
-	c.shortfall.add(s.missed, k.Kind)
-	if s.audited {
-		k.auditShortfall.add(s.missed, k.Kind)
-	}
 	for _, c := range [...]*class{c, &k.pooled} {
 		if s.audited {
 			c.audits.add(s.unseen)

@@ -8,7 +8,7 @@
 // no stored row needs no special case: each shows up in what the search sees.
 //
 // The prediction is good to within a factor of two or three. The Calibrator corrects it by
-// comparing some answers with those of a much wider search. It does so separately for each
+// comparing some answers with those of a search of every cell. It does so separately for each
 // Kind of query, and within a kind for each class of similar searches, so that a rare class
 // is not judged by the average of the common ones. It also checks queries of its own making, which stand
 // for the hard ones that no class tells apart: see blend.go.

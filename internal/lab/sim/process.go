@@ -28,7 +28,6 @@ type program interface {
 
 // process is one node: its clocks, and whether it is running.
 type process struct {
-	uplink uplink
 	*world
 	program program
 	addr    transport.Addr

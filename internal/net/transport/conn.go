@@ -27,12 +27,8 @@ const (
 	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
-	// firstReadBuffer is enough for most of a large cluster's connections, which carry one small frame at a time.
-	firstReadBuffer = 4 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
 	keptBuffer = 4 << 20
-	// keepBufferFor is how long one over fullBatch is kept. A node may have sent one large reply to each of a thousand peers.
-	keepBufferFor = 2 * time.Second
 	// maxCalls bounds the calls waiting on one connection.
 	maxCalls = 1 << 16
 )
@@ -49,7 +45,6 @@ var lanes = [...]struct {
 	Late: {"late", 128 << 20, 6, throttleStep},
 
 	probe: {"probe", 1 << 10, 6, 0},
-	spare: {"spare", 256 << 20, 16, throttleStep},
 }
 
 // conn is one connection, at either end. It is never reused once it has broken.
@@ -63,16 +58,13 @@ type conn struct {
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
-	wanted   atomic.Bool  // a frame was refused since the last dial
-	failing  atomic.Bool  // dials have failed for unreachableAfter
-	heard    atomic.Bool  // bytes were read since the last pulse tick
-	warm     atomic.Bool  // bytes were read since the last call to Warm
-	requests atomic.Int32 // calls and messages that have arrived since the last pulse tick
-	serving  atomic.Int32 // calls that are in Serve handlers
-	gap      atomic.Int64 // see Space
-	pulse    pulse        // belongs to watchAll
-
-	connectedAt, silentSince atomic.Int64 // elapsed times, or zero; see backingOff
+	wanted    atomic.Bool  // a frame was refused since the last dial
+	failing   atomic.Bool  // dials have failed for unreachableAfter
+	heard     atomic.Bool  // bytes were read since the last pulse tick
+	requested atomic.Bool  // a call or a message arrived since the last pulse tick
+	serving   atomic.Int32 // calls that are in Serve handlers
+	gap       atomic.Int64 // see Space
+	pulse     pulse        // belongs to watchAll
 
 	cancellations cancellations // of the peer's calls
 
@@ -180,7 +172,6 @@ func (c *conn) refuse(cause error) {
 
 // run reads and writes until the connection breaks, and returns why it did.
 func (c *conn) run(link net.Conn) error {
-	c.connectedAt.Store(int64(c.network.elapsed()))
 	c.mu.Lock()
 	c.up, c.refusal = true, nil
 	c.mu.Unlock()
@@ -205,15 +196,10 @@ func (c *conn) writeAll(w io.Writer) error {
 	var batch []byte
 	var nextWrite time.Time
 	var spacing spacer
-	var release <-chan time.Time // nil unless a buffer is large
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
-		case <-release:
-			batch, release = nil, nil
-			c.releaseQueue()
-			continue
 		case <-c.wake:
 		}
 		if left := time.Until(nextWrite); left > 0 {
@@ -235,18 +221,6 @@ func (c *conn) writeAll(w io.Writer) error {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
-		if cap(batch) > fullBatch && release == nil {
-			release = time.After(keepBufferFor)
-		}
-	}
-}
-
-// releaseQueue gives up the queue's memory, unless it is in use.
-func (c *conn) releaseQueue() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.queue) == 0 {
-		c.queue = nil
 	}
 }
 
@@ -262,7 +236,7 @@ func (n *Network) lingerAfter(frames int) time.Duration {
 }
 
 func (c *conn) readAll(r io.Reader) error {
-	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, firstReadBuffer)
+	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, fullBatch)
 	for c.ctx.Err() == nil {
 		f, err := readFrame(buffered, MaxBody)
 		if err != nil {
@@ -270,9 +244,6 @@ func (c *conn) readAll(r io.Reader) error {
 		}
 		if err := c.dispatch(f); err != nil {
 			return err
-		}
-		if buffered.Size() < fullBatch && len(f.body)+buffered.Buffered() > firstReadBuffer*3/4 {
-			buffered = bufio.NewReaderSize(buffered, fullBatch) // It drains the small one, and then reads past it.
 		}
 	}
 	return nil
@@ -282,10 +253,10 @@ func (c *conn) readAll(r io.Reader) error {
 func (c *conn) dispatch(f frame) error {
 	switch f.verb {
 	case verbRequest:
-		c.requests.Add(1)
+		c.requested.Store(true)
 		c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
 	case verbLetter, verbScout, verbReceipt:
-		c.requests.Add(1)
+		c.requested.Store(true)
 		return c.steered(f)
 	case verbReply, verbFail, verbPong:
 		c.finish(f)

@@ -10,8 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/net/auth"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -152,16 +150,11 @@ func (g *Gateway) DeleteIfBanned(ctx context.Context, id catalog.ID, keys []sche
 	for len(keys) > 0 {
 		n := banBatch(keys)
 		parts := split(Mutation{Deletes: keys[:n]}, len(c.Def().Shards))
-		_, spared, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned, Cause: copiedBanCause(ctx)})
+		_, spared, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
 		if err != nil {
 			return deleted, g.Explain(id, err)
 		}
 		deleted, keys = deleted+n-len(spared), keys[n:]
 	}
 	return deleted, nil
-}
-
-// copiedBanCause is that of a delete which enforces a ban from another collection or cluster. Its reason says so, since the caller did not make the ban.
-func copiedBanCause(ctx context.Context) audit.Cause {
-	return audit.NewCause(audit.Ban, cmp.Or(auth.CallerOf(ctx), "the cluster"), "applies a ban from another collection or cluster")
 }

@@ -49,13 +49,8 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 			return 0, nil, err
 		}
 	}
-	if err := g.orderAmongCopies(ctx, g.newestDefinition(c), &e); err != nil {
-		return 0, nil, g.Explain(id, err)
-	}
-	g.detachEdited(c.Def(), &e)
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
-	e.Retry.Imported = g.newestDefinition(c).BulkImportBase()
-	c.Def().Schema.Place(&e.Patches)
+	g.stamp(c.Def(), &e.Patches) // for those that become new rows
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
@@ -90,14 +85,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	if err := failpoint.Hit("edit/read"); err != nil {
 		return 0, nil, err
 	}
-	def := g.newestDefinition(c)
-	originals, err := g.readOriginals(ctx, def, e)
-	if err != nil {
-		return 0, nil, err
-	}
-	stamps, replaceable := followOriginals(&e.Edit, keyedRows{def, found}, originals, failpoint.Wall())
-	g.stamp(c.Def(), &e.Patches, stamps) // for those that become new rows
-	w, err := shardclient.NewEdit(&e.Edit, found, replaceable, readAt, len(c.Def().Shards))
+	w, err := shardclient.NewEdit(&e.Edit, found, g.newestDefinition(c).Visible(failpoint.Wall()), readAt, len(c.Def().Shards))
 	if err != nil && !strong {
 		return g.tryEdit(ctx, c, e, true)
 	}
@@ -112,7 +100,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	}
 	newest := c.Newest()
 	for i := range w.Parts {
-		g.stamp(c.Def(), &w.Parts[i].Rows, stamps)
+		g.stamp(c.Def(), &w.Parts[i].Rows)
 		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
 	}
 	return g.send(ctx, c, w)

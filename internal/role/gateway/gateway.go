@@ -27,7 +27,6 @@ type (
 	Query         = serving.Query
 	Page          = serving.Page
 	Answer        = serving.Answer
-	Search        = serving.Search
 	RecentDeletes = serving.RecentDeletes
 )
 

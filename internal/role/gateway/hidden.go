@@ -17,10 +17,10 @@ import (
 
 // This file is what a write does about its rows' hidden fields: the time of writing, and the partition.
 
-// stamp starts some rows' time to live, if their collection has ever had one. The keys in kept get those times instead.
-func (g *Gateway) stamp(def *catalog.Collection, rows *schema.Rows, kept map[schema.Key]schema.Value) {
+// stamp starts some rows' time to live, if their collection has ever had one.
+func (g *Gateway) stamp(def *catalog.Collection, rows *schema.Rows) {
 	if attr := def.Schema.Attr(schema.WrittenField); attr >= 0 && rows.Len() > 0 {
-		rows.SetAttrByKey(attr, kept, schema.TimestampValue(g.Clock(def).Time()))
+		rows.SetAttr(attr, schema.TimestampValue(g.Clock(def).Time()))
 	}
 }
 
@@ -32,7 +32,7 @@ const resendWindow = 2 * time.Second
 // apply only under the definition that they were checked against. If that has changed, they are checked again.
 func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
 	def := g.newestDefinition(c)
-	if def.Partitions == nil && calledName(ctx) == "" && !def.Importing() {
+	if def.Partitions == nil && calledName(ctx) == "" {
 		return c.Logs.Write(ctx, w)
 	}
 	if w.Retry.Name == [16]byte{} {
@@ -40,11 +40,6 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 	}
 	began, partly := time.Now(), false
 	for {
-		if err := g.refuseRowsIfImporting(ctx, def, w.Parts); err != nil && partly {
-			return 0, nil, shardclient.PartlyApplied(err)
-		} else if err != nil {
-			return 0, nil, err
-		}
 		at, skipped, err := g.sendByName(ctx, c, def, w)
 		partly = partly || errors.Is(err, failure.Unknown)
 		if errors.Is(err, shardclient.ErrRedefined) && g.Refresh(ctx) == nil && time.Since(began) < resendWindow {

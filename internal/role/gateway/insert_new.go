@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -42,7 +43,10 @@ func ChooseKeys(ctx context.Context, g Inserter, c *catalog.Collection, keys []s
 		}
 		free = min(free, at)
 		for id := first; id < first+n; id++ {
-			key := c.AutoKey(id)
+			key := schema.Key{Int: id}
+			if c.Schema.Key.Type == schema.String {
+				key = schema.Key{Str: strconv.FormatInt(id, 10)}
+			}
 			if key.Shard(shards) == shard {
 				keys[0], keys = key, keys[1:]
 			}

@@ -15,7 +15,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -60,7 +59,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
 	for done := len(def.DroppedPartitions) == 0; !done; {
 		var err error
-		if done, err = g.deleteAll(audit.WithAction(UnderName(ctx, def.Name), audit.DropPartition), def, def.InDroppedPartitions()); err != nil {
+		if done, err = g.deleteAll(UnderName(ctx, def.Name), def, def.InDroppedPartitions()); err != nil {
 			return err
 		}
 	}
@@ -72,11 +71,8 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	if logTime.Time().Before(now) { // One clock that is ahead must not delete rows early.
 		now = logTime.Time()
 	}
-	if c := g.State.Catalog(); def.Properties.TTL.Seconds > 0 && c.BeingCopied(def, now) || c.MayGetCopiesFrom(def, "", now) != nil {
-		now = now.Add(-catalog.CopyGrace) // A copy that is under way needs both its expired rows; see followOriginals.
-	}
 	for hidden, done := def.Visible(now).Not(), false; !done; {
-		if done, err = g.deleteAll(audit.WithAction(ctx, audit.Expiry), def, hidden); err != nil || !final {
+		if done, err = g.deleteAll(ctx, def, hidden); err != nil || !final {
 			return err
 		}
 	}
@@ -135,7 +131,7 @@ func (p Purger) Run(ctx context.Context) error {
 	g := p.Gateway
 	for wait.Sleep(ctx, purgeInterval) == nil {
 		for _, def := range g.State.Catalog().Collections {
-			if !def.HidesRows() || def.Dropping() || def.Restoring() || def.Importing() || !g.purges(def.ID) {
+			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
 				continue
 			}
 			turn, cancel := context.WithTimeout(ctx, purgeTurn)

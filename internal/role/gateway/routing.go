@@ -113,7 +113,7 @@ func (g *Gateway) forwardTakedown(ctx context.Context, c *serving.Collection, de
 			continue
 		}
 		_, keys := keysOf(w)
-		if len(keys) == 0 || w.Retry.DryRun || w.Retry.AuditOnly {
+		if len(keys) == 0 || w.Retry.DryRun {
 			return false, nil
 		}
 		if w.Bans == nil && !w.Condition.Set() && !forwarded {
@@ -140,7 +140,7 @@ func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, ke
 		return err
 	}
 	shards := len(target.Shards)
-	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode, Cause: w.Cause}
+	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
 	if !w.Condition.Set() {
 		copied.Retry = w.Retry
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,8 +14,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
-	"github.com/parcelbright/tidewater/internal/net/auth"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -25,8 +22,6 @@ import (
 type Mutation struct {
 	Deletes []schema.Key
 	Rows    schema.Rows
-	// AuditOnly takes the place of Deletes for keys that are recorded as deleted, and left as they are. See protocol.GuardFlags.
-	AuditOnly []schema.Key
 	// Confirm is for a delete by filter: see shardclient.Write.
 	Confirm bool
 	Retry   shardclient.Retry
@@ -36,19 +31,6 @@ type Mutation struct {
 	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
-}
-
-// cause returns what the audit log will say of m's deletes.
-func (m *Mutation) cause(ctx context.Context) audit.Cause {
-	switch {
-	case len(m.Deletes) == 0:
-		return ""
-	case m.Ban != nil:
-		return audit.NewCause(audit.Ban, m.Ban.Note.Caller, cmp.Or(audit.ReasonOf(ctx), m.Ban.Note.Reason))
-	case m.Restore:
-		ctx = audit.WithAction(ctx, audit.Restore)
-	}
-	return audit.CauseOf(ctx, auth.CallerOf(ctx))
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -74,22 +56,11 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			return 0, nil, err
 		}
 	}
-	if condition.FromClient && g.mayOweCopies(ctx, g.newestDefinition(c)) { // The caller may have read outdated rows.
-		if err := g.AwaitCopies(ctx, id, slices.Concat(m.Rows.Keys, m.Deletes), nil); err != nil {
-			return 0, nil, g.Explain(id, err)
-		}
-	}
 	if !m.Restore {
-		g.stamp(c.Def(), &m.Rows, nil)
-		g.detach(c.Def(), &m.Rows)
+		g.stamp(c.Def(), &m.Rows)
 	}
-	if len(m.AuditOnly) > 0 {
-		m.Deletes, m.Retry.AuditOnly = m.AuditOnly, true
-	}
-	c.Def().Schema.Place(&m.Rows)
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
-	m.Retry.Imported = g.newestDefinition(c).BulkImportBase()
 	bans, banMode := m.bans(parts, c.Def(), g.Net.Cluster())
 	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
 		err = c.Logs.CheckBans(ctx, parts, m.Retry)
@@ -107,7 +78,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
 	at, skipped, err := g.send(ctx, c, shardclient.Write{
-		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode, Cause: m.cause(ctx),
+		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
 	})
 	return at, skipped, g.Explain(id, err)
 }
@@ -178,7 +149,7 @@ func split(m Mutation, shards int) []schema.Write {
 
 // Now returns a timestamp at or after every write acknowledged so far.
 func (g *Gateway) Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
-	c, err := g.Maintainable(ctx, id)
+	c, err := g.Readable(ctx, id)
 	if err != nil {
 		return 0, err
 	}

@@ -38,9 +38,6 @@ type follower struct {
 	host        *sealed.Host
 	shelf       *sealed.Shelf
 	parallelism int
-	// partition is nil except on a text node, which loads nothing until the collection hasFurtherVectors.
-	partition         *Partition
-	hasFurtherVectors atomic.Bool
 	// stopping is closed when the whole node stops, and the regions' files should be kept. It is set before the follower runs.
 	stopping     <-chan struct{}
 	views        views
@@ -48,7 +45,6 @@ type follower struct {
 	chores       sync.WaitGroup // loading and closing regions
 	closing      atomic.Int32   // how many of the chores are closing regions
 	damagedFiles sync.Map       // the names of those met in the store since the coordinator last asked
-	lastShare    atomic.Pointer[ownShare]
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
@@ -95,30 +91,16 @@ func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m 
 	return f
 }
 
-// ownShare is a view, and a copy of it that lists only this node's regions.
-type ownShare struct{ whole, share *view.View }
-
-// share returns v with only the regions that it gives this node. A published view names every region of
-// the collection, and each step needs its share several times, so the last such result is kept.
-func (f *follower) share(v *view.View) *view.View {
-	if last := f.lastShare.Load(); last != nil && last.whole == v {
-		return last.share
-	}
-	share := *v
-	share.Regions = nil
-	for i := range v.Regions {
-		if f.owns(&v.Regions[i]) {
-			share.Regions = append(share.Regions, v.Regions[i])
+// owned returns the regions that v gives this node.
+func (f *follower) owned(v *view.View) (regions []view.Region) {
+	self := f.node.Net.Self()
+	for _, r := range v.Regions {
+		if slices.Contains(r.Owners, self) {
+			regions = append(regions, r)
 		}
 	}
-	if len(share.Regions) < len(v.Regions) {
-		f.lastShare.Store(&ownShare{v, &share})
-	}
-	return &share
+	return regions
 }
-
-// owned returns the regions that v gives this node. They must not be modified.
-func (f *follower) owned(v *view.View) []view.Region { return f.share(v).Regions }
 
 func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }
 

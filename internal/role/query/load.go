@@ -172,9 +172,6 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 // were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
 // that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
-	if f.partition != nil {
-		return f.loadFromStore(ctx, spec, metric)
-	}
 	if r := f.restore(ctx, spec, metric); r != nil {
 		return r, nil
 	}
@@ -196,23 +193,8 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil
 		}
-	case listed:
-		return f.loadOrBorrow(ctx, spec, published, metric)
 	}
 	return f.loadFromStore(ctx, spec, metric)
-}
-
-// loadOrBorrow turns to the other owners if the region's files are damaged, so that its second copy need not wait until they are mended.
-func (f *follower) loadOrBorrow(ctx context.Context, spec *view.Region, published *view.View, metric vector.Metric) (*sealed.Region, error) {
-	r, err := f.loadFromStore(ctx, spec, metric)
-	if len(segment.DamagedFiles(err)) == 0 {
-		return r, err
-	}
-	f.noteDamage(err)
-	if lent, unlent := f.borrow(ctx, *spec, published, metric); unlent == nil {
-		return lent, nil
-	}
-	return nil, err
 }
 
 // loadFromStore loads a region at its newest checkpoint.

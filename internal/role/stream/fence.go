@@ -142,9 +142,6 @@ func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segmen
 	if err := r.recordBans(ctx, changes); err != nil {
 		return err
 	}
-	if err := r.auditDeletes(ctx, changes, false); err != nil {
-		return err
-	}
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err
 	}

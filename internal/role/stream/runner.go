@@ -74,8 +74,6 @@ type runner struct {
 	recordDue  wait.Signal                    // raised when the log has new members to record
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
-	// auditedNames has the names under which the audit log is known to list the collection.
-	auditedNames sync.Map
 
 	mu         sync.Mutex // guards the fields below
 	inbox      []event
@@ -227,7 +225,6 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		ID:    r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
-		NodeLoad: &r.server.load, HasStore: r.server.hasStore,
 	}, r.now())
 
 	writes := make(chan *raftlog.Write, 1) // The log has one out at a time.
@@ -388,11 +385,6 @@ func (r *runner) Elected(term uint64) {
 func (r *runner) Yielding(to transport.Addr, ours, theirs time.Duration) {
 	r.server.metrics.yields.Inc()
 	r.log.Warn("handing the lead to a faster replica", "to", to, "delay", ours.String(), "its_delay", theirs.String())
-}
-
-// Spreading implements shard.Observer.
-func (r *runner) Spreading(to transport.Addr, ours, theirs int) {
-	r.log.Info("handing the lead to a node that has less to send", "to", to, "bytes_per_second", ours, "its_bytes_per_second", theirs)
 }
 
 // TakedownHeld implements shard.Observer.

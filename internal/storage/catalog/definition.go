@@ -12,8 +12,6 @@ type Index struct {
 	// Field is the name of a field, or of a member of the dynamic field.
 	Field  string            `json:"Field"`
 	Params map[string]string `json:"Params"`
-	// Nested has the keys of those Params that the client gave inside one named "params". They are described there too.
-	Nested []string `json:"Nested,omitempty"`
 }
 
 // Properties are the settings of a collection that clients can alter.
@@ -41,7 +39,7 @@ const (
 // takes 33 bytes a row and copy at 128 dimensions. Create an index on each field that you filter by. See
 // journal/search/filter-layout.md.
 func (c *Collection) IndexedFields() (names []string) {
-	expiry, _ := c.Properties.TTL.Cutoff(time.Time{})
+	expiry, _ := c.Properties.TTL.cutoff(time.Time{})
 	for _, attr := range c.Schema.Attrs {
 		if attr.Name == schema.PartitionField || attr.Name == c.PartitionKey.Field || attr.Name == c.ClusteringKey || attr.Name == expiry {
 			names = append(names, attr.Name)

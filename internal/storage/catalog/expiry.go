@@ -24,8 +24,8 @@ type TTL struct {
 	Field string `json:"Field,omitempty"`
 }
 
-// Cutoff returns the field that decides whether a row has expired, and its last value that has. The field is empty if none does.
-func (t TTL) Cutoff(now time.Time) (field string, through int64) {
+// cutoff returns the field that decides whether a row has expired, and its last value that has. The field is empty if none does.
+func (t TTL) cutoff(now time.Time) (field string, through int64) {
 	if t.Seconds > 0 {
 		return schema.WrittenField, now.UnixMicro() - t.Seconds*1e6
 	}
@@ -47,7 +47,7 @@ func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	}
 	// An idle log is up to a second behind.
 	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(time.Second).UnixMicro()))
-	if field, through := c.Properties.TTL.Cutoff(ended); field != "" {
+	if field, through := c.Properties.TTL.cutoff(ended); field != "" {
 		c.Expired = maps.Collect(maps.All(c.Expired))
 		c.Expired[field] = max(c.Expired[field], through)
 	}
@@ -65,7 +65,7 @@ func (c *Collection) HidesRows() bool {
 // It is true or false of every row, so its negation gives the rows to purge. It is nil unless c HidesRows.
 func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
 	s := &c.Schema
-	if field, through := c.Properties.TTL.Cutoff(now); field != "" {
+	if field, through := c.Properties.TTL.cutoff(now); field != "" {
 		visible = filter.NullOrAbove(s, through, s.Attr(field))
 	}
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {

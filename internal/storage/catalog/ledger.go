@@ -37,21 +37,19 @@ type record struct {
 	NextAutoID  int64            `json:"NextAutoID,omitempty"`
 	Horizon     time.Duration    `json:"Horizon,omitempty"`
 
-	ForgottenDrops uint64        `json:"ForgottenDrops,omitempty"`
-	HorizonRaise   HorizonRaise  `json:"HorizonRaise,omitzero"`
-	AuditRetention time.Duration `json:"AuditRetention,omitempty"`
+	ForgottenDrops uint64       `json:"ForgottenDrops,omitempty"`
+	HorizonRaise   HorizonRaise `json:"HorizonRaise,omitzero"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
 type Ledger struct {
 	store              blob.Store
 	records, summaries *blob.Ledger
-	follower           sharingDecoder
 }
 
 // NewLedger returns the ledger in store.
 func NewLedger(store blob.Store) *Ledger {
-	return &Ledger{store: store, records: blob.NewLedger(store, "catalog/"), summaries: blob.NewLedger(store, summaryFolder)}
+	return &Ledger{store, blob.NewLedger(store, "catalog/"), blob.NewLedger(store, summaryFolder)}
 }
 
 // Latest returns the newest catalog, in memory that is the caller's own.
@@ -83,15 +81,6 @@ func (l *Ledger) Nonce(ctx context.Context, version uint64) (nonce uint64, err e
 }
 
 func decode(version uint64, data []byte) (*Catalog, error) {
-	return decodeWith(version, data, decodeDefinition)
-}
-
-func decodeDefinition(text json.RawMessage) (*Collection, error) {
-	def := new(Collection)
-	return def, def.UnmarshalJSON(text)
-}
-
-func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*Collection, error)) (*Catalog, error) {
 	// A newer release's record may not fit this one's types at all, so its versions are read first.
 	var head struct {
 		Format         int
@@ -112,20 +101,12 @@ func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*
 		return nil, err
 	}
 
-	var r struct {
-		record
-		Definitions []json.RawMessage `json:"Collections"`
-	}
+	var r record
 	unread, err := unmarshal(data, &r)
 	if err != nil {
 		return nil, fmt.Errorf("catalog %d: %w", version, err)
 	}
-	for _, text := range r.Definitions {
-		def, err := definition(text)
-		if err != nil {
-			return nil, fmt.Errorf("catalog %d: %w", version, err)
-		}
-		r.Collections = append(r.Collections, def)
+	for _, def := range r.Collections {
 		unread = cmp.Or(unread, def.unread)
 	}
 	if head.Format == unversionedFormat {
@@ -134,8 +115,7 @@ func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
-		AuditRetentionSetting: r.AuditRetention,
-		Moves:                 r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
+		Moves: r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
 
@@ -144,7 +124,6 @@ func (c *Catalog) encode() ([]byte, error) {
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
-		AuditRetention: c.AuditRetentionSetting,
 	})
 }
 

@@ -36,8 +36,6 @@ type Naming struct {
 	AllAliases []string `json:"AllAliases,omitempty"`
 	// Successor, unless zero, also gets the deletes and bans that clients send here.
 	Successor ID `json:"Successor,omitempty"`
-	// VersionField is set in a successor. It is the field of the write condition with which its first row was copied.
-	VersionField string `json:"VersionField,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 }

@@ -23,8 +23,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -48,11 +46,6 @@ const (
 	shardFolderFormat = "%d/%d-of-%d/"
 	// refreshEvery is the pause between reads of a record that is growing. The replica's tables reach back much further.
 	refreshEvery = 20 * time.Second
-	// keepAfterLeading is how long a former leader keeps its copy of the written keys, in case the lead returns.
-	keepAfterLeading = 2 * time.Minute
-	// writtenReadRate is the bytes a second at which a new leader reads the written keys, once it has had writtenReadBurst.
-	// They may be gigabytes, and it reads them when its links are busiest.
-	writtenReadRate, writtenReadBurst = 32 << 20, 64 << 20
 	// retryPause follows a failure.
 	retryPause = 500 * time.Millisecond
 	// A drop tries its last run tailTries times in a row, tailPause apart.
@@ -199,7 +192,6 @@ func New(shard Shard, dir string) *Record {
 		written: &tree{folder: *shard.written(), entries: writtenKeys, demand: wait.NewSignal()},
 	}
 	r.lasting.folder.dir, r.written.folder.dir = dir, dir
-	r.written.folder.reads = rate.NewLimiter(writtenReadRate, writtenReadBurst)
 	return r
 }
 
@@ -220,7 +212,6 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	failing, uncompacted := false, false
-	led := time.Now()
 	for demanded := t == r.lasting; ctx.Err() == nil; {
 		unsealed, leading := progress()
 		var sealed hlc.Timestamp
@@ -238,11 +229,8 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 			period = wanted
 			ticker.Reset(period)
 		}
-		if leading {
-			led = time.Now()
-		}
-		if !demanded && !leading && t == r.written && (due || time.Since(led) >= keepAfterLeading) {
-			t.close() // A former leader's copy has begun to expire, or is no longer worth its space.
+		if due && !demanded && !leading && t == r.written {
+			t.close() // A former leader's copy has begun to expire.
 		} else if demanded || due {
 			err := r.update(ctx, t, sealed, leading && !demanded)
 			if err != nil && !failing && ctx.Err() == nil {

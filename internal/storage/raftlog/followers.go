@@ -39,7 +39,6 @@ type follower struct {
 	behind       int    // ticks since it last held all that had committed a tick before
 	toldCommit   uint64
 	snapshotWait time.Duration
-	catchUp
 }
 
 func (f *follower) silent() bool { return f.quiet >= silence }
@@ -74,11 +73,7 @@ func (r *Replica) listFollowers() {
 	})
 	add := func(addr transport.Addr, id uint64) {
 		if addr != r.cfg.Self && !slices.ContainsFunc(o.followers, func(f *follower) bool { return f.addr == addr }) {
-			f := &follower{addr: addr, id: id, stale: o.poll()}
-			if o.loaded >= loadedTicks {
-				f.behind = lateTicks // A new member would otherwise be sent a whole window before it was paced.
-			}
-			o.followers = append(o.followers, f)
+			o.followers = append(o.followers, &follower{addr: addr, id: id, stale: o.poll()})
 		}
 	}
 	for _, m := range r.known.members {
@@ -103,7 +98,6 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 		o.pace = r.log.hard.commit
 	}
 	o.ticks++
-	o.tickLoad()
 	o.share, o.review = true, true
 	for _, f := range o.followers {
 		f.quiet += elapsed
@@ -128,13 +122,10 @@ func (r *Replica) watch(f *follower, elapsed time.Duration) {
 	p := r.progress(f.id)
 	lags := p.Match < r.log.last().index || p.State == tracker.StateProbe
 	f.stalled, f.match = lags && p.Match == f.match, p.Match
-	if p.State == tracker.StateProbe && len(f.held) > 1 {
-		f.held = slices.Delete(f.held, 0, len(f.held)-1) // Raft has gone back, and wants only its last message sent.
-	}
 	if f.behind++; p.Match >= r.office.ticked {
 		f.behind = 0
 	}
-	if p.State != tracker.StateSnapshot || len(f.held) > 0 {
+	if p.State != tracker.StateSnapshot {
 		f.snapshotWait = 0
 		return
 	}

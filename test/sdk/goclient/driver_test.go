@@ -15,8 +15,9 @@ import (
 	milvus "github.com/milvus-io/milvus/client/v2/milvusclient"
 )
 
-// -drive lets another test make calls through the real Go SDK. It is off because the drivers cannot run alone.
-// ../retry_test.go and test/promises turn it on, so do not give it by hand. See journal/api/what-clients-send.md.
+// -drive lets another test make calls through the real Go SDK; no gain was measured. It is off because the drivers
+// cannot run alone. ../retry_test.go and test/promises turn it on, so do not give it by hand. No journal entry
+// discusses it.
 var drive = flag.Bool("drive", false, "run TestRetryDriver")
 
 // TestRetryDriver makes the writes that ../retry_test.go asks for, one a line.

@@ -79,9 +79,8 @@ type host struct {
 	steps    uint64                 // of loading, as it last counted them
 	serves   *view.View             // the newest published view that it has whole
 
-	spareMemory int64           // as it last said
-	lowMemory   bool            // as it last said
-	images      []view.RegionID // likewise; see noteImages
+	lowMemory bool            // as it last said
+	images    []view.RegionID // likewise; see noteImages
 	lag
 
 	known     []*region         // of the regions in its last share

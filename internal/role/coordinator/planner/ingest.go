@@ -11,8 +11,7 @@ import (
 
 const (
 	// lateSealAfter is how long an interval may take to be published. With the 2 s for which
-	// writes gather by default, the backlog is then 5 s old. A large one gets a second more for each
-	// 10 MB, since the full load's take 4 to 6 s through S3. See journal/performance/steady-full-load.md.
+	// writes gather by default, the backlog is then 5 s old.
 	lateSealAfter = 3 * time.Second
 	// writeRateWindow is the time constant of the average rate of writes.
 	writeRateWindow = 4 * time.Second
@@ -33,11 +32,9 @@ type ingest struct {
 	sealingBytes  int           // in the intervals that are being sealed
 	writeFailures int           // in a row, of seals and of their views
 	oldestSeal    time.Time     // when the first of the intervals was due, or zero if there is none
-	oldestBytes   int           // in that interval
 	sealedRate    float64       // bytes a second; see noteInterval
 	catchUp       catchUp
 	searched      bool // see searchedAbove
-	searchesKnown bool // some query node has reported its searches to this planner
 }
 
 // catchUp follows a run of published batches, each of which has left the seals late.
@@ -85,14 +82,14 @@ func (in *ingest) surging(stored int) bool {
 }
 
 func (in *ingest) sealsLate() bool {
-	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > allow(lateSealAfter, 2*in.oldestBytes)
+	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > lateSealAfter
 }
 
 // bulkLoad reports whether the collection is in bulk-load mode: rows arrive as fast as they can be sealed, and
 // nobody is searching. The planner then puts off moves and merges, and spends memory for speed. Seals that
 // have fallen behind under live traffic are not a bulk load. See journal/handoff/bulk-load.md.
 func (in *ingest) bulkLoad() bool {
-	return in.searchesKnown && !in.searched && in.now.Sub(in.flooded) < bulkLoadSeals*in.policy.SealAge
+	return !in.searched && in.now.Sub(in.flooded) < bulkLoadSeals*in.policy.SealAge
 }
 
 // logsAtRisk reports whether a slow seal would soon cost inserts. A bulk load keeps the logs full

@@ -26,12 +26,11 @@ const (
 // It guides decisions but none is wrong without it, so it is not stored.
 type regionStats struct {
 	*env
-	byFile       map[string]*region
-	alignedTo    *view.View
-	aligned      []*region // see knownOfView
-	heat         float64   // the sum of heatOf over the view, kept up to date as either changes
-	probedBefore bool      // some node has searched a region, at any time
-	heatChanged  bool      // see takeHeatChanged
+	byFile      map[string]*region
+	alignedTo   *view.View
+	aligned     []*region // see knownOfView
+	heat        float64   // the sum of heatOf over the view, kept up to date as either changes
+	heatChanged bool      // see takeHeatChanged
 }
 
 type region struct {
@@ -53,16 +52,14 @@ type region struct {
 	crowds       map[uint32]int             // rows added to each cell, in seals where it got the most
 	crowd        int                        // the greatest of those
 	heat         map[transport.Addr]float64 // probes a second on each owner
-	popularity   popularity
-	spared       bool      // it has been kept once although no view listed it
-	damaged      bool      // some node cannot read it from the store, but an owner may lend its rows
-	disputed     bool      // two owners have had different rows in one view, so only its files can be trusted
-	filledByLoad bool      // a load left it with more added rows than a collection at rest has
-	unlikeFiles  bool      // a checkpoint of it has differed from its owners, so it gets no more
-	due          bool      // for compaction, when that was last considered
-	outdated     bool      // a compaction of it has been discarded; see outdated.go
-	notBefore    time.Time // of another attempt to compact it
-	failure      error     // of the last attempt that failed
+	damaged      bool                       // some node cannot read it from the store, but an owner may lend its rows
+	disputed     bool                       // two owners have had different rows in one view, so only its files can be trusted
+	filledByLoad bool                       // a load left it with more added rows than a collection at rest has
+	unlikeFiles  bool                       // a checkpoint of it has differed from its owners, so it gets no more
+	due          bool                       // for compaction, when that was last considered
+	outdated     bool                       // a compaction of it has been discarded; see outdated.go
+	notBefore    time.Time                  // of another attempt to compact it
+	failure      error                      // of the last attempt that failed
 }
 
 func (s *regionStats) of(r view.Region) *region {
@@ -114,10 +111,7 @@ func (s *regionStats) notePublished(prev *view.View) {
 	}
 	files := s.view.Files()
 	for file, known := range s.byFile {
-		// A compaction's output has inherited its popularity before any view lists it.
-		if !files[file] && known.number == 0 && known.popularity.readings > 0 && !known.spared {
-			known.spared = true
-		} else if !files[file] {
+		if !files[file] {
 			known.file = ""
 			delete(s.byFile, file)
 		}
@@ -137,12 +131,7 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 		q.log.Warn("query node's memory changed state", "node", h.addr, "low", prepared.LowMemory)
 		h.lowMemory = prepared.LowMemory
 	}
-	h.spareMemory = prepared.SpareMemory
 	elapsed, probes := q.now.Sub(h.counted), map[string]uint64{}
-	if h.counted.IsZero() {
-		// The age of the first count is unknown. Taking it for recent keeps a new planner from rushing work beside searches.
-		elapsed = heatEvery
-	}
 	var probed uint64
 	h.known = q.stats.align(share.Regions, h.known)
 	for i, state := range prepared.Regions {
@@ -168,7 +157,6 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
 			known.dead = max(known.dead, state.Dead) // An owner that loaded it after a merge holds fewer.
 		}
-		q.stats.probedBefore = q.stats.probedBefore || state.Probes > 0
 		if elapsed < heatEvery {
 			continue
 		}
@@ -248,13 +236,11 @@ func (s *regionStats) heatOrZero(r *view.Region) (heat float64) {
 
 // watchLoad adds up the nodes' cores and their searches.
 func (q *queryNodes) watchLoad() {
-	probes, counted := 0.0, false
+	probes := 0.0
 	q.cores = 0
 	for _, h := range q.all {
 		probes += h.probeRate
-		counted = counted || !h.counted.IsZero()
 		q.cores += max(h.cores, 1)
 	}
-	q.ingest.searchesKnown = counted
 	q.ingest.searched = probes*float64(vector.Breadth(q.collection.Schema.Dim)) > searchedAbove*float64(min(len(q.all), manyHosts))
 }

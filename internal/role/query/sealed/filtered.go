@@ -51,7 +51,6 @@ const (
 type filtering struct {
 	cells   []sourceCell // to probe
 	listed  []*source    // whose lists are to be scanned
-	picked  []uint64     // scratch for pickMatches
 	matches int          // rows tested against the filter itself
 
 	optimistic bool // the searcher does not match rows
@@ -266,9 +265,6 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 			w.listed = append(w.listed, s)
 		}
 		return nil
-	}
-	if r.q.Filter.TextPlan() != nil && r.pickMatches(s, cells) {
-		return r.meter.Err()
 	}
 	if s.askedWhole() && !s.indexed() {
 		done, err := r.searchByAttributes(s)

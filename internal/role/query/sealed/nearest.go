@@ -77,7 +77,7 @@ func (r *Reader) prefetchCodes() {
 // beginSearch leaves the searcher with the read's query, and no regions.
 func (r *Reader) beginSearch() {
 	if r.original == nil {
-		r.original, r.searcher.Expect, r.searcher.Cached = r.readOriginal, r.expectOriginal, r.cachedRecord
+		r.original, r.searcher.Expect = r.readOriginal, r.expectOriginal
 		r.searcher.Stored, r.searcher.Rows = (*searchedRows)(r), (*searchedRows)(r)
 	}
 	r.resetSearcher()
@@ -86,9 +86,7 @@ func (r *Reader) beginSearch() {
 
 func (r *Reader) resetSearcher() {
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
-	if r.q.Guessed {
-		r.searcher.SetGuessedDistance(r.q.MaxDistance.Distance)
-	} else if r.q.MaxDistance.Set {
+	if r.q.MaxDistance.Set {
 		r.searcher.SetMaxDistance(r.q.MaxDistance.Distance)
 	}
 	if r.q.Precise {
@@ -143,20 +141,15 @@ func (r *Reader) finishSlice() error {
 	return r.meter.Check()
 }
 
-// firstCells returns the numbers below n.
-func (r *Reader) firstCells(n int) []uint32 {
-	for len(r.cells) < n {
-		r.cells = append(r.cells, uint32(len(r.cells)))
-	}
-	return r.cells[:n]
-}
-
 // cellsOf returns the cells to search in a region, checked: they came over the
 // network, and one named twice would give its rows twice.
 func (r *Reader) cellsOf(s *source) ([]uint32, error) {
 	n := s.codes.Cells()
 	if len(s.cells) == 0 {
-		return r.firstCells(n), nil
+		for len(r.cells) < n {
+			r.cells = append(r.cells, uint32(len(r.cells)))
+		}
+		return r.cells[:n], nil
 	}
 	r.named = slices.Grow(r.named[:0], n/64+1)[:n/64+1]
 	clear(r.named)

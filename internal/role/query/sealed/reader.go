@@ -71,7 +71,6 @@ type Reader struct {
 	places    []place
 	rows      []uint32
 	floats    []float32
-	declining int // see uncachedBackoff; it outlasts the read
 
 	found       []read.Hit // see offerHits
 	copySearch  copySearch
@@ -115,9 +114,7 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, err
 	}
 	switch {
-	case r.shelf.host.FieldsOnly && (q.Field == nil || q.WantVector):
-		return read.Result{}, errFieldsOnly
-	case q.From == read.ByVector && len(q.Vector) != r.shelf.schema.Dim:
+	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Limit == 0 && !q.Aggregates():
 		return read.Result{}, nil
@@ -218,20 +215,12 @@ func (r *Reader) gather() error {
 	if err := r.exclude(); err != nil {
 		return err
 	}
-	if r.q.Field != nil {
-		return r.searchField()
-	}
 	if !r.partial.NeedsRows() && r.q.Filter == nil {
 		r.countAll()
 		return nil
 	}
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
 		return r.lookUp(keys)
-	}
-	if plan := r.q.Filter.TextPlan(); plan != nil {
-		if err := r.narrowByText(plan); err != nil {
-			return err
-		}
 	}
 	if r.q.Approximate() {
 		return r.nearest()
@@ -327,30 +316,21 @@ func (r *Reader) fillVectors(hits []read.Hit) error {
 	if !r.q.WantVector {
 		return nil
 	}
-	rows := make([]sourceRow, 0, len(hits))
-	for some := range slices.Chunk(hits, keysAhead) {
-		r.shelf.keys.expect(len(some), func(i int) schema.Key { return some[i].Key })
-		for i := range some {
-			s, row := r.locate(some[i].Key)
-			rows = append(rows, sourceRow{s, row})
-			r.expectVector(s, row)
-		}
+	for i := range hits {
+		r.expectVector(r.locate(hits[i].Key))
 	}
 	if !r.Patient && len(r.stored.expected) > 0 {
 		return ErrNeedsStore
 	}
-	dim := r.shelf.schema.Dim
-	vectors := make([]float32, 0, len(hits)*dim)
-	for i, at := range rows {
+	for i := range hits {
 		if err := r.checkEvery(i); err != nil {
 			return err
 		}
-		vec, err := r.vector(at.source, at.row)
+		vec, err := r.vector(r.locate(hits[i].Key))
 		if err != nil {
 			return err
 		}
-		vectors = append(vectors, vec...)
-		hits[i].Vector = slices.Clip(vectors[i*dim:])
+		hits[i].Vector = slices.Clone(vec)
 	}
 	return nil
 }

@@ -37,17 +37,8 @@ func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxB
 func (l *leader) admit(now Now, e *entry, p *proposal) {
 	wall, overfull, checked := l.logClock(now), l.overfull(), 0
 	late := lateCheck{leader: l, entry: e}
-	attempts, writes := 0, 0
-	for s := range l.queue.first(expectedIDs) {
-		l.ids.expect(s.ID)
-		attempts++
-		if !s.Guard.DryRun {
-			writes++
-		}
-	}
-	e.writes, p.waiters = make([]write, 0, writes), make([]waiter, 0, attempts)
-	mayCheck := func() bool { return checked < maxCheckedKeys }
-	for s := range l.dequeue(e, l.stamped.Next(wall), mayCheck) {
+	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
+	for s := range l.dequeue(e, l.stamped.Next(wall)) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
@@ -72,7 +63,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Skipped = covered
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
-				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Cause}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				condition := s.Condition
 				if !isFilterStep(s.Attempt) {
 					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)
@@ -80,9 +71,6 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					condition.OrMatches = nil
 				}
 				w.Deletes = owed
-				if s.Guard.AuditOnly {
-					w.Deletes, w.AuditOnly = nil, owed
-				}
 				if len(owed) > 0 && isAhead(s.Guard.Stated, t) {
 					w.sent = s.Guard.Stated
 				}
@@ -91,7 +79,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {
-					checked += late.applyCondition(&w, &condition)
+					checked += l.applyCondition(&w, &condition, e)
 				}
 				w.skipped = append(w.skipped, covered...)
 				l.enforceBans(&w, s.Attempt, p)
@@ -107,6 +95,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
+		if checked >= maxCheckedKeys {
+			break
+		}
 	}
 }
 
@@ -186,4 +177,4 @@ func (l *leader) paceDelete(now time.Time, life time.Duration) bool {
 }
 
 // timeOf returns the time of the committed or proposed write that has an ID, or 0.
-func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids.get(id), l.proposedIDs[id]) }
+func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids[id], l.proposedIDs[id]) }

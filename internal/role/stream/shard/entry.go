@@ -8,7 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -37,8 +36,6 @@ const (
 const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
-	writeCause     = codec.Tag(4) | codec.Required
-	writeAuditOnly = codec.Tag(5) | codec.Required
 )
 
 // The extensions of a snapshot.
@@ -178,12 +175,6 @@ func (x *write) encode(w *codec.Writer) {
 	if len(x.Bans) > 0 {
 		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
 	}
-	if x.Cause != "" {
-		w.Extension(writeCause, func() { w.Text(string(x.Cause)) })
-	}
-	if len(x.AuditOnly) > 0 {
-		w.Extension(writeAuditOnly, func() { schema.EncodeKeys(w, x.AuditOnly) })
-	}
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
@@ -207,10 +198,6 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		switch tag {
 		case writeBans:
 			x.Bans = ban.Decode(r)
-		case writeCause:
-			x.Cause = audit.Cause(r.Text())
-		case writeAuditOnly:
-			x.AuditOnly = schema.DecodeKeys(r)
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)

@@ -5,7 +5,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -41,8 +40,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 	}
 	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
 	if len(order.Deletes) > 0 {
-		cause := audit.NewCause(audit.Recovery, "", "repeats a delete that the lost log had committed")
-		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}, Cause: cause}})
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}})
 	}
 	if len(order.Bans) > 0 {
 		e.time++

@@ -1,0 +1,42 @@
+package milvus
+
+import (
+	"context"
+	"strings"
+
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// checkSpelling refuses a delete that would remove some row only because of a dynamic field or JSON path that no row
+// has, as staus != "live" would remove them all. A filter that only matches the values of fields costs no read.
+// See journal/api/misspelt-fields.md.
+func (d *filterDelete) checkSpelling(ctx context.Context) error {
+	s := &d.collection.Schema
+	ask := func(requests ...read.Request) ([]read.Result, error) {
+		answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: requests})
+		return answer.Results, err
+	}
+	var absent []filter.Path
+	for _, path := range d.which.PassesIfAbsent(s) {
+		found, err := ask(read.Scan(path.Present(), 1))
+		if err != nil {
+			return err
+		}
+		if len(found[0].Hits) == 0 {
+			absent = append(absent, path)
+		}
+	}
+	if len(absent) == 0 {
+		return nil
+	}
+	// Both counts are of one snapshot, and the second filter passes a subset of the first's rows.
+	counts, err := ask(read.Count(d.which), read.Count(d.which.Without(s, absent)))
+	if err != nil || counts[0].Count == counts[1].Count {
+		return err
+	}
+	names := strings.Join(convert(absent, func(p filter.Path) string { return p.Name }), " or ")
+	return invalid("no row has the field %.200s, and the delete would remove %d rows only because they lack it; "+
+		"check its spelling, or leave that condition out", names, counts[0].Count-counts[1].Count)
+}
