@@ -30,6 +30,9 @@ const (
 	//   - The catalog (format 2) holds the active version.
 	Extensible
 
+	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
+	Fenced
+
 	// Add new versions above this line.
 
 	afterNewest
