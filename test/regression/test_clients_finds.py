@@ -1,4 +1,5 @@
 """Places where a client and the server disagree about what a call or a reply means."""
+# ruff: noqa: B023 (each closure is called within its own turn of the loop)
 import json
 import signal
 import subprocess
