@@ -82,9 +82,8 @@ func Dial(gateways ...string) (*Client, error) { return DialTLS(nil, "", gateway
 // DialTLS is Dial for a secured cluster. A nil config means no TLS, and then the
 // token is not sent.
 //
-// TLS and a token keep calls private and let a secured cluster serve them; no gain was measured. Dial leaves them off
-// because a cluster has neither by default. Use DialTLS whenever the nodes run with --security. No journal entry
-// discusses this function; journal/reviews/review-of-security.md covers the server's side.
+// TLS and a token keep calls private and let a secured cluster serve them. Dial leaves them off because a cluster has
+// neither by default. Use DialTLS whenever the nodes run with --security. See journal/reviews/review-of-security.md.
 func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("tidewater: no gateway was given")
@@ -167,6 +166,9 @@ func (c *Client) choose() uint32 {
 func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Duration, method string, request, reply proto.Message) *callError {
 	gateway.flying.Add(1)
 	defer gateway.flying.Add(-1)
+	if method == "DescribeCollection" {
+		ctx = dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
+	}
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	defer time.AfterFunc(quiet, func() {
@@ -175,9 +177,6 @@ func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Du
 		abandon()
 	}).Stop()
 
-	if method == "DescribeCollection" {
-		ctx = dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
-	}
 	var reached peer.Peer // set only once the request has a connection to go on
 	if err := gateway.Invoke(ctx, "/milvus.proto.milvus.MilvusService/"+method, request, reply, grpc.Peer(&reached)); err != nil {
 		if _, err := proto.Marshal(request); err != nil {

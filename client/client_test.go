@@ -47,6 +47,13 @@ func (s *scripted) Delete(ctx context.Context, _ *milvuspb.DeleteRequest) (*milv
 	return &milvuspb.MutationResult{Status: s.status, Timestamp: 42}, ctx.Err()
 }
 
+func (s *scripted) DescribeCollection(ctx context.Context, _ *milvuspb.DescribeCollectionRequest) (*milvuspb.DescribeCollectionResponse, error) {
+	if s.status == paused {
+		<-ctx.Done()
+	}
+	return &milvuspb.DescribeCollectionResponse{Status: s.status}, ctx.Err()
+}
+
 func (s *scripted) Query(_ context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
 	return &milvuspb.QueryResults{
 		SessionTs: r.GuaranteeTimestamp, Status: &commonpb.Status{ExtraInfo: map[string]string{"session_token": "50"}},
@@ -152,5 +159,25 @@ func TestColumnsRoundTrip(t *testing.T) {
 	fields["Int64"] = 1.5
 	if _, err := c.columns(rows); !errors.Is(err, ErrRefused) {
 		t.Errorf("1.5 in an integer field gives %v", err)
+	}
+}
+
+// The race detector fails this if a call changes anything that its probe reads (bug 350).
+func TestOpeningFailsOverFromASilentGateway(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	other, _ := through(t, invalid)
+	c, err := Dial(silent.Addr().String(), other.client.gateways[0].Target())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	c.current.Store(0)
+	_, err = Open[int64](t.Context(), c, "listings")
+	if failed, ok := errors.AsType[*callError](err); !ok || failed.code != invalid.Code {
+		t.Errorf("got %v, want the second gateway's answer", err)
 	}
 }
