@@ -63,3 +63,10 @@ would have failed if the browser's helpers were still writing to its profile as 
 
 What is left is the fault suite itself. It holds real processes to promise 9's times, so a machine that stalls for
 a second during a failover fails it. Its log says when that happened.
+
+## Thinning that depended on which loop woke first
+
+`test_retries_after_thinning` took 55 s in one run and 71 s in another, and then failed in CI with 26,532 keys left after 90 s. Those times differ by whole turns of a 20 s timer.
+The written keys and the deletes are read by two loops on that timer. Thinning chose every run that was old enough, and did nothing if the deletes had not been read as far as the last of them.
+The test makes even the newest runs count as old, so each turn worked only if the deletes' loop went first. Real runs are a day old by then, so no user would have seen it.
+Thinning now goes as far as the deletes have been read. The test is unchanged, and `TestThinningGoesAsFarAsTheDeletesHaveBeenRead` fails without the fix. We found the cause by reading, since the failed run's store was not kept.

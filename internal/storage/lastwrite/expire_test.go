@@ -219,3 +219,26 @@ func TestWhatDroppedCollectionsLeaveExpires(t *testing.T) {
 
 // everything has takedown.Prune delete every file.
 func everything(uint64) hlc.Timestamp { return hlc.Max }
+
+// The two trees are read by loops of their own, so the written keys can be ahead at every turn.
+func TestThinningGoesAsFarAsTheDeletesHaveBeenRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10)
+		first := r.write(keysOf(0, 10), nil, 1)
+		r.seal(true)
+		time.Sleep(refreshEvery + time.Second)
+		synctest.Wait()
+		second := r.write(keysOf(10, 10), nil, 2)
+		r.seal(true)
+		_, err := r.record.written.refresh(t.Context(), second)
+		r.check(err)
+		_, err = r.record.thin(t.Context(), retention{thinned: second, thinnedSpan: time.Hour})
+		r.check(err)
+		_, err = r.record.written.refresh(t.Context(), second)
+		r.check(err)
+		stored, _ := r.record.written.storedSoFar()
+		if got := stored.runs[0]; !got.thinned() || got.through != first {
+			t.Errorf("the first run is %+v, want a thinned one through %d", got.header, first)
+		}
+	})
+}

@@ -46,6 +46,8 @@ const (
 	shardFolderFormat = "%d/%d-of-%d/"
 	// refreshEvery is the pause between reads of a record that is growing. The replica's tables reach back much further.
 	refreshEvery = 20 * time.Second
+	// keepAfterLeading is how long a former leader keeps its copy of the written keys, in case the lead returns.
+	keepAfterLeading = 2 * time.Minute
 	// retryPause follows a failure.
 	retryPause = 500 * time.Millisecond
 	// A drop tries its last run tailTries times in a row, tailPause apart.
@@ -212,6 +214,7 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	failing, uncompacted := false, false
+	led := time.Now()
 	for demanded := t == r.lasting; ctx.Err() == nil; {
 		unsealed, leading := progress()
 		var sealed hlc.Timestamp
@@ -229,8 +232,11 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 			period = wanted
 			ticker.Reset(period)
 		}
-		if due && !demanded && !leading && t == r.written {
-			t.close() // A former leader's copy has begun to expire.
+		if leading {
+			led = time.Now()
+		}
+		if !demanded && !leading && t == r.written && (due || time.Since(led) >= keepAfterLeading) {
+			t.close() // A former leader's copy has begun to expire, or is no longer worth its space.
 		} else if demanded || due {
 			err := r.update(ctx, t, sealed, leading && !demanded)
 			if err != nil && !failing && ctx.Err() == nil {

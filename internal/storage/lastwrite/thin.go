@@ -43,8 +43,9 @@ func (c coverage) dueForThinning(keep retention) []*run {
 func (r *Record) thin(ctx context.Context, keep retention) (bool, error) {
 	written, _ := r.written.storedSoFar()
 	deletes, _ := r.lasting.storedSoFar()
+	keep.thinned = min(keep.thinned, deletes.through) // A relisting is known only by its delete.
 	inputs := written.dueForThinning(keep)
-	if len(inputs) == 0 || deletes.through < inputs[len(inputs)-1].through {
+	if len(inputs) == 0 {
 		return false, nil
 	}
 	h := header{after: inputs[0].after, through: inputs[len(inputs)-1].through, nonce: thinnedNonce}
