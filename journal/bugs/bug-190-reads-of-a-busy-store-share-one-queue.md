@@ -1,6 +1,6 @@
 # Bug 190: one caller's reads of a saturated store can shut out another's
 
-State: open
+State: fixed
 
 Found by: the independent [review of slow nodes and stores](../reviews/review-of-slow-nodes-and-stores.md).
 
@@ -11,17 +11,20 @@ None of another collection's 20 gets, with timeouts of 3 s, was then answered, a
 
 ## Cause
 
-A query node's [reads of the store](../../internal/storage/segment/limit.go) wait in one queue, in their order of arrival. Patient callers fill it, and a read is refused if the queue would make it late.
+A query node's [reads of the store](../../internal/storage/segment/limit.go) waited in one queue, in their order of arrival. Patient callers filled it, and a read was refused if the queue would make it late.
 
 ## Fix
 
-None was attempted. It needs a queue for each caller or collection, and an estimate of the wait in each. That changes the limit which prevents bug 152's collapse, and there was no time to test such a change under load.
-Give the query nodes enough disk for their vectors, so that reads do not need the store.
+Each collection has [a line of its own](../../internal/storage/segment/fairqueue.go), and the lines take turns. A read is admitted by the number of requests that would be served before it.
+The store's own queue is common to all, so the target latency now suits the collection with the shortest timeouts, among those read in the last two minutes. It used to be an average over all reads, which the busiest caller set.
+
+Callers of one collection still share a line, since a query node is not told who is calling.
 
 ## Tests
 
-`TestOneCollectionsReadsOfABusyStoreDoNotShutOutAnothers`, which is expected to fail.
+`TestOneCollectionsReadsOfABusyStoreDoNotShutOutAnothers`.
 
 ## Cost
 
-None.
+A collection with short timeouts lowers the limit for all, so patient callers may get less from a slow store. One that has not been read for two minutes
+can still be refused at first, until its reads have lowered the target and the store's queue has drained.

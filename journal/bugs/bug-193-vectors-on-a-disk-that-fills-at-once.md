@@ -1,6 +1,6 @@
 # Bug 193: a query node whose disk fills at once cannot give up its spare vectors
 
-State: open
+State: fixed
 
 Found by: the independent [review of outages](../reviews/review-of-outages.md).
 
@@ -17,15 +17,16 @@ To give vectors up, the node [writes a smaller copy of a region](../../internal/
 
 ## Fix
 
-None was attempted. The simple change is to delete the old copy first. But every owner of a region may do so at the same moment, and the other program may take the freed space before the new copy is written.
-Reads that work today would then fail for as long as the disk is full, which is worse. A safe fix must shrink the file in place while it is being read.
+If the disk has no room for the new copy, the node first [moves](../../internal/base/disk/memory_linux.go) the old copy's file to memory. It does so under the same file descriptor, so reads go on and need no lock.
+The new copy is half the size of the space that this frees. If the other program takes that space first, the old copy goes on serving from memory.
 
-Free some space. Or restart the node, which empties its folder; that was not tested on a full disk. `TIDEWATER_VECTOR_CACHE_MB=512` keeps the node from taking the space in the first place.
+Deleting the old copy first would be simpler. But every owner of a region might do so at the same moment, and reads would then fail for as long as the disk was full.
+Shrinking the file in place would need every reader to allow for two layouts at once.
 
 ## Tests
 
-`test_query_node_gives_up_vectors_on_a_disk_that_fills_at_once`, which is expected to fail. It passes if the other file leaves 700 MiB free.
+`test_query_node_gives_up_vectors_on_a_disk_that_fills_at_once`.
 
 ## Cost
 
-None.
+While its disk is full, a node holds one region's vectors in memory, which is usually at most 200 MB. Seals wait while they are copied. It works only on Linux.

@@ -896,3 +896,5 @@ def test_query_node_gives_up_vectors_on_a_disk_that_fills_at_once(up):
     with open(f"{disk}/filler", "wb") as filler:
         attempt(os.posix_fallocate, filler.fileno(), 0, shutil.disk_usage(disk).free - (96 << 20))
     assert eventually(lacking, 15), "15 s after its disk filled, the node still has every vector"
+    assert eventually(lambda: shutil.disk_usage(disk).free > 100 << 20, 15), "the node has given up vectors, but freed no space"
+    assert len(k.client().get("c", list(range(0, 40_000, 400)))) == 100, "rows were lost with the vectors' space"

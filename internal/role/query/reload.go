@@ -40,6 +40,9 @@ func (f *follower) startReload(ctx context.Context, p plan) (again bool) {
 	if old == nil || time.Now().Before(f.reload.notBefore) {
 		return watch || old != nil
 	}
+	if err := old.MakeRoomForReload(); err != nil {
+		f.log.Warn("cannot move a region's vectors off the full disk", "error", err)
+	}
 	spec := &owned[slices.IndexFunc(owned, func(spec view.Region) bool { return spec.File == old.File() })]
 	result := make(chan *sealed.Region, 1)
 	f.reload = reload{old: old, result: result}

@@ -103,13 +103,13 @@ func NewReadFetcher(store blob.Store) *Fetcher {
 }
 
 // Admit fails with ErrStoreBehind if a client's Fetch that began now would probably miss its deadline.
-// A zero deadline means that there is none.
-func (f *Fetcher) Admit(deadline time.Time) error {
+// The file is any of its collection's. A zero deadline means that there is none.
+func (f *Fetcher) Admit(file string, deadline time.Time) error {
 	store, forReads := f.store.(*adaptiveStore)
 	if !forReads || deadline.IsZero() {
 		return nil
 	}
-	return store.admit(deadline)
+	return store.admit(file, deadline)
 }
 
 // limitedStore bounds the number and the duration of ranged reads.

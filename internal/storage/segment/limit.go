@@ -2,10 +2,11 @@ package segment
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,9 @@ import (
 // quicker. So if it is steadily slow even when this node has few open, that latency becomes a baseline, and the limit
 // may rise while the store stays near it. The baseline may really be a queue that other nodes are causing. Latency
 // then rises and falls with the limit, and after that has been seen, no baseline is taken for a while.
+//
+// Collections take turns at the slots. The store's own queue is common to them all, so the target suits the one whose
+// reads have the least time.
 
 const (
 	// minRequests is the least that the limit falls to.
@@ -48,6 +52,8 @@ const (
 	roundsKept = 8
 	// probePause is how long no baseline is taken after the store has proved to be congested.
 	probePause = 2 * time.Minute
+	// timeoutsKept is how long a collection's timeouts still set the target after its last read.
+	timeoutsKept = 2 * time.Minute
 )
 
 // ErrStoreBehind refuses a read that the store is not expected to answer by its deadline.
@@ -60,15 +66,22 @@ type adaptiveStore struct {
 	mu          sync.Mutex // guards the fields below
 	limit, open int
 	overdue     int       // requests that have not ended, but no longer count as open
-	waiting     list.List // of chan struct{}, oldest first; each is closed when it is given a slot
+	waiting     fairQueue // a request's channel is closed when it is given a slot
 	progressAt  time.Time // when the present silence began
 	roundAt     time.Time
-	affordable  time.Duration     // a moving average of the share of a read's time that one request may take
+	budgets     map[string]budget // by a collection's folder
+	affordable  time.Duration     // the least of the budgets
 	quickest    time.Duration     // of all rounds, or zero
 	rounds      [roundsKept]round // newest first
 
 	baseline time.Duration // the latency of a store that is taken to be slow but not congested, or zero
 	probeAt  time.Time     // before which no baseline is taken
+}
+
+// budget is a moving average of the share of a read's time that one request may take.
+type budget struct {
+	perRequest time.Duration
+	lastRead   time.Time
 }
 
 // round is what one round has measured.
@@ -80,36 +93,49 @@ type round struct {
 }
 
 func newAdaptiveStore(store blob.Store) *adaptiveStore {
-	return &adaptiveStore{Store: store, limit: requestsPerFetcher, affordable: maxTarget}
+	return &adaptiveStore{Store: store, limit: requestsPerFetcher, budgets: map[string]budget{}, affordable: maxTarget}
 }
 
 // admit refuses a read that would probably miss its deadline. It goes by the best of the recent rounds,
 // so that a hiccup counts for nothing. An idle node refuses nothing, since it must find out whether the store has recovered.
-func (s *adaptiveStore) admit(deadline time.Time) error {
+func (s *adaptiveStore) admit(file string, deadline time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	left := time.Until(deadline)
-	s.affordable += (min(left/targetsPerTimeout, maxTarget) - s.affordable) / 8
+	folder, left := path.Dir(file), time.Until(deadline)
+	s.noteTimeLeft(folder, left)
+	ahead := s.waiting.ahead(folder)
 	latency, perRequest := s.rounds[0].latency, s.rounds[0].perRequest
 	for _, r := range s.rounds {
 		latency, perRequest = min(latency, r.latency), min(perRequest, r.perRequest)
 	}
-	if s.open == 0 || s.waiting.Len() == 0 && latency <= max(left, minTarget) {
+	if s.open == 0 || ahead == 0 && latency <= max(left, minTarget) {
 		return nil
 	}
 	// The best round is optimistic, and a read that is admitted but then times out wastes the store's work.
-	if requestsInSeries*(latency+2*time.Duration(s.waiting.Len())*perRequest) <= left {
+	if requestsInSeries*(latency+2*time.Duration(ahead)*perRequest) <= left {
 		return nil
 	}
 	return fmt.Errorf("%w: its requests take %v, and %d are waiting on this query node",
-		ErrStoreBehind, latency.Round(time.Millisecond), s.waiting.Len())
+		ErrStoreBehind, latency.Round(time.Millisecond), ahead)
+}
+
+// noteTimeLeft updates the budgets with the time that one of a collection's reads has.
+func (s *adaptiveStore) noteTimeLeft(folder string, left time.Duration) {
+	now := time.Now()
+	maps.DeleteFunc(s.budgets, func(_ string, b budget) bool { return now.Sub(b.lastRead) > timeoutsKept })
+	average := cmp.Or(s.budgets[folder].perRequest, maxTarget)
+	s.budgets[folder] = budget{average + (min(left/targetsPerTimeout, maxTarget)-average)/8, now}
+	s.affordable = maxTarget
+	for _, b := range s.budgets {
+		s.affordable = min(s.affordable, b.perRequest)
+	}
 }
 
 // ReadAt implements blob.Store. It returns as soon as ctx ends, but the request may outlive it by abandonedWait.
 func (s *adaptiveStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	ctx, cancel := context.WithTimeout(ctx, readRequestTimeout)
 	defer cancel()
-	err := s.acquire(ctx)
+	err := s.acquire(ctx, path.Dir(name))
 	if err != nil {
 		return err
 	}
@@ -138,7 +164,7 @@ func (s *adaptiveStore) ReadAt(ctx context.Context, name string, p []byte, offse
 }
 
 // acquire waits for a slot.
-func (s *adaptiveStore) acquire(ctx context.Context) error {
+func (s *adaptiveStore) acquire(ctx context.Context, folder string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -150,7 +176,7 @@ func (s *adaptiveStore) acquire(ctx context.Context) error {
 	} else if now.Sub(s.progressAt) > s.target() {
 		s.limit, s.progressAt = max(s.limit/2, minRequests), now
 	}
-	place := s.waiting.PushBack(turn)
+	leave := s.waiting.push(folder, turn)
 	s.grant()
 	s.mu.Unlock()
 	select {
@@ -165,7 +191,7 @@ func (s *adaptiveStore) acquire(ctx context.Context) error {
 		s.open--
 		s.grant()
 	default:
-		s.waiting.Remove(place)
+		leave()
 	}
 	return ctx.Err()
 }
@@ -244,9 +270,9 @@ func (s *adaptiveStore) target() time.Duration {
 	return max(min(max(s.affordable, 3*s.quickest, minTarget), maxTarget), 2*s.baseline)
 }
 
-// grant gives the free slots to the requests that have waited longest.
+// grant gives the free slots to the requests whose turn it is.
 func (s *adaptiveStore) grant() {
-	for ; s.open < min(s.limit, requestsPerFetcher-s.overdue) && s.waiting.Len() > 0; s.open++ {
-		close(s.waiting.Remove(s.waiting.Front()).(chan struct{}))
+	for ; s.open < min(s.limit, requestsPerFetcher-s.overdue) && !s.waiting.empty(); s.open++ {
+		close(s.waiting.pop())
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // queueingStore serves ranged reads in their order of arrival, even if their callers have left.
@@ -70,7 +69,7 @@ func (l *getLoad) get(f *Fetcher) error {
 	ctx, cancel := context.WithDeadline(l.t.Context(), deadline)
 	defer cancel()
 	request := func(ctx context.Context) error { return f.store.ReadAt(ctx, l.folder+"base", nil, 0) }
-	err := f.Admit(deadline)
+	err := f.Admit(l.folder+"base", deadline)
 	if err == nil && l.together {
 		return runAll(ctx, []func(context.Context) error{request, request, request, request})
 	}
@@ -262,6 +261,6 @@ func TestOneCollectionsReadsOfABusyStoreDoNotShutOutAnothers(t *testing.T) {
 		t.Fatalf("with no other load, %d of 20 gets were answered", alone.answered)
 	}
 	if beside.answered < 18 {
-		regression.Fatalf(t, 190, "%d of 20 gets were answered, although they need only 8%% of the store", beside.answered)
+		t.Fatalf("%d of 20 gets were answered, although they need only 8%% of the store", beside.answered)
 	}
 }

@@ -215,4 +215,5 @@ func (r *Region) free() {
 		r.originals.remove()
 	}
 	r.shelf.addCached(-r.originals.cachedBytes)
+	r.shelf.host.inMemory.CompareAndSwap(r, nil)
 }

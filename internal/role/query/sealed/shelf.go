@@ -29,7 +29,8 @@ type Host struct {
 	VectorCache int64
 	MeasureDisk func() disk.Space
 
-	cachedBytes atomic.Int64 // the sum of the shelves'
+	cachedBytes atomic.Int64           // the sum of the shelves'
+	inMemory    atomic.Pointer[Region] // see MakeRoomForReload
 	fetcher     *segment.Fetcher
 	store       blob.Store
 	dir         string

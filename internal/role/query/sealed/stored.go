@@ -77,7 +77,7 @@ func (r *Reader) storedVector(s *source, row uint32) ([]float32, error) {
 
 // fetchStored replaces the batch of vectors with those of some rows.
 func (r *Reader) fetchStored(rows []sourceRow) error {
-	if err := r.shelf.host.fetcher.Admit(r.Deadline); err != nil {
+	if err := r.shelf.host.fetcher.Admit(rows[0].source.region.file, r.Deadline); err != nil {
 		return failure.Overloaded.Errorf("%w: %w", ErrBadStore, err)
 	}
 	dim := r.shelf.schema.Dim

@@ -3,6 +3,7 @@ package sealed
 import (
 	"math"
 
+	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -80,4 +81,19 @@ func (s *Shelf) ToReload(regions []*Region, freeing bool) (reload *Region, watch
 		return smallestLacking, watch
 	}
 	return nil, watch
+}
+
+// MakeRoomForReload moves a region's vectors to memory if the disk is too full for the smaller copy that is to replace it.
+// The region serves throughout. A node keeps one region there at most, until it is closed. It must not race with Advance.
+func (r *Region) MakeRoomForReload() error {
+	host, o := r.shelf.host, r.originals
+	if !r.shelf.overflows() || disk.CheckRoom(host.dir, int(o.offset(r.columns.rows))) == nil || !host.inMemory.CompareAndSwap(nil, r) {
+		return nil
+	}
+	r.image.Remove()
+	err := disk.MoveToMemory(o.file)
+	if err != nil {
+		host.inMemory.Store(nil)
+	}
+	return err
 }
