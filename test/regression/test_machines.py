@@ -1,5 +1,5 @@
 """Nodes that start under a new address, on a copied folder or on a full disk."""
-import os, re, signal, subprocess, time
+import os, re, signal, subprocess, threading, time
 
 import pytest
 
@@ -207,3 +207,18 @@ def test_restore_waits_for_its_new_logs(up):
     k.failpoint(k.streams, "log/sync", "")
     said, _ = command.communicate(timeout=120)
     assert command.returncode == 0 and live(k) == [1], f"the restore gave up: {said}"
+
+
+@bug(348)
+def test_a_read_waits_for_new_logs(up):
+    """The log replicas stall for 6 s just as a collection is created, and another caller reads it as soon as it exists."""
+    k = up(gateways=1)
+    k.failpoint(k.streams, "log/sync", "sleep 6s")
+    creating = threading.Thread(target=rest, args=(k, 0, "collections/create"), kwargs={"collectionName": "c", "dimension": 4})
+    creating.start()
+    assert eventually(lambda: rest(k, 0, "collections/has", collectionName="c")["data"]["has"]), "set-up"
+    time.sleep(1)
+    k.failpoint(k.streams, "log/sync", "")
+    reply = rest(k, 0, "entities/query", collectionName="c", filter="id > 0", consistencyLevel="Strong")
+    creating.join()
+    assert reply["code"] == 0, reply

@@ -157,7 +157,7 @@ func (a *selector) candidateOf(owner *Peer, now int64) int32 {
 		if c.suspect {
 			c.weight /= suspectScore
 		}
-		if c.swamped = owner.lagging(now) && owner.small.Load(); c.swamped {
+		if c.swamped = owner.lagging(now) && owner.small.Load() && !owner.oneOfMany.Load(); c.swamped {
 			c.least = Required - 1
 		}
 		at, a.candidates = int32(len(a.candidates)), append(a.candidates, c)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,10 +25,12 @@ type Client struct {
 	// QueryNodes has the health of the query nodes. It also sets the hedge delay for calls to any node.
 	QueryNodes Tracker
 
-	net        *transport.Network
-	hedges     hedgeBudget
-	linkChecks chan *Peer // those whose links are to be measured
-	metrics    struct{ calls, hedges prometheus.Counter }
+	net           *transport.Network
+	hedges        hedgeBudget
+	gateways      atomic.Int64 // that are alive
+	manyLateUntil int64        // for weigh alone
+	linkChecks    chan *Peer   // those whose links are to be measured
+	metrics       struct{ calls, hedges prometheus.Counter }
 }
 
 // NewClient returns a Client, and registers its handler and its metrics.

@@ -30,10 +30,11 @@ type Peer struct {
 	tooSlowUntil atomic.Int64 // see TooSlow
 	probationEnd atomic.Int64 // until when its slow reads are hedged early; see noteOvertaken
 
-	small    atomic.Bool   // it has one core; the rest are kept only if so
-	work     atomic.Int64  // asked of it since it was last weighed; see callWork
-	workRate atomic.Int64  // asked of it each second, by all the gateways
-	gap      time.Duration // between packets to it; for Client.weigh alone
+	small     atomic.Bool   // it has one core; the rest are kept only if so
+	oneOfMany atomic.Bool   // if it is late, so are many others; see noteLateNodes
+	work      atomic.Int64  // asked of it since it was last weighed; see callWork
+	workRate  atomic.Int64  // asked of it each second, by all the gateways
+	gap       time.Duration // between packets to it; for Client.weigh alone
 }
 
 // suspected reports whether the node should be passed over.

@@ -188,7 +188,7 @@ func (f *fanOut) hedge(i int, now int64) bool {
 	sub := &f.subs[i]
 	sub.hedged, sub.hedgedAt = true, now
 	avoid := append(slices.Clip(f.avoid), sub.Peer)
-	assignments, ok := assign(sub.Parts, avoid, f.Prune, now)
+	assignments, ok := assign(sub.Parts, avoid, f.Prune && !sub.Peer.oneOfMany.Load(), now)
 	if !ok {
 		return false
 	}

@@ -65,6 +65,30 @@ func (c *Client) spareSmallNodes(ctx context.Context, members func() []meta.Memb
 	}
 }
 
+// manyLateFor outlasts the gaps between one gateway's searches, which are all that it has to go by.
+const manyLateFor = 3 * time.Second
+
+// noteLateNodes decides whether searches may skip the weak cells of a small node that is late. For a few nodes that
+// loses hardly any recall. For many it loses so much that the calibrator calls for more cells, which makes more nodes late.
+func (c *Client) noteLateNodes(now int64) {
+	late, wasMany := 0, c.manyLateUntil != 0
+	for _, p := range c.QueryNodes.byAddr.Range {
+		if p.(*Peer).small.Load() && p.(*Peer).lagging(now) {
+			late++
+		}
+	}
+	if late > fewNodes {
+		c.manyLateUntil = now + int64(manyLateFor)
+	} else if now >= c.manyLateUntil {
+		c.manyLateUntil = 0
+	}
+	if many := c.manyLateUntil != 0; many != wasMany {
+		for _, p := range c.QueryNodes.byAddr.Range {
+			p.(*Peer).oneOfMany.Store(many)
+		}
+	}
+}
+
 // weigh takes in the work of a period. It supposes that the other gateways ask much the same.
 func (c *Client) weigh(members []meta.Member, period time.Duration) {
 	gateways := 0
@@ -73,6 +97,8 @@ func (c *Client) weigh(members []meta.Member, period time.Duration) {
 			gateways++
 		}
 	}
+	c.gateways.Store(int64(gateways))
+	c.noteLateNodes(wait.Elapsed())
 	for _, m := range members {
 		if !m.Serves(meta.QueryRole) {
 			continue

@@ -57,7 +57,7 @@ func (c *Client) measureLink(ctx context.Context, p *Peer) {
 	defer stop()
 	timer := time.AfterFunc(linkCheckTime, stop)
 	defer timer.Stop()
-	c.net.MeasureLink(ctx, p.Addr, func(link transport.Link) {
+	c.net.MeasureLink(ctx, p.Addr, pingPause(c.gateways.Load()), func(link transport.Link) {
 		// The limit rises with the hedge delay, so a gateway that is itself slow blames nobody. Once a
 		// link is slow the limit is halved, because the delay of a lossy one comes and goes.
 		limit := c.QueryNodes.hedgeDelay(Interactive.HedgeAfter) / 2

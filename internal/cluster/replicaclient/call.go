@@ -39,14 +39,25 @@ func (c *Collection) Ask(ctx context.Context, lane transport.Lane, kind transpor
 
 // ask is Ask for some of the replicas. It returns the one that answered, if any did.
 func (c *Collection) ask(ctx context.Context, n need, lane transport.Lane, kind transport.Kind, body []byte, answer replicarpc.Message) (r *replica, err error) {
-	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
-		r = choose(replicas)
-		return c.call(ctx, r, n, lane, kind, body)
+	sent := c.newAttempts(n, lane, kind)
+	defer sent.cancel()
+	var refusal error
+	_, err = c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
+		sent.turnTo(replicas, func(*replica) []byte { return body })
+		for {
+			call, reply, err := sent.next(ctx)
+			if err == nil {
+				r, refusal = call.to, c.unmarshal(reply, answer)
+			}
+			if call == sent.current || err == nil && refusal == nil {
+				return nil, err
+			}
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	return r, c.unmarshal(reply, answer)
+	return r, refusal
 }
 
 // askHedged is ask for a quick question. A replica that is waiting for the logs may be silent for as long as timeout.
@@ -77,6 +88,9 @@ func (c *Collection) retry(ctx context.Context, n need, attempt func([]*replica)
 			reply, err = attempt(replicas)
 			if !fanout.Retryable(err) {
 				break
+			}
+			if errors.Is(err, errOvertaken) { // A replica is ready, however long the call has run.
+				end = c.client.now() + replicaWait
 			}
 		}
 		if c.pause(ctx, attempts) != nil {
@@ -128,46 +142,11 @@ func choose(replicas []*replica) *replica {
 
 // call waits for one replica's reply, unless another becomes fitter for the need.
 func (c *Collection) call(ctx context.Context, r *replica, n need, lane transport.Lane, kind transport.Kind, body []byte) ([]byte, error) {
-	call := c.start(r, lane, kind, body)
-	defer call.Cancel()
-	return c.await(ctx, call, n)
-}
-
-// openCall is a call to one replica. Whoever starts it must cancel it in the end.
-type openCall struct {
-	transport.Pending
-	to    *replica
-	asked time.Duration
-	done  chan callResult
-}
-
-type callResult struct {
-	reply []byte
-	err   error
-}
-
-func (c *Collection) start(r *replica, lane transport.Lane, kind transport.Kind, body []byte) *openCall {
-	call := &openCall{to: r, asked: c.client.now(), done: make(chan callResult, 1)}
-	call.Pending = c.client.net.Go(r.node.Addr, lane, kind, body, func(reply []byte, err error) { call.done <- callResult{reply, err} })
-	return call
-}
-
-// await returns errOvertaken, and leaves the call open, if another replica becomes fitter for the need.
-func (c *Collection) await(ctx context.Context, call *openCall, n need) ([]byte, error) {
-	for changed := c.nextChange(); ; {
-		select {
-		case result := <-call.done:
-			return result.reply, result.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-changed:
-		}
-		changed = c.nextChange()
-		if others, best := c.fittest(n); best >= ready && !slices.Contains(others, call.to) && len(call.done) == 0 {
-			c.client.failovers.Inc()
-			return nil, errOvertaken
-		}
-	}
+	sent := c.newAttempts(n, lane, kind)
+	defer sent.cancel()
+	sent.turnTo([]*replica{r}, func(*replica) []byte { return body })
+	_, reply, err := sent.next(ctx)
+	return reply, err
 }
 
 func (c *Collection) marshal(ctx context.Context, question replicarpc.Message) []byte {

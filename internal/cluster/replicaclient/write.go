@@ -91,23 +91,18 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 	ctx, cancel := context.WithTimeout(ctx, f.Deadline()-c.client.now())
 	defer cancel()
 
-	var overtaken []*openCall
+	sent := c.newAttempts(need{enough: connected}, window.lane, window.kind)
+	defer sent.cancel()
 	outcome := shardclient.Outcome{Err: errNoReplica}
 	for attempts := 0; c.client.now() < f.LastCopy(); attempts++ {
 		if err := c.errEnded(); err != nil {
 			outcome = shardclient.Outcome{Err: err}
 			break
 		}
-		if replicas, _ := c.fittest(need{enough: connected}); len(replicas) > 0 {
-			call := c.sendCopy(f, choose(replicas), window, bytes)
-			defer call.Cancel()
-			reply, err := c.await(ctx, call, need{enough: connected})
-			if errors.Is(err, errOvertaken) {
-				overtaken = append(overtaken, call)
-			}
+		if replicas, _ := c.fittest(sent.need); len(replicas) > 0 {
+			sent.turnTo(replicas, func(r *replica) []byte { return c.encodeCopy(f, r, bytes) })
 			var resend bool
-			outcome, resend = c.settle(f, call, reply, err)
-			c.deletes.add(&w, &outcome)
+			outcome, resend = c.awaitCopies(ctx, f, &w, sent)
 			if !resend {
 				break
 			}
@@ -116,8 +111,8 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 			break
 		}
 	}
-	if outcome.Err != nil && len(overtaken) > 0 && !w.Retry.DryRun {
-		outcome = c.settleOvertaken(ctx, f, overtaken, outcome)
+	if outcome.Err != nil && len(sent.open) > 0 && !w.Retry.DryRun {
+		outcome = c.settleOvertaken(ctx, f, sent.open, outcome)
 		c.deletes.add(&w, &outcome)
 	}
 	if outcome.Err != nil {
@@ -126,12 +121,24 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 	return outcome.Time(err), outcome.Skipped, err
 }
 
-func (c *Collection) sendCopy(f *shardclient.Forwarding, r *replica, window *window, bytes int) *openCall {
+func (c *Collection) encodeCopy(f *shardclient.Forwarding, r *replica, bytes int) []byte {
 	c.mu.Lock()
 	call := replicarpc.Call{Collection: c.id, Body: f.Copy(&r.remote, &c.client.suspensions)}
 	c.mu.Unlock()
 	const overhead = 256
-	return c.start(r, window.lane, window.kind, protocol.MarshalLarge(&call, bytes+overhead))
+	return protocol.MarshalLarge(&call, bytes+overhead)
+}
+
+// awaitCopies returns the outcome of the current copy, or of an earlier one that succeeds first.
+func (c *Collection) awaitCopies(ctx context.Context, f *shardclient.Forwarding, w *shardclient.Write, sent *attempts) (_ shardclient.Outcome, resend bool) {
+	for {
+		call, reply, err := sent.next(ctx)
+		outcome, resend := c.settle(f, call, reply, err)
+		c.deletes.add(w, &outcome)
+		if call == sent.current || outcome.Err == nil {
+			return outcome, resend
+		}
+	}
 }
 
 // overtakenWait is how long a write that has been refused waits to hear of its earlier copies.

@@ -67,6 +67,7 @@ type Collection struct {
 	autoIDs      autoIDs
 	retries      admission.RetryQueue
 	outage       readOutage
+	lastTest     recentTest
 	samples      sampleRelay
 	catchUp      catchUp
 

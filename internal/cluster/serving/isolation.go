@@ -109,7 +109,7 @@ func failingReads(ctx context.Context, collections []*Collection) (names []strin
 	errs := make([]error, len(collections))
 	var reads sync.WaitGroup
 	for i, c := range collections {
-		reads.Go(func() { errs[i] = c.testRead(ctx) })
+		reads.Go(func() { errs[i] = c.testReach(ctx) })
 	}
 	reads.Wait()
 	for i, c := range collections {
@@ -135,7 +135,7 @@ func (h *Host) serveProveRead(ctx context.Context, names []string) ([]string, er
 	open := *h.open.Load()
 	for _, def := range h.State.Catalog().Collections {
 		if c := open[def.ID]; slices.Contains(names, def.RecordName()) && c.available() && !h.Superseded(def) {
-			return []string{def.RecordName()}, c.testRead(ctx)
+			return []string{def.RecordName()}, c.testReach(ctx)
 		}
 	}
 	return nil, nil

@@ -89,11 +89,16 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 	began, succeeded := time.Now(), func() {}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		at, err := reader.BeginSnapshot(ctx, c.Logs, q.Freshness, q.Requests)
+		if c.awaitNewLogs(ctx, err, pause) {
+			continue
+		}
 		if err != nil {
 			return Answer{}, h.Explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
-		if err := at.Await(ctx); err != nil {
+		if err := at.Await(ctx); c.awaitNewLogs(ctx, err, pause) {
+			continue
+		} else if err != nil {
 			return Answer{}, h.Explain(id, err)
 		}
 		c.outage.note(err)
@@ -127,6 +132,15 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 		q.patience = min(2*spent, readPatience-spent)
 		h.metrics.restarts.Inc()
 	}
+}
+
+// newLogsWait is how long a new collection's logs may take to start. That needs many more syncs than a failover.
+const newLogsWait = 15 * time.Second
+
+// awaitNewLogs pauses, and reports true, if a read got no snapshot only because its collection has just been created.
+func (c *Collection) awaitNewLogs(ctx context.Context, err error, pause time.Duration) bool {
+	return errors.Is(err, shardclient.ErrNeverFed) && !c.Def().Dropping() &&
+		failpoint.Wall().Sub(c.Def().Created().Time()).Abs() < newLogsWait && wait.Sleep(ctx, pause) == nil
 }
 
 // awaitRetry waits until a read that has failed may be tried again, and reports false if its turn does not

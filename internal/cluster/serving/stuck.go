@@ -3,6 +3,7 @@ package serving
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -153,6 +154,9 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 				c.proxied.Store(true)
 			}
 		}
+		if rand.IntN(max(h.fanout.Gateways(), 1)) >= testersAtOnce {
+			continue
+		}
 		_ = admission.Each(ctx, len(views), adoptionsAtOnce, func(ctx context.Context, i int) error {
 			if views[i].givenUp.Load() {
 				return nil
@@ -164,20 +168,6 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 			return nil
 		})
 	}
-}
-
-// testRead looks for one key in every region, of each held view in turn until one is served.
-func (c *Collection) testRead(ctx context.Context) (err error) {
-	defer c.RecoverPanic("a test of an old view", &err)
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	for _, v := range c.views() {
-		err = c.reader.Test(ctx, v.Routes)
-		if !fanout.Retryable(err) {
-			break
-		}
-	}
-	return err
 }
 
 // serveUpToDate handles protocol.KindUpToDate.

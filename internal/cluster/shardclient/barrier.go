@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -152,8 +153,23 @@ func (m *Machine) expireQueries(now time.Duration) time.Duration {
 	return never
 }
 
-// whyStalled names the shard that holds up the barriers.
+// ErrNeverFed is matched by the error of a query that has waited in vain for some shard's first feed.
+var ErrNeverFed = errors.New("a shard has sent nothing yet")
+
+type neverFed struct{ error }
+
+func (e neverFed) Unwrap() []error { return []error{e.error, ErrNeverFed} }
+
 func (m *Machine) whyStalled(now time.Duration) error {
+	err := m.blameShard(now)
+	if slices.ContainsFunc(m.links, func(l *link) bool { return l.have() == 0 }) {
+		return neverFed{err}
+	}
+	return err
+}
+
+// blameShard names the shard that holds up the barriers.
+func (m *Machine) blameShard(now time.Duration) error {
 	slowest := m.links[0]
 	for _, l := range m.links {
 		if l.lost(now) {

@@ -130,7 +130,7 @@ func (n *Network) WatchLinks(ctx context.Context, peers func() []Addr) {
 				watching, stop := context.WithCancel(ctx)
 				link := &watchedLink{stop: stop}
 				n.links[peer] = link
-				pingers.Go(func() { n.ping(watching, peer, link, func(Link) {}) })
+				pingers.Go(func() { n.ping(watching, peer, link, 0, func(Link) {}) })
 			}
 		}
 		n.mu.Unlock()
@@ -154,11 +154,12 @@ func (n *Network) Link(peer Addr) Link {
 }
 
 // MeasureLink pings one peer until ctx ends, and reports the state of the link whenever a ping has ended.
-func (n *Network) MeasureLink(ctx context.Context, peer Addr, report func(Link)) {
-	n.ping(ctx, peer, &watchedLink{}, report)
+// It waits at least minPause between pings.
+func (n *Network) MeasureLink(ctx context.Context, peer Addr, minPause time.Duration, report func(Link)) {
+	n.ping(ctx, peer, &watchedLink{}, minPause, report)
 }
 
-func (n *Network) ping(ctx context.Context, peer Addr, link *watchedLink, report func(Link)) {
+func (n *Network) ping(ctx context.Context, peer Addr, link *watchedLink, minPause time.Duration, report func(Link)) {
 	ended := make(chan error, 1)
 	done := func(_ []byte, err error) { ended <- err }
 	connected := false // The first ping on a connection also waits for it to be dialled.
@@ -176,7 +177,7 @@ func (n *Network) ping(ctx context.Context, peer Addr, link *watchedLink, report
 		if err == nil && connected {
 			link.meter.Answered(due, now, stalled)
 		}
-		due, connected = link.meter.NextPing(now), err == nil
+		due, connected = max(link.meter.NextPing(now), now+minPause), err == nil
 		state := link.meter.Link(now)
 		link.mu.Unlock()
 		report(state)
