@@ -65,7 +65,7 @@ func measureDebt(in *pickerInput) (d debt) {
 			excess := int(float64(r.AddedBytes) * (1 - 1/added))
 			d.excess, d.mostExcess, d.overfilled = d.excess+excess, max(d.mostExcess, excess), d.overfilled+r.Size()
 		}
-		if max(added, stats.deadShare()/limits.dead) >= 1 {
+		if max(added, in.deadShare(r, stats)/limits.dead) >= 1 {
 			d.rows += stats.live
 			d.bytes += liveBytes(r, stats)
 		}

@@ -35,6 +35,7 @@ type ingest struct {
 	sealedRate    float64       // bytes a second; see noteInterval
 	catchUp       catchUp
 	searched      bool // see searchedAbove
+	searchesKnown bool // some query node has reported its searches to this planner
 }
 
 // catchUp follows a run of published batches, each of which has left the seals late.
@@ -89,7 +90,7 @@ func (in *ingest) sealsLate() bool {
 // nobody is searching. The planner then puts off moves and merges, and spends memory for speed. Seals that
 // have fallen behind under live traffic are not a bulk load. See journal/handoff/bulk-load.md.
 func (in *ingest) bulkLoad() bool {
-	return !in.searched && in.now.Sub(in.flooded) < bulkLoadSeals*in.policy.SealAge
+	return in.searchesKnown && !in.searched && in.now.Sub(in.flooded) < bulkLoadSeals*in.policy.SealAge
 }
 
 // logsAtRisk reports whether a slow seal would soon cost inserts. A bulk load keeps the logs full

@@ -132,6 +132,10 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 		h.lowMemory = prepared.LowMemory
 	}
 	elapsed, probes := q.now.Sub(h.counted), map[string]uint64{}
+	if h.counted.IsZero() {
+		// The age of the first count is unknown. Taking it for recent keeps a new planner from rushing work beside searches.
+		elapsed = heatEvery
+	}
 	var probed uint64
 	h.known = q.stats.align(share.Regions, h.known)
 	for i, state := range prepared.Regions {
@@ -236,11 +240,13 @@ func (s *regionStats) heatOrZero(r *view.Region) (heat float64) {
 
 // watchLoad adds up the nodes' cores and their searches.
 func (q *queryNodes) watchLoad() {
-	probes := 0.0
+	probes, counted := 0.0, false
 	q.cores = 0
 	for _, h := range q.all {
 		probes += h.probeRate
+		counted = counted || !h.counted.IsZero()
 		q.cores += max(h.cores, 1)
 	}
+	q.ingest.searchesKnown = counted
 	q.ingest.searched = probes*float64(vector.Breadth(q.collection.Schema.Dim)) > searchedAbove*float64(min(len(q.all), manyHosts))
 }
