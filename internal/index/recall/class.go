@@ -14,8 +14,8 @@ const (
 	unlikeKind      = 2
 	priorWeight     = 0.2
 	// The correction is kept within these bounds. The lower one makes even the easiest class
-	// go on when the rule predicts five times the misses that its recall allows.
-	minCorrection, maxCorrection = 0.2, 100
+	// go on when the rule predicts about four times the misses that its recall allows.
+	minCorrection, maxCorrection = 0.14, 100
 
 	// The correction rests on about correctionWindow samples. A search's recall has a standard
 	// deviation near 0.08, so that many give the mean to within 0.003. The recall that is

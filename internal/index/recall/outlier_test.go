@@ -38,3 +38,20 @@ func TestFewUsualSearchesAreOutliersEvenAfterADrift(t *testing.T) {
 		}
 	}
 }
+
+// Bug 332. Nothing that these searches see sets them apart.
+func TestASortThatLooksUsualAndMissesHalfAsMuchAgainHasItsRecall(t *testing.T) {
+	const rareSearches = 5000
+	rare := meanOverSeeds(t, func(tr *traffic) (rare float64) {
+		tr.run(50_000, usual, 0.1, 1)
+		for range rareSearches {
+			tr.run(29, usual, 0.1, 1)
+			missed, _ := tr.search(usual, 0.1, 1.5)
+			rare += (1 - missed) / rareSearches
+		}
+		return rare
+	})
+	if rare < Default {
+		t.Errorf("the harder sort had a recall of %.3f", rare)
+	}
+}
