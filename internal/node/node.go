@@ -52,6 +52,7 @@ type node struct {
 // parts are the pieces of a started node.
 type parts struct {
 	gateway *gateway.Gateway // or nil
+	api     *api             // or nil
 	serving *serving.Host    // or nil
 	console *console.Console
 	network *transport.Network
@@ -76,7 +77,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return fmt.Errorf("--security: %w", err)
 	}
-	c.tuneProcess()
+	cpu.SetCores(c.Cores)
 	n := &node{Config: c, guard: guard, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
 	n.listeners.metrics = n.metrics
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
@@ -117,7 +118,22 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	return nil
 }
 
+// outlastCalls returns a context that ends after ctx, once the clients' calls in flight have been answered.
+// Those calls need the roles, the network and etcd.
+func (n *node) outlastCalls(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if p := n.parts.Load(); p != nil && p.api != nil {
+			p.api.drain()
+		}
+		cancel()
+	})
+	return longer, cancel
+}
+
 func (n *node) run(ctx context.Context) error {
+	ctx, cancel := n.outlastCalls(ctx)
+	defer cancel()
 	saved, err := readIdentity(n.Dir)
 	if err != nil {
 		n.log.Warn("cannot read which cluster this folder belongs to, so it is judged by what it holds", "error", err)

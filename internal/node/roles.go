@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/milvus"
@@ -76,7 +77,11 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,
 				ReadPause: env.Net.IntakePause,
 			})
-			p.roles = append(p.roles, p.gateway, gateway.Purger{Gateway: p.gateway}, &api{API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway})
+			p.api = &api{
+				API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway,
+				draining: make(chan struct{}), drained: make(chan struct{}),
+			}
+			p.roles = append(p.roles, p.gateway, gateway.Purger{Gateway: p.gateway}, p.api)
 		}
 	}
 }
@@ -88,9 +93,21 @@ type api struct {
 	listeners *listeners
 	gateway   *gateway.Gateway
 	open      atomic.Bool
+	draining  chan struct{} // closed by drain
+	drained   chan struct{} // closed when Run returns
 }
 
 func (a *api) Run(ctx context.Context) error {
+	defer close(a.drained)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-a.draining:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	a.gateway.AwaitViews(ctx)
 	listener, err := net.Listen("tcp", a.addr)
 	if err != nil {
@@ -98,6 +115,18 @@ func (a *api) Run(ctx context.Context) error {
 	}
 	a.open.Store(true)
 	return a.Serve(ctx, a.listeners.limit("API", listener, apiLimits))
+}
+
+// drainPatience exceeds the time that the API gives its calls. It matters only if a handler will not end until a role does.
+const drainPatience = 2 * time.Second
+
+// drain shuts the port, and waits for the calls in flight. It may be called once.
+func (a *api) drain() {
+	close(a.draining)
+	select {
+	case <-a.drained:
+	case <-time.After(drainPatience):
+	}
 }
 
 func (a *api) Ready() bool { return a.open.Load() }
