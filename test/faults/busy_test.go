@@ -2,6 +2,11 @@ package faults
 
 import (
 	"context"
+	"math/big"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,11 +27,32 @@ const (
 
 func busyScenarios() []scenario {
 	return []scenario{
-		{name: "busy-machines", alone: true, options: local.Options{Machines: 3}, seal: usualSeals, rows: 20_000,
+		{name: "busy-machines", alone: true, before: keepToFewCores, options: local.Options{Machines: 3}, seal: usualSeals, rows: 20_000,
 			play: whileBusy(sharedCalls, cross([]harm{kill, pause, cutOff, mute, deafen}, leader, gateway)...)},
-		{name: "busy-nodes", alone: true, seal: usualSeals,
+		{name: "busy-nodes", alone: true, before: keepToFewCores, seal: usualSeals,
 			play: whileBusy(heldBatches, cross([]harm{kill, pause, cutOff}, leader, queryNode, gateway)...)},
 	}
+}
+
+// keepToFewCores confines this process, and so the nodes that it starts, until the scenario ends.
+// No node counts as busy while its machine has processor time to spare.
+func keepToFewCores(r *run) {
+	const cores = 3
+	pid := strconv.Itoa(os.Getpid())
+	out, err := exec.Command("taskset", "-p", pid).Output()
+	r.must(err)
+	words := strings.Fields(string(out))
+	usual, ok := new(big.Int).SetString(words[len(words)-1], 16)
+	if !ok {
+		r.Fatalf("taskset printed no mask: %s", out)
+	}
+	few := new(big.Int)
+	for core, kept := 0, uint(0); core < usual.BitLen() && kept < cores; core++ {
+		few.SetBit(few, core, usual.Bit(core))
+		kept += usual.Bit(core)
+	}
+	r.mustRun("taskset", "-a", "-p", few.Text(16), pid)
+	r.Cleanup(func() { r.mustRun("taskset", "-a", "-p", usual.Text(16), pid) })
 }
 
 // whileBusy plays faults in turn under bursts of searches. Before each, a counter must be seen to rise.

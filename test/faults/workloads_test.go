@@ -72,7 +72,7 @@ func (r *run) command(securityDir string) func(context.Context, ...string) error
 		}
 		out, err := cmd.CombinedOutput()
 		// A restore that holds rows for a copy's takedowns exits with 3. It has opened its collection, which is judged as any other.
-		if err != nil && cmd.ProcessState.ExitCode() != 3 {
+		if err != nil && (args[0] != "restore" || cmd.ProcessState.ExitCode() != 3) {
 			return fmt.Errorf("%w: %s", err, out)
 		}
 		return nil

@@ -291,3 +291,23 @@ def test_resent_node_delete_after_a_drop(up):
 
     relay.lose_reply(lambda: delete(2), meanwhile)
     assert ids(seller) == [2], "the resent delete erased a row of the new collection"
+
+
+@bug(359)
+def test_a_relisting_with_a_retry_id_outlasts_a_restart(up):
+    """The call is made as the logs and the gateways stop, a second after the delete. It first arrives once they are back."""
+    k = up()
+    create(moderator := k.client())
+    moderator.insert("c", [row(1)])
+    moderator.delete("c", ids=[1])
+    time.sleep(1)
+    relisting, stopped = once(), ["stream-1", "stream-2", "stream-3", "gateway-1", "gateway-2"]
+    for node in stopped:
+        k.kill(node)
+    time.sleep(3)
+    for node in stopped:
+        k.start(node)
+    assert eventually(lambda: all(k.status(node).get("ready") for node in stopped), 45), "set-up: the nodes did not come back"
+    seller = k.client(1)
+    attempt(seller.upsert, "c", [row(1, price=2)], **relisting)
+    assert ids(seller) == [1], "a relisting that was made after its key's delete was stopped"
