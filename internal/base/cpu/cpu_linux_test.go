@@ -69,3 +69,17 @@ func TestAJobsPanicReachesTheCaller(t *testing.T) {
 		panic("planted")
 	})
 }
+
+// Bug 491.
+func TestASealKeepsThePriorityOfInserts(t *testing.T) {
+	_ = Run(Handoff, func() error {
+		usual, self := threadNiceness(), currentThread()
+		for self.processorTime()-self.began < 25*Handoff.after {
+			if n := threadNiceness(); n != usual {
+				t.Errorf("its niceness went from %d to %d", usual, n)
+				break
+			}
+		}
+		return nil
+	})
+}

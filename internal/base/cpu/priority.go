@@ -19,8 +19,9 @@ type Priority struct {
 // At 19, a job could keep the garbage collector waiting for over 70 ms.
 var (
 	// Handoff is for the steps that move rows from the logs to the sealed side. They must keep
-	// up even under overload, because every search gets dearer while they are late.
-	Handoff = Priority{niceness: 5, after: 4 * time.Millisecond}
+	// up even under overload, because every search gets dearer while they are late. They keep the
+	// priority of the inserts that feed them, or other programs would slow them more than those.
+	Handoff = Priority{niceness: 0, after: 4 * time.Millisecond}
 	// LongRead is for scans and exact searches.
 	LongRead = Priority{niceness: 5, after: 50 * time.Millisecond}
 	// Compaction is for work that can be late by minutes.

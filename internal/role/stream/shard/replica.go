@@ -92,6 +92,7 @@ type Replica struct {
 	room       int // see SetRoom
 	peerRooms  map[transport.Addr]peerRoom
 	throttle   insertThrottle
+	brake      brake
 	slowness   slowness
 	quiescence quiescence
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.

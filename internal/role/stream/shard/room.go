@@ -113,6 +113,7 @@ func (l *leader) takeRoom(now Now, s *submission) protocol.Verdict {
 	}
 	if s.inserts() && !s.Guard.DryRun {
 		l.throttle.charge(now.Elapsed, s.size)
+		l.brake.charge(now.Elapsed, s.size, l.segment.Size(), l.MaxBacklog)
 	}
 	return protocol.Applied
 }
