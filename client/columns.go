@@ -186,13 +186,13 @@ func keysIn[K Key](ints *schemapb.LongArray, strings *schemapb.StringArray) []K 
 	return any(strings.GetData()).([]K)
 }
 
-// hits is the reverse of columns. Numbers inside JSON come back as json.Number.
-func (c *Collection[K]) hits(keys []K, columns []*schemapb.FieldData) ([]Hit[K], error) {
+// hitsOf is the reverse of columns. Numbers inside JSON come back as json.Number.
+func hitsOf[K Key](keyName string, keys []K, columns []*schemapb.FieldData) ([]Hit[K], error) {
 	hits := make([]Hit[K], len(keys))
 	for i := range hits {
 		hits[i].Key = keys[i]
 		for _, column := range columns {
-			if column.FieldName == c.key.Name || len(column.ValidData) > 0 && !column.ValidData[i] {
+			if column.FieldName == keyName || len(column.ValidData) > 0 && !column.ValidData[i] {
 				continue
 			}
 			if err := hits[i].set(column, i); err != nil {

@@ -70,8 +70,9 @@ func (c *Collection[K]) Facets(ctx context.Context, by []string, limit int, o Op
 		return Result[K]{}, refuse("Facets needs an aggregate, or a field to group by")
 	}
 	keys := make([]K, scalarCount(reply.FieldsData[0].GetScalars()))
-	copy(keys, c.keysOf(reply.FieldsData))
-	hits, err := c.hits(keys, reply.FieldsData)
+	column := scalarsNamed(c.key.Name, reply.FieldsData)
+	copy(keys, keysIn[K](column.GetLongData(), column.GetStringData()))
+	hits, err := hitsOf(c.key.Name, keys, reply.FieldsData)
 	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
 }
 

@@ -96,7 +96,11 @@ func (c *Collection[K]) search(ctx context.Context, request *milvuspb.SearchRequ
 		return Result[K]{}, err
 	}
 	found := reply.GetResults()
-	hits, err := c.hits(keysIn[K](found.GetIds().GetIntId(), found.GetIds().GetStrId()), found.GetFieldsData())
+	keys := keysIn[K](found.GetIds().GetIntId(), found.GetIds().GetStrId())
+	if len(keys) != len(found.GetScores()) {
+		return Result[K]{}, c.errKeyType()
+	}
+	hits, err := hitsOf(found.GetPrimaryFieldName(), keys, found.GetFieldsData())
 	for i := range hits {
 		hits[i].Score = found.Scores[i]
 	}
@@ -110,7 +114,7 @@ func (c *Collection[K]) Get(ctx context.Context, keys []K, o Options) (Result[K]
 	}
 	request := c.queryRequest(o)
 	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
-	return c.query(ctx, request)
+	return c.query(byKey(ctx), request)
 }
 
 // Query returns the rows with the lowest keys, or all of them if limit is 0.
@@ -129,6 +133,7 @@ func (c *Collection[K]) Count(ctx context.Context, o Options) (Result[K], error)
 }
 
 func (c *Collection[K]) queryRequest(o Options, params ...string) *milvuspb.QueryRequest {
+	o.Group = nil // The server would answer with facets.
 	return &milvuspb.QueryRequest{
 		CollectionName: c.name, Expr: o.Filter, OutputFields: o.Fields, QueryParams: o.params(params...),
 		PartitionNames: c.partitions(o), ConsistencyLevel: levels[o.Level], GuaranteeTimestamp: c.guarantee(o.Level),
@@ -140,14 +145,26 @@ func (c *Collection[K]) query(ctx context.Context, request *milvuspb.QueryReques
 	if err := c.read(ctx, "Query", request, &reply); err != nil {
 		return Result[K]{}, err
 	}
-	hits, err := c.hits(c.keysOf(reply.FieldsData), reply.FieldsData)
+	column := scalarsNamed(reply.PrimaryFieldName, reply.FieldsData)
+	keys := keysIn[K](column.GetLongData(), column.GetStringData())
+	if len(keys) != scalarCount(column) {
+		return Result[K]{}, c.errKeyType()
+	}
+	if column == nil && len(reply.FieldsData) > 0 {
+		return Result[K]{}, refuse("the reply has no keys; use Count or Facets for aggregates")
+	}
+	hits, err := hitsOf(reply.PrimaryFieldName, keys, reply.FieldsData)
 	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
 }
 
-func (c *Collection[K]) keysOf(columns []*schemapb.FieldData) []K {
+func (c *Collection[K]) errKeyType() error {
+	return refuse("%q is now a collection whose keys are not of type %v; open it again", c.name, keyType[K]())
+}
+
+func scalarsNamed(name string, columns []*schemapb.FieldData) *schemapb.ScalarField {
 	for _, column := range columns {
-		if column.FieldName == c.key.Name {
-			return keysIn[K](column.GetScalars().GetLongData(), column.GetScalars().GetStringData())
+		if column.FieldName == name {
+			return column.GetScalars()
 		}
 	}
 	return nil

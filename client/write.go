@@ -75,7 +75,7 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error) {
 	request := &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition}
 	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
-	return c.write(identified(ctx), "Delete", repeatable, request)
+	return c.write(identified(byKey(ctx)), "Delete", repeatable, request)
 }
 
 // DeleteWhere removes the rows that pass a filter. It is not retried once an
@@ -106,6 +106,11 @@ func identified(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(dated(ctx),
 		"tidewater-retry-id", hex.EncodeToString(id[:]),
 		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(writeLife).UnixMilli(), 10))
+}
+
+// byKey marks a call that has a keyFilter. The collection's name may have passed to one whose key is called something else.
+func byKey(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "tidewater-keys-template", "keys")
 }
 
 // keyFilter passes the keys beside the filter's text, where they need no escaping.

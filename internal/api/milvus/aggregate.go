@@ -133,7 +133,7 @@ func (s *server) aggregate(ctx context.Context, c *collection, q gateway.Query, 
 	}
 	reply := &milvuspb.QueryResults{Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot), OutputFields: outputs}
 	for i, column := range a.table.Columns {
-		data, err := c.computedColumn(outputs[i], column.Type(&a.facets), convert(rows, func(row []schema.Value) schema.Value { return row[i] }))
+		data, err := c.computedColumn(ctx, outputs[i], column.Type(&a.facets), convert(rows, func(row []schema.Value) schema.Value { return row[i] }))
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +157,7 @@ func reserveRows(ctx context.Context, rows [][]schema.Value) error {
 }
 
 // computedColumn returns a column of values that are not simply a field's. It may change them.
-func (c *collection) computedColumn(name string, t schema.Type, values []schema.Value) (_ *schemapb.FieldData, err error) {
+func (c *collection) computedColumn(ctx context.Context, name string, t schema.Type, values []schema.Value) (_ *schemapb.FieldData, err error) {
 	data := &schemapb.FieldData{FieldName: name, Type: schemapb.DataType(schemapb.DataType_value[t.String()])}
 	if slices.ContainsFunc(values, schema.Value.Null) {
 		data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
@@ -165,7 +165,7 @@ func (c *collection) computedColumn(name string, t schema.Type, values []schema.
 	for i := 0; t == schema.JSON && i < len(values) && err == nil; i++ {
 		values[i], err = scalarAsJSON(values[i])
 	}
-	data.Field = &schemapb.FieldData_Scalars{Scalars: c.replyColumn(&field{Field: schema.Field{Type: t}}, values)}
+	data.Field = &schemapb.FieldData_Scalars{Scalars: c.replyColumn(ctx, &field{Field: schema.Field{Type: t}}, values)}
 	return data, err
 }
 

@@ -19,7 +19,7 @@ const (
 )
 
 func (s *server) connect(ctx context.Context, r *milvuspb.ConnectRequest) (*milvuspb.ConnectResponse, error) {
-	identifier := s.callers.Connect(ctx, r.GetClientInfo().GetSdkType(), r.GetClientInfo().GetLocalTime())
+	identifier := s.callers.Connect(ctx, r.GetClientInfo().GetSdkType(), r.GetClientInfo().GetSdkVersion(), r.GetClientInfo().GetLocalTime())
 	return &milvuspb.ConnectResponse{
 		Status: success, Identifier: identifier,
 		ServerInfo: &commonpb.ServerInfo{BuildTags: version, GoVersion: runtime.Version(), DeployMode: "DISTRIBUTED"},

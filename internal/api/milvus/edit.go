@@ -55,7 +55,18 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	}
 	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
 	edit, err := c.editOf(r, condition)
-	if err != nil && mismatch != nil && !call.MayRestart() && call.SDK != sdkretry.Node {
+	switch {
+	case err == nil:
+		err = checkSameFields(ctx, r)
+		if !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
+			mismatch = nil
+		}
+	case mismatch == nil:
+	case call.SDK == sdkretry.Node && (len(r.FieldOps) == 0 || !call.MayRestart()):
+		// Only its keys are needed to judge the call.
+		keys := slices.DeleteFunc(slices.Clone(r.FieldsData), func(d *schemapb.FieldData) bool { return d.FieldName != c.key.Name })
+		edit.Patches, err = c.decodeRows(keys, int(r.NumRows), true, true)
+	case !call.MayRestart():
 		err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
 	}
 	if err != nil {
@@ -68,6 +79,11 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		})
 	}
 	call.Identify(sdkretry.Keyed, hashEdit(c, &edit))
+	if mismatch != nil {
+		return nil, s.askToRestart(ctx, c, &call, edit.Patches.Keys, !edit.Idempotent(), mismatch)
+	}
+	done := s.dateRestart(c, &call, edit.Patches.Keys)
+	defer func() { done(err) }()
 
 	// The gateway holds each row as it was read and as it is to be written.
 	reserve := func(read int64) error { return callOf(ctx).reserveScratch(2 * read) }
@@ -88,6 +104,21 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, edit.Patches.Len(), retry, err))
 	})
 	return result, err
+}
+
+// checkSameFields refuses a partial update in which a null may stand for a field that its row did not name.
+func checkSameFields(ctx context.Context, r *milvuspb.UpsertRequest) error {
+	if !r.PartialUpdate || !sdkretry.Has(ctx, sdkretry.PadsEditsWithNulls) {
+		return nil
+	}
+	for _, d := range r.FieldsData {
+		null, given := slices.Index(d.ValidData, false), slices.Index(d.ValidData, true)
+		if null >= 0 && given >= 0 {
+			return invalid("row %d of this partial update gives field %.80q a value and row %d does not, and the SDK sends a missing field as a null; "+
+				"send rows that name different fields, and rows that set a field to null, in calls of their own", given, d.FieldName, null)
+		}
+	}
+	return nil
 }
 
 func (c *collection) editResult(edit *schema.Edit, skipped []schema.Key) *milvuspb.MutationResult {

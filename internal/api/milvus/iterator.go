@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -48,11 +49,11 @@ func (o *iteratorOptions) set(p param) (err error) {
 }
 
 // resumeIterator makes q ask for an iterator's next page. It returns nil for the older kind.
-func (s *server) resumeIterator(c *collection, q *gateway.Query, o *options) (_ *paging.Iterator, err error) {
+func (s *server) resumeIterator(ctx context.Context, c *collection, q *gateway.Query, o *options) (_ *paging.Iterator, err error) {
 	if len(q.Requests) != 1 {
 		return nil, invalid("a search iterator takes one vector or ID, not %d", len(q.Requests))
 	}
-	q.Page, err = c.page(q.Freshness, *o)
+	q.Page, err = c.page(ctx, q.Freshness, *o)
 	if err != nil {
 		return nil, err
 	}

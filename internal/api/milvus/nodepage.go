@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"regexp"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 // The Node SDK's query iterator ignores a reply's Status, and takes a page with no rows for the end. So a call that
@@ -59,6 +61,19 @@ func (s *server) isNodePage(ctx context.Context, request []byte) bool {
 	cancel()
 	c, err := s.collection(ctx, string(collection))
 	return err != nil || c.key.Name == string(match[1])
+}
+
+// checkUnmarkedPage refuses the first page of an iterator whose options would make it repeat or skip rows.
+func (c *collection) checkUnmarkedPage(ctx context.Context, source string, o *options) error {
+	byKey := len(o.orderBy) == 0 || strings.TrimSuffix(o.orderBy[0], ":asc") == c.key.Name
+	skips := o.offset > 0 && c.key.Type != schema.String // A query by hand may well have "id > ''" and an offset.
+	if byKey && !skips || !sdkretry.Has(ctx, sdkretry.UnmarkedPages) {
+		return nil
+	}
+	if match := nodePageFilter.FindStringSubmatch(source); match == nil || match[1] != c.key.Name || match[2] == "" {
+		return nil
+	}
+	return invalid("a query iterator cannot have order_by_fields or an offset; if this filter was written by hand, put it in parentheses")
 }
 
 // These are the numbers of fields of a QueryRequest, and of a KeyValuePair's key.

@@ -12,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -185,8 +186,9 @@ type readRequest interface {
 	GetTravelTimestamp() uint64
 }
 
-// The values of guarantee_timestamp that name a level and not a time.
-var guaranteedLevels = [...]shardclient.Level{shardclient.Strong, shardclient.Eventually, shardclient.Bounded}
+// The values of guarantee_timestamp that name a level and not a time. Older SDKs send 1 for Eventually,
+// but also for Session until they have written, so it gets the stronger of the two.
+var guaranteedLevels = [...]shardclient.Level{shardclient.Strong, shardclient.Strong, shardclient.Bounded}
 
 // freshness works out what a read asks of its snapshot.
 func (c *collection) freshness(r readRequest, o options) (shardclient.Freshness, error) {
@@ -235,7 +237,10 @@ func (c *collection) freshness(r readRequest, o options) (shardclient.Freshness,
 // page returns which page of an iterator a query is, or nil if it is none. pymilvus sends the first
 // page's snapshot back as the guarantee timestamp. While it skips an iterator's offset it turns
 // the iterator flag off, and then only the collection ID shows that the query is a page.
-func (c *collection) page(f shardclient.Freshness, o options) (*gateway.Page, error) {
+func (c *collection) page(ctx context.Context, f shardclient.Freshness, o options) (*gateway.Page, error) {
+	if f.Token != 0 && sdkretry.Has(ctx, sdkretry.PagesFromLastWrite) {
+		f.Token = 0 // Each page then has a Strong snapshot of its own.
+	}
 	if !o.iterator && (o.collectionID == 0 || f.Token == 0) {
 		return nil, nil
 	}
@@ -245,10 +250,16 @@ func (c *collection) page(f shardclient.Freshness, o options) (*gateway.Page, er
 	return &gateway.Page{Snapshot: f.Token}, nil
 }
 
+// keysHeader names a template that lists primary keys. It replaces the filter, whose sender may know the key by an outdated name.
+const keysHeader = "tidewater-keys-template"
+
 // filter parses a client's filter, and limits it to the call's scope.
 func (c *collection) filter(ctx context.Context, source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
 	if source == "" && len(values) == 0 {
 		return c.scope, nil
+	}
+	if name := header(ctx, keysHeader); name != "" && values[name] != nil {
+		source = c.key.Name + " in {" + name + "}"
 	}
 	call, listed := callOf(ctx), 0
 	for _, value := range values {

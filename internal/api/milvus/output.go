@@ -105,7 +105,7 @@ func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.Field
 		if f.Nullable && !f.dynamic() {
 			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
 		}
-		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(f, values)}
+		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(ctx, f, values)}
 	}
 	return columns, nil
 }

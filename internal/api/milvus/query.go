@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -34,14 +35,14 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if o.radius.set || o.rangeFilter.set {
 		return nil, invalid("radius and range_filter belong to a search, not a query")
 	}
-	if err := o.checkQueryPage(); err != nil {
+	if err := cmp.Or(o.checkQueryPage(), c.checkUnmarkedPage(ctx, r.Expr, &o)); err != nil {
 		return nil, err
 	}
 	freshness, err := c.freshness(r, o)
 	if err != nil {
 		return nil, err
 	}
-	page, err := c.page(freshness, o)
+	page, err := c.page(ctx, freshness, o)
 	if err != nil {
 		return nil, err
 	}

@@ -95,9 +95,15 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 	if err := c.verify(ctx); err != nil {
 		return judged{err}
 	}
+	if c.StickyID != 0 {
+		// The SDK did not resend it, but its caller may have, under an ID that promises one effect.
+		c.ResentSince, c.RepeatsOnly = c.Arrived, true
+	}
 	err := write(c.verified())
 	c.stopped = errors.Is(err, shardclient.ErrSuperseded) && (!c.ResentSince.IsZero() || c.Unique)
 	switch {
+	case c.stopped && c.StickyID != 0:
+		err = fmt.Errorf("this SDK sends its last retry ID with every call, so a new call that repeats an earlier one needs a new retry ID: %w", err)
 	case c.stopped && c.RepeatsOnly:
 		err = fmt.Errorf("a new call that repeats an earlier one needs a retry ID, or the metadata \"%s: true\": %w", firstattempt.Header, err)
 	case c.stopped && c.SDK == sdkretry.Unknown:

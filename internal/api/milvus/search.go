@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -56,7 +57,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}
 	var iterator *paging.Iterator
 	if o.iterator {
-		iterator, err = s.resumeIterator(c, &query, &o)
+		iterator, err = s.resumeIterator(ctx, c, &query, &o)
 		if err != nil {
 			return nil, err
 		}
@@ -190,20 +191,27 @@ func (out *output) searchResult(ctx context.Context, results []read.Result, page
 		}
 	}
 	data.Ids = idsOf(out.key.Type, all, keyOf)
-	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals) })
+	truncated := o.decimals != unset && sdkretry.Has(ctx, sdkretry.TruncatesScores)
+	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals, truncated) })
 	data.FieldsData, err = out.data(ctx, all)
 	if err == nil && page != nil && page.Group != nil {
-		data.GroupByFieldValue, err = out.groupColumn(page.Group, all, o)
+		data.GroupByFieldValue, err = out.groupColumn(ctx, page.Group, all, o)
 	}
 	return data, err
 }
 
 func skip(hits []read.Hit, offset int64) []read.Hit { return hits[min(int(offset), len(hits)):] }
 
-func round(score float32, decimals int64) float32 {
+// round rounds a score. One whose further digits will be truncated must not fall short, as the float nearest 0.7 does.
+func round(score float32, decimals int64, truncated bool) float32 {
 	if decimals == unset {
 		return score
 	}
 	scale := math.Pow10(int(decimals))
-	return float32(math.Round(float64(score)*scale) / scale)
+	exact := math.Round(float64(score)*scale) / scale
+	nearest := float32(exact)
+	if truncated && math.Abs(float64(nearest)) < math.Abs(exact) {
+		return math.Nextafter32(nearest, 2*nearest)
+	}
+	return nearest
 }

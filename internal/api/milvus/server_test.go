@@ -36,7 +36,7 @@ func TestConsistency(t *testing.T) {
 		{collections, 99, nil, shardclient.Freshness{Level: shardclient.Bounded, Token: 99}},
 		{strong, 0, nil, shardclient.Freshness{}},
 		{strong, 99, nil, shardclient.Freshness{Token: 99}},
-		{strong, 1, nil, shardclient.Freshness{Level: shardclient.Eventually}},
+		{strong, 1, nil, shardclient.Freshness{}},
 		{strong, 2, nil, shardclient.Freshness{Level: shardclient.Bounded}},
 		{session, 1, nil, shardclient.Freshness{}},
 		{session, 99, nil, shardclient.Freshness{Token: 99}},

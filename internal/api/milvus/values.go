@@ -1,10 +1,12 @@
 package milvus
 
 import (
+	"context"
 	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/geo"
@@ -156,7 +158,19 @@ func shown(v schema.Value, t schema.Type, s *schema.Schema) schema.Value {
 }
 
 // replyColumn returns a field's values as a reply carries them.
-func (c *collection) replyColumn(f *field, values []schema.Value) *schemapb.ScalarField {
+func (c *collection) replyColumn(ctx context.Context, f *field, values []schema.Value) *schemapb.ScalarField {
+	if f.Type == schema.Timestamp && sdkretry.Has(ctx, sdkretry.IntegerTimestamps) {
+		micros := convert(values, func(v schema.Value) int64 { return v.Int })
+		return &schemapb.ScalarField{Data: &schemapb.ScalarField_TimestamptzData{TimestamptzData: &schemapb.TimestamptzArray{Data: micros}}}
+	}
+	if f.Type == schema.JSON && !f.dynamic() && sdkretry.Has(ctx, sdkretry.IgnoresJSONValidity) {
+		values = convert(values, func(v schema.Value) schema.Value {
+			if v.Null() {
+				return jsonValue([]byte("null"))
+			}
+			return v
+		})
+	}
 	if f.Type == schema.Timestamp || f.Type == schema.Geometry {
 		values = convert(values, func(v schema.Value) schema.Value { return shown(v, f.Type, &c.Schema) })
 	}

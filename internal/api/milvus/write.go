@@ -1,9 +1,7 @@
 package milvus
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -61,11 +59,11 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		return nil, err
 	}
 	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
-	if err == nil {
+	if err == nil && !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
 	}
-	if mismatch != nil {
+	if mismatch != nil && err != nil {
 		if !call.MayRestart() && call.SDK != sdkretry.Node {
 			return nil, mismatch
 		}
@@ -101,23 +99,10 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		return nil, err
 	}
 	if mismatch != nil {
-		err := call.submit(ctx, func(retry shardclient.Retry) error {
-			return s.explainDrop(ctx, c, s.gateway.CheckInsert(ctx, c.ID, rows.Keys, retry))
-		})
-		if err == nil && keyed && call.SDK == sdkretry.Node {
-			s.restarts.Expect(&call.Age, hashKeys(c, rows.Keys))
-		}
-		return nil, cmp.Or(err, mismatch)
+		return nil, s.askToRestart(ctx, c, &call, rows.Keys, false, mismatch)
 	}
-	if keyed && call.SDK == sdkretry.Node {
-		keys := hashKeys(c, rows.Keys)
-		s.restarts.Date(&call.Age, keys)
-		defer func() {
-			if !errors.Is(err, errResend) {
-				s.restarts.Forget(&call.Age, keys)
-			}
-		}()
-	}
+	done := s.dateRestart(c, &call, rows.Keys)
+	defer func() { done(err) }()
 	result := &milvuspb.MutationResult{
 		Status: success, Acknowledged: true, InsertCnt: int64(rows.Len()),
 		IDs: idsOf(c.key.Type, rows.Keys, itself), SuccIndex: make([]uint32, rows.Len()),

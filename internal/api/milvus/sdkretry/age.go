@@ -52,6 +52,9 @@ type Age struct {
 	Waiting          bool          // the Node SDK cannot have given the call up, so a challenge would show nothing
 	TimedOut         bool          // its caller's timeout had passed when it arrived
 
+	// StickyID is a hash of a retry ID that may be this call's or an earlier one's, or 0. See KeepsRequestID.
+	StickyID uint64
+
 	Request   uint64 // a hash that is the same for every attempt at the call
 	OfCatalog bool   // the call changes the catalog, and no row
 	Takedown  bool   // the call is a delete
@@ -92,6 +95,7 @@ func (t *Tracker) Date(ctx context.Context, serverTimeout time.Duration) (call A
 	}
 
 	call.SDK, call.Retries = Of(ctx), GoRetries(ctx)
+	call.StickyID = stickyRetryID(ctx)
 	switch call.SDK {
 	case Go:
 		if call.Retries > 0 {

@@ -101,7 +101,7 @@ func (a arrival) undelayed(sent time.Time) time.Time {
 
 // connect records a Connect call, and returns the client's identifier. Node, Java and Go give a
 // send time, and pymilvus its local time.
-func (t *clientTable) connect(ctx context.Context, kind SDK, sent hlc.Timestamp, localTime string, a arrival) int64 {
+func (t *clientTable) connect(ctx context.Context, kind SDK, version string, sent hlc.Timestamp, localTime string, a arrival) int64 {
 	state, identifier := clientState{peer: peerOf(ctx)}, rand.Int64N(1<<offsetTagShift)
 	if sent != 0 {
 		state.clock = clientClock{sent: sent.Time(), arrived: a.undelayed(sent.Time()), measured: true}
@@ -116,6 +116,7 @@ func (t *clientTable) connect(ctx context.Context, kind SDK, sent hlc.Timestamp,
 	if kind == Go {
 		identifier |= (dayOf(a.at)%dayCycle + 1) << dayShift
 	}
+	identifier = markRelease(identifier, kind, version)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.clients.Put(xxhash.Sum64String(strconv.FormatInt(identifier, 10)), state)

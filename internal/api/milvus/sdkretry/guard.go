@@ -21,7 +21,10 @@ const (
 
 // Identify completes the call's Retry, given a hash of its request.
 func (c *Age) Identify(kind WriteKind, content uint64) {
-	c.Request, c.Unkeyed = content^c.NodeCall, kind == Unkeyed
+	if c.Takedown || c.OfCatalog { // These must not fail for an earlier call's ID, so they count as having none.
+		c.StickyID = 0
+	}
+	c.Request, c.Unkeyed = content^c.NodeCall^c.StickyID, kind == Unkeyed
 	switch {
 	case c.Expiry != 0:
 		// An ID that is used again for another write must not make that one pass for applied.

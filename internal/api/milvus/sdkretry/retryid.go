@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -20,7 +22,7 @@ import (
 // knows which attempts are one call. Send one with any write that may be resent. See journal/api/api.md.
 func RetryIDOf(ctx context.Context) (retry shardclient.Retry, err error) {
 	id, expiry := header(ctx, "tidewater-retry-id"), header(ctx, "tidewater-retry-expiry")
-	if fields, ok := strings.CutPrefix(RequestID(ctx), RequestIDPrefix); ok {
+	if fields, ok := ownRetryID(ctx); ok {
 		id, expiry, _ = strings.Cut(fields, ":")
 		expiry, _, _ = strings.Cut(expiry, ":")
 	} else if id == "" {
@@ -43,9 +45,23 @@ func RequestID(ctx context.Context) string {
 // RequestIDPrefix begins a request ID of the form "tidewater-retry:ID:EXPIRY:MADE", whose last field is optional.
 const RequestIDPrefix = "tidewater-retry:"
 
+// ownRetryID returns the fields of the retry ID in a request ID, unless that may be left over from an earlier call.
+func ownRetryID(ctx context.Context) (fields string, ok bool) {
+	fields, ok = strings.CutPrefix(RequestID(ctx), RequestIDPrefix)
+	return fields, ok && !Has(ctx, KeepsRequestID)
+}
+
+// stickyRetryID returns a hash of a retry ID that may be left over from an earlier call, or 0.
+func stickyRetryID(ctx context.Context) uint64 {
+	if id := RequestID(ctx); strings.HasPrefix(id, RequestIDPrefix) && Has(ctx, KeepsRequestID) {
+		return xxhash.Sum64String(id)
+	}
+	return 0
+}
+
 // retryIDMade returns when the client made the retry ID in its request ID, by its own clock, or 0.
 func retryIDMade(ctx context.Context) hlc.Timestamp {
-	fields, ok := strings.CutPrefix(RequestID(ctx), RequestIDPrefix)
+	fields, ok := ownRetryID(ctx)
 	if parts := strings.SplitN(fields, ":", 3); ok && len(parts) == 3 {
 		return millis(parts[2])
 	}

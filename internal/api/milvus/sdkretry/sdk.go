@@ -82,7 +82,7 @@ func Of(ctx context.Context) SDK {
 		kind = sdkByAgent(ctx)
 	}
 	// Node does not wait for Connect, and older Java SDKs do not repeat the identifier that it gives.
-	known := kind != None && identifier != "" || kind == Java
+	known := kind != None && identifier != "" || kind == Java || kind == Python && Has(ctx, KeepsRequestID)
 	if kind == Node {
 		known = header(ctx, "client-request-unixmsec") != ""
 	}
@@ -91,7 +91,8 @@ func Of(ctx context.Context) SDK {
 		return None
 	case !known: // It has called Connect, or a gRPC retry policy is resending it.
 		return Unknown
-	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"):
+	case kind == asyncPythonSDK && strings.HasSuffix(method, "/Delete"),
+		(kind == asyncPythonSDK || sdkByAgent(ctx) == asyncPythonSDK) && Has(ctx, NeverResendsAsync):
 		return None
 	case kind == asyncPythonSDK:
 		return Python
@@ -103,7 +104,7 @@ func Of(ctx context.Context) SDK {
 // An SDK that never calls Connect looks the same. HTTP clients do not resend a POST.
 func isUnmarkedStub(ctx context.Context) bool {
 	_, isGRPC := grpc.Method(ctx)
-	// One with an identifier is AsyncMilvusClient, which is known not to resend a delete.
+	// One with an identifier is AsyncMilvusClient, which is known not to resend this call.
 	return isGRPC && header(ctx, "identifier") == "" && header(ctx, firstattempt.Header) != "true"
 }
 

@@ -22,9 +22,9 @@ type Tracker struct {
 func (t *Tracker) Run(ctx context.Context) { t.pauses.run(ctx) }
 
 // Connect records a Connect call, given its ClientInfo, and returns the client's identifier.
-func (t *Tracker) Connect(ctx context.Context, sdkType, localTime string) int64 {
+func (t *Tracker) Connect(ctx context.Context, sdkType, version, localTime string) int64 {
 	t.Measure(ctx)
-	return t.clients.connect(ctx, connectingSDK(ctx, sdkType), millis(header(ctx, "client-request-unixmsec")), localTime, t.arrivalNow())
+	return t.clients.connect(ctx, connectingSDK(ctx, sdkType), version, millis(header(ctx, "client-request-unixmsec")), localTime, t.arrivalNow())
 }
 
 // Measure takes the clock of a client that has no identifier yet from a call that is not a write.

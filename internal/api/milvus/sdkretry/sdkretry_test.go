@@ -32,7 +32,7 @@ func TestDelayIsMeasuredByAWrongClock(t *testing.T) {
 		}
 
 		var table clientTable
-		identifier := table.connect(context.Background(), Node, hlc.At(start.Add(skew)), "", arrival{at: start})
+		identifier := table.connect(context.Background(), Node, "", hlc.At(start.Add(skew)), "", arrival{at: start})
 		got := correctSendTime(strconv.FormatInt(identifier, 10), hlc.At(start.Add(skew+time.Hour)), start.Add(time.Hour+time.Minute))
 		if want := hlc.At(start.Add(time.Hour)); got != want || identifier >= 1<<53 {
 			t.Errorf("skew %v: identifier %d corrects a send time to %v, want %v", skew, identifier, got, want)
@@ -76,7 +76,7 @@ func TestAConnectThatWaitedForAPauseHidesNoDelay(t *testing.T) {
 	woke := paused.Add(2 * time.Second)
 	for _, skew := range []time.Duration{0, -7 * time.Second, 7 * time.Second} {
 		var table clientTable
-		identifier := table.connect(ctx, Node, hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
+		identifier := table.connect(ctx, Node, "", hlc.At(paused.Add(time.Second+skew)), "", arrival{woke, paused})
 		got := table.observe(ctx, strconv.FormatInt(identifier, 10), hlc.At(woke.Add(skew)), woke.Add(delay)).delay
 		if got < delay-TransitJitter || skew == 0 && got > delay+TransitJitter {
 			t.Errorf("skew %v: a write that was delayed by %v seems delayed by %v", skew, delay, got)
