@@ -28,7 +28,7 @@ const day = 24 * time.Hour
 // connectAt returns the identifier of an SDK whose clock has some reading.
 func connectAt(ctx context.Context, callers *sdkretry.Tracker, kind sdkretry.SDK, clock time.Time) int64 {
 	ctx = metadata.NewIncomingContext(ctx, metadata.Pairs("client-request-unixmsec", strconv.FormatInt(clock.UnixMilli(), 10)))
-	return callers.Connect(ctx, map[sdkretry.SDK]string{sdkretry.Python: "Python", sdkretry.Node: "nodejs", sdkretry.Go: "GoMilvusClient"}[kind], "")
+	return callers.Connect(ctx, map[sdkretry.SDK]string{sdkretry.Python: "Python", sdkretry.Node: "nodejs", sdkretry.Go: "GoMilvusClient"}[kind], "", "")
 }
 
 // sdkCall returns the context of an attempt by an SDK whose clock has been measured. It was sent some time ago.
