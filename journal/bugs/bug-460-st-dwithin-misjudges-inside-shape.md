@@ -1,0 +1,17 @@
+# Bug 460: `st_dwithin` misjudges the inside of a shape across the 180th meridian
+
+State: open
+
+Found by: an independent reading of the project's records (K21).
+
+## How it showed, and its likely cause
+
+`st_dwithin` misjudges the inside of a shape across the 180th meridian. A gateway with a slow clock shows expired rows.
+
+## Fix
+
+None has landed. Any cause or fix above comes from reading the code.
+
+## Tests
+
+`test_K21_st_dwithin_knows_the_inside_of_a_shape`, expected to fail.
