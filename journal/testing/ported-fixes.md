@@ -5,6 +5,7 @@ Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of b
 | Bug or repair | Decision | Note |
 |---|---|---|
 | 335, 340, 341, 348, 356, 358 | Ported | Each has its record |
+| 357 | Ported | Its record said that no release had it, but 9c5d3a5 takes that path after many deletes |
 | 190, 193 | Ported | Older open bugs |
 | A race in thinning | Ported | It made [a test flaky](flaky-tests.md) |
 | The fault suite's busy scenarios | Ported | They keep to three cores, since no node is busy on an idle machine |
@@ -17,5 +18,5 @@ Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of b
 | 240 | No time | The fix adds a lane that 9c5d3a5 does not know, so it needs a cluster version |
 | 157, 353 | Speed work | Both apply. The fixes build on code that was left out |
 | 176, 184, 194, 262, 309 | Nothing to port | Still open there |
-| 336 to 338, 343 to 346, 355, 357 | Not in this tree | They need the audit log, text search, second names of indexes, bulk import, guessed ceilings or queries that choose keys first |
+| 336 to 338, 343 to 346, 355 | Not in this tree | They need the audit log, text search, second names of indexes, bulk import or guessed ceilings |
 | 329 to 331, 333, 334, 350 to 352, 360 | Judged separately | See the list of bugs |

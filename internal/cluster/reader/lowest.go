@@ -35,8 +35,9 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 			keys = append(keys, hit.Key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil
+	// If the mirrors have been trimmed meanwhile, growing rows may have been taken for sealed ones.
+	if err := mask.Intact(); err != nil || len(keys) == 0 {
+		return err
 	}
 	request := s.request
 	request.Filter, request.Collector = request.Filter.Among(s.view.Schema, keys), read.Collector{Limit: len(keys)}
@@ -54,7 +55,6 @@ func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {
 		}
 	}
 	if filled != len(keys) {
-		// The log may have been trimmed meanwhile, so that growing rows were taken for sealed ones.
 		return failure.NotServed.Errorf("the view has %d of the %d rows that it listed", filled, len(keys))
 	}
 	return nil
