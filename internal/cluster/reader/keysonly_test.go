@@ -8,8 +8,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/recall"
-	"github.com/parcelbright/tidewater/internal/net/transport"
-	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -18,8 +16,7 @@ import (
 func TestAScanThatChoseItsKeysStartsAgainAfterATrim(t *testing.T) {
 	store := blob.NewMemory()
 	v := writeShop(t, store)
-	serveShopOn(t, []*transport.Network{listen(t)}, sealed.NewHost(store, t.TempDir()), v, vector.L2)
-	s := newGatewayFor(t, store, v, vector.L2)
+	s := newShopper(t, store, v, vector.L2, vector.L2)
 	mirror, change := growing.New(v.Frontier), &growing.Change{Time: v.Frontier + 1}
 	change.Rows.Append(schema.Row{Key: schema.Key{Int: 4}, Vector: shopData.Row(0), Attrs: []byte{1}})
 	mirror.Append(change)
