@@ -139,7 +139,13 @@ func TestAnIteratorKeepsTheFilesOfItsVectors(t *testing.T) {
 	}
 }
 
-func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) {
+func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) { restartWithoutBases(t, 8) }
+
+// Bug 360. With no deltas, the region would be cheaper to read from the store.
+func TestARestartedNodeBorrowsARegionWhoseFileIsDamaged(t *testing.T) { restartWithoutBases(t, 0) }
+
+// restartWithoutBases makes some rounds of large deletes, empties the base files, and restarts each query node.
+func restartWithoutBases(t *testing.T, rounds int) {
 	const rows = 50
 	nodes, c := startWithoutVectors(t)
 	queries := nodes.WithRole(meta.QueryRole)
@@ -150,7 +156,7 @@ func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) {
 		setFailpoint(t, n, "compact/before", "fail")
 	}
 	absent := make([]int64, 10_000)
-	for round := range 8 {
+	for round := range rounds {
 		for i := range absent {
 			absent[i] = rows + int64(round*len(absent)+i)
 		}
@@ -170,7 +176,10 @@ func TestARestartedNodeBorrowsWithoutTheRegionsFiles(t *testing.T) {
 	for _, n := range queries {
 		n.Kill()
 		must(t, nodes.Launch(n))
-		must(t, nodes.AwaitReady(t.Context(), n))
+		if rounds == 0 {
+			checkUnreadyUntilMended(t, nodes, n)
+		}
+		awaitReady(t, nodes)
 		awaitMetric(t, "tidewater_query_borrowed_total", []*local.Node{n}, positive, func() {})
 	}
 	for key := range int64(rows) {

@@ -44,7 +44,7 @@ type follower struct {
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
 	closing      atomic.Int32   // how many of the chores are closing regions
-	damagedFiles sync.Map       // the names of those met in the store since the coordinator last asked
+	damagedFiles sync.Map       // by name, when a read of each last failed
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
@@ -64,6 +64,7 @@ type follower struct {
 	loaded    []*sealed.Region          // and yet to join regions
 	regions   map[string]*sealed.Region // by file; only the follower's goroutine changes it, or them
 	loading   map[string]bool           // by file
+	caughtUp  map[string]bool           // by file: the coming regions that reached the published view in the last step
 	loads     int                       // under way
 	progress  chan struct{}             // closed and replaced after each step
 
@@ -159,15 +160,22 @@ func (f *follower) preload(draft *view.View) {
 	f.wake.Raise()
 }
 
-// holds reports whether a preload is complete. A moving region that has been compacted
+// holds reports whether a preload is complete. A moving region must have reached the published
+// view, since another node is about to give up its copy. One that has been compacted
 // meanwhile will never be loaded, and must not keep the others of its batch waiting.
 func (f *follower) holds(draft *view.View) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	moving := draft.Number != 0 && f.published != nil && f.published.Number >= draft.Number
 	return !slices.ContainsFunc(draft.Regions, func(r view.Region) bool {
-		compacted := moving && f.published.Region(r.ID) == nil
-		return f.regions[r.File] == nil && !compacted
+		listed := f.published.Region(r.ID)
+		switch {
+		case moving && listed == nil:
+			return false
+		case moving && !slices.Contains(listed.Owners, f.node.Net.Self()) && !f.caughtUp[r.File]:
+			return true
+		}
+		return f.regions[r.File] == nil
 	})
 }
 

@@ -79,6 +79,7 @@ func (f *follower) restore(ctx context.Context, spec *view.Region, metric vector
 	}
 	current, checkpoints := f.asPublished(spec)
 	r, rows, err := f.shelf.Restore(ctx, current, metric, checkpoints...)
+	f.noteDamage(err)
 	if err != nil && !errors.Is(err, sealed.ErrNoImage) && ctx.Err() == nil {
 		f.log.Warn("cannot restore a region from its image", "region", current.ID, "error", err)
 		f.metrics.failures.WithLabelValues("image").Inc()

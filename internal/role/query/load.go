@@ -70,7 +70,6 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 			if regions[i], err = f.loadBase(ctx, &batch[i], metric); err == nil {
 				f.shelf.Index(regions[i])
 			}
-			f.noteDamage(err) // The group keeps only its first error.
 			return err
 		})
 	}
@@ -102,22 +101,6 @@ func (f *follower) countFailure(step string, err error) {
 	if step != "store" && !errors.Is(err, failure.NotFound) { // A region that was compacted on its way here is no fault.
 		f.loadFailure.Store(&storeFailure{err, time.Now()})
 	}
-	f.noteDamage(err)
-}
-
-func (f *follower) noteDamage(err error) {
-	for _, file := range segment.DamagedFiles(err) {
-		f.damagedFiles.Store(file, true)
-	}
-}
-
-// takeDamagedFiles returns the damaged files that the follower has met since the last call.
-func (f *follower) takeDamagedFiles() (files []string) {
-	for file := range f.damagedFiles.Range {
-		f.damagedFiles.Delete(file)
-		files = append(files, file.(string))
-	}
-	return files
 }
 
 // maxFailureText bounds an error that joins those of many deltas.
@@ -160,6 +143,7 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 	defer cancel()
 	start := time.Now()
 	r, err := f.obtain(ctx, spec, metric)
+	f.noteDamage(err)
 	if err == nil {
 		f.metrics.loadSeconds.Add(time.Since(start).Seconds())
 		f.metrics.loadedRows.Add(float64(spec.Rows))
@@ -193,14 +177,30 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil
 		}
+	case !moving:
+		return f.loadOrBorrow(ctx, spec, published, metric)
 	}
 	return f.loadFromStore(ctx, spec, metric)
+}
+
+// loadOrBorrow turns to the other owners if the region's files are damaged, so that its second copy need not wait until they are mended.
+func (f *follower) loadOrBorrow(ctx context.Context, spec *view.Region, published *view.View, metric vector.Metric) (*sealed.Region, error) {
+	r, err := f.loadFromStore(ctx, spec, metric)
+	if !errors.Is(err, segment.ErrDamaged) {
+		return r, err
+	}
+	if lent, unlent := f.borrow(ctx, *spec, published, metric); unlent == nil {
+		return lent, nil
+	}
+	return nil, err
 }
 
 // loadFromStore loads a region at its newest checkpoint.
 func (f *follower) loadFromStore(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
 	current, checkpoints := f.asPublished(spec)
-	return f.shelf.Load(ctx, current, metric, checkpoints...)
+	r, err := f.shelf.Load(ctx, current, metric, checkpoints...)
+	f.noteDamage(err)
+	return r, err
 }
 
 // asPublished returns a region with its ID in the newest published view, and that view's checkpoints. If the view lacks it, there are none.

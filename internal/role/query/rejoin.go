@@ -11,6 +11,7 @@ import (
 // A node that stops loses its regions at once, and when it returns the views give it none. If it
 // then said that it was ready, a rolling restart would go on to stop the only copy of those regions.
 // So a node that has started is not ready until every region that lacks a copy has one again.
+// It also waits for the damaged files that it has met to be mended, since a borrowed region is served but not durable.
 const (
 	// rejoinCheckEvery is the pause between looks at whether that is so.
 	rejoinCheckEvery = 50 * time.Millisecond
@@ -33,7 +34,7 @@ func (s *Server) rejoin(ctx context.Context) {
 }
 
 func (s *Server) checkRejoined() bool {
-	if !s.rejoined.Load() && s.servesAll() && !s.copiesAreMissing() {
+	if !s.rejoined.Load() && s.servesAll() && !s.copiesAreMissing() && !s.awaitsMending() {
 		s.rejoined.Store(true)
 	}
 	return s.rejoined.Load()

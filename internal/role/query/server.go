@@ -89,6 +89,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() { s.reads.run(ctx) })
 	group.Go(func() { s.rejoin(ctx) })
 	group.Go(func() { s.expireImages(ctx) })
+	group.Go(func() { s.reportDamage(ctx) })
 	running := map[catalog.ID]context.CancelFunc{}
 	for {
 		failpoint.Panic("query/run", "")
@@ -209,7 +210,7 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	}
 	return protocol.Prepared{
 		Failure: why, Images: f.imaged(),
-		Regions: f.views.states(v.Stamp), Damaged: f.takeDamagedFiles(), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+		Regions: f.views.states(v.Stamp), Damaged: f.unmended(s.node.State.View(v.Collection)), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
 	}, nil
 }
 

@@ -91,8 +91,7 @@ func (f *follower) step(ctx context.Context) (more bool) {
 	} else {
 		f.applyFailures = 0
 	}
-	// A coming region that falls behind only makes its Prepare slower.
-	_ = f.advance(applying, p.coming, p.published, p.published)
+	f.advanceComing(applying, p)
 	expiring := f.views.expire(p.published, time.Now())
 	f.limitKeptViews(p, time.Now())
 	snapshots, draining := f.views.inUse()
@@ -197,6 +196,20 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	return err
 }
 
+// advanceComing brings the regions that the node is about to own to the published view, and records which of them got there.
+func (f *follower) advanceComing(ctx context.Context, p plan) {
+	err := f.advance(ctx, p.coming, p.published, p.published)
+	caughtUp := map[string]bool{}
+	for _, r := range p.coming {
+		// One region's failure must not hold up the moves of the others.
+		caughtUp[r.File()] = err == nil || f.advance(ctx, []*sealed.Region{r}, p.published, p.published) == nil
+	}
+	f.mu.Lock()
+	f.caughtUp = caughtUp
+	f.mu.Unlock()
+	f.announceProgress()
+}
+
 func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, published *view.View) error {
 	if len(regions) == 0 {
 		return nil
@@ -206,7 +219,9 @@ func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, pub
 		return err
 	}
 	defer func(start time.Time) { f.metrics.applySeconds.Add(time.Since(start).Seconds()) }(time.Now())
-	return f.shelf.Advance(ctx, regions, v, published.Frontier)
+	err := f.shelf.Advance(ctx, regions, v, published.Frontier)
+	f.noteDamage(err)
+	return err
 }
 
 // closeUnused frees the discarded regions that none of the snapshots has.

@@ -132,6 +132,9 @@ func (b *Bound) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 		return err
 	}
 	err := b.store.ReadAt(ctx, name, p, offset)
+	if isReadFailure(ctx, err) {
+		err = b.readAgain(ctx, name, p, offset, err)
+	}
 	if errors.Is(err, ErrNotFound) {
 		return b.confirm(ctx, err)
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
-// ErrDamaged means that a file is not what its writer stored: it is altered, cut short or missing.
+// ErrDamaged means that a file is not what its writer stored: it is altered, cut short, unreadable or missing.
 // A missing one also matches blob.ErrNotFound. That is damage only if the newest view names the
 // file, which the coordinator checks before it acts.
 var ErrDamaged = errors.New("damaged file")
@@ -194,7 +194,7 @@ func (f *file) readAt(ctx context.Context, offset, size int64) ([]byte, error) {
 
 func (f *file) fill(ctx context.Context, data []byte, offset int64) ([]byte, error) {
 	switch err := f.store.ReadAt(ctx, f.name, data, offset); {
-	case errors.Is(err, blob.ErrShort) || errors.Is(err, blob.ErrNotFound):
+	case errors.Is(err, blob.ErrShort) || errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrUnreadable):
 		return nil, &DamageError{f.name, err}
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", f.name, err)

@@ -1,0 +1,67 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/view"
+)
+
+const (
+	// damageReportEvery is the pause between reports, which are repeated because one may be lost or the coordinator may change.
+	damageReportEvery = 500 * time.Millisecond
+	// damageMemory is how long a file counts as damaged after a read of it last failed. It bounds the wait of a node that has
+	// borrowed a region whose file cannot be mended. By then the cluster's status has shown file_damaged for some time.
+	damageMemory = 30 * time.Second
+)
+
+// noteDamage records the damaged files that err names. Every load and every application of deltas passes its error here.
+func (f *follower) noteDamage(err error) {
+	for _, file := range segment.DamagedFiles(err) {
+		f.damagedFiles.Store(file, time.Now())
+	}
+}
+
+// recentDamage returns the files that the follower has lately failed to read, and forgets the older ones.
+func (f *follower) recentDamage() (files []string) {
+	for file, met := range f.damagedFiles.Range {
+		if time.Since(met.(time.Time)) < damageMemory {
+			files = append(files, file.(string))
+		} else {
+			f.damagedFiles.CompareAndDelete(file, met)
+		}
+	}
+	return files
+}
+
+// unmended returns the recently damaged files that v, which may be nil, still names.
+func (f *follower) unmended(v *view.View) []string {
+	files := f.recentDamage()
+	if len(files) == 0 || v == nil {
+		return nil
+	}
+	named := v.Files()
+	return slices.DeleteFunc(files, func(file string) bool { return !named[file] })
+}
+
+// reportDamage tells the coordinator of unmended files until ctx ends. It does not wait to be asked: an idle collection gets no Prepare.
+func (s *Server) reportDamage(ctx context.Context) {
+	for wait.Sleep(ctx, damageReportEvery) == nil {
+		for id, f := range s.allFollowers() {
+			s.node.ReportDamage(ctx, id, f.unmended(s.node.State.View(id)))
+		}
+	}
+}
+
+// awaitsMending reports whether the node knows of rows that may exist only on the query nodes.
+func (s *Server) awaitsMending() bool {
+	for id, f := range s.allFollowers() {
+		if len(f.unmended(s.node.State.View(id))) > 0 {
+			return true
+		}
+	}
+	return false
+}

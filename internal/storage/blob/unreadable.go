@@ -1,0 +1,29 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ErrUnreadable means that the store fails to read one object while it reads another, as with a bad sector or a checksum of its own.
+var ErrUnreadable = errors.New("the object store works, but cannot read the object")
+
+// readAgain follows a failed read, and tells an unreadable object from an outage. It blames the
+// object only if the read fails once more, and the store gives its ID both before and after that.
+func (b *Bound) readAgain(ctx context.Context, name string, p []byte, offset int64, failed error) error {
+	if b.Check(ctx) != nil {
+		return failed
+	}
+	err := b.store.ReadAt(ctx, name, p, offset)
+	if isReadFailure(ctx, err) && b.Check(ctx) == nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
+}
+
+// isReadFailure reports whether a read failed without saying anything about its object, and is still wanted.
+// A request to slow down does not count, since mending would only add to the load.
+func isReadFailure(ctx context.Context, err error) bool {
+	return err != nil && ctx.Err() == nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrShort) && !isThrottled(err)
+}
