@@ -13,11 +13,12 @@ import (
 
 // A node that starts may find images of the regions that it had. It restores those that it still owns, and tells the
 // planner of the rest, which it gets back if they lack a copy. An image holds rows that may have been deleted since, so
-// it goes as soon as the views no longer name its region, and in any case soon after the start.
+// it goes as soon as the views no longer name its region, and otherwise soon after the start. While a damaged file is
+// unmended the images stay, since one may be the last copy of its rows.
 const (
 	imageCheckEvery = 250 * time.Millisecond
-	// imageKeep is how long images wait to be used. While regions are loading they wait for up to maxImageKeep.
-	imageKeep, maxImageKeep = time.Minute, 10 * time.Minute
+	// imageKeep is how long images wait to be used. While regions are loading they wait for up to loadingKeeps times as long.
+	imageKeep, loadingKeeps = time.Minute, 10
 )
 
 // expireImages deletes the images that will not be restored. It returns when none is left, or ctx ends.
@@ -29,7 +30,7 @@ func (s *Server) expireImages(ctx context.Context) {
 			loading = loading || f.isLoading()
 		}
 		age := time.Since(started)
-		awaited := age < s.imageKeep || complete && loading && age < maxImageKeep
+		awaited := age < s.imageKeep || complete && loading && age < loadingKeeps*s.imageKeep || s.awaitsMending()
 		if err := s.host.DropImages(func(file string) bool { return awaited && (named[file] || !complete) }); err != nil {
 			s.node.Log.Warn("cannot delete an image", "error", err)
 		}

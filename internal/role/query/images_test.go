@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	dto "github.com/prometheus/client_model/go"
 
@@ -104,4 +105,24 @@ func TestImagesThatAreNotUsedAreDeleted(t *testing.T) {
 	h.server.imageKeep = 0
 	h.run()
 	h.await("the last image to expire", func() bool { return files() == 0 })
+}
+
+// Bug 496.
+func TestAnImageIsKeptWhileItsBaseIsLost(t *testing.T) {
+	h := start(t, 0, schema.Int64, vector.L2)
+	h.publish(h.seal(h.draft()))
+	h.stop()
+	last := h.draft().View
+	base := last.Regions[0].File
+	h.must(h.node.Store.Delete(t.Context(), base))
+
+	h = startIn(t, h.node.Store, h.node.Dir, 0, schema.Int64, vector.L2)
+	last.Regions[0].Owners = []transport.Addr{h.node.Net.Self()}
+	h.node.State.Published(last)
+	h.server.imageKeep = 500 * time.Millisecond
+	h.run()
+	time.Sleep(loadingKeeps*h.server.imageKeep + 3*imageCheckEvery)
+	if !h.server.host.HasImage(base) {
+		t.Error("the last copy of the region was deleted")
+	}
 }
