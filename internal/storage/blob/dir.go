@@ -206,7 +206,17 @@ func (d dirStore) Delete(ctx context.Context, name string) error {
 			break // not empty
 		}
 	}
-	return nil
+	return d.syncRemoval(name)
+}
+
+// syncRemoval syncs the nearest folder above name that still exists, so that a power cut cannot bring back an erased object.
+func (d dirStore) syncRemoval(name string) error {
+	for {
+		name = path.Dir(name)
+		if err := d.syncFolder(d.path(name)); name == "." || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 }
 
 // sweepDrafts removes what writers left behind when they died.

@@ -162,3 +162,18 @@ func TestDirChecksAllOfALargePut(t *testing.T) {
 		}
 	}
 }
+
+// Bug 530.
+func TestDirDoesNotAcknowledgeADeleteThatIsNotSynced(t *testing.T) {
+	p := newPlatter(t)
+	names := []string{"a/b/first", "a/b/last"} // The folders go with the last.
+	for _, name := range names {
+		must(t, p.store.Put(t.Context(), name, []byte("erased")))
+	}
+	p.failing = fs.FileInfo.IsDir
+	for _, name := range names {
+		if err := p.store.Delete(t.Context(), name); !errors.Is(err, errSync) {
+			t.Errorf("deleting %s while no folder can be synced gave %v", name, err)
+		}
+	}
+}
