@@ -91,7 +91,7 @@ func (c *Collection[K]) CreateIndex(ctx context.Context, field string) error {
 
 // CreatePartition makes a partition, unless one has that name.
 func (c *Collection[K]) CreatePartition(ctx context.Context, name string) error {
-	return c.client.call(ctx, "CreatePartition", repeatable, &milvuspb.CreatePartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
+	return c.client.call(dated(ctx), "CreatePartition", repeatable, &milvuspb.CreatePartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
 }
 
 // DropPartition removes a partition, if it exists, and deletes its rows as Delete would.

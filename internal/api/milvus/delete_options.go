@@ -7,9 +7,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -19,6 +21,7 @@ import (
 // deleteOptions say what a delete does beyond deleting. The zero value is an ordinary delete.
 type deleteOptions struct {
 	ban            *ban.Order    // unless nil, the keys are also banned
+	banImplied     bool          // the call is a plain delete, in a collection whose deletes are bans
 	unchangedSince hlc.Timestamp // unless zero, only the keys that are unchanged since then are deleted
 }
 
@@ -50,6 +53,7 @@ func (s *server) deleteIn(ctx context.Context, c *collection, call writeCall, r 
 	}
 	if options.ban == nil && c.Properties.DeletesAreBans {
 		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, "deleted while "+banProperty+" was set")}
+		options.banImplied = true
 	}
 	result, err := s.deleteRows(ctx, c, call, r, options)
 	if err != nil || options.ban != nil {
@@ -86,7 +90,22 @@ func (c *writeCall) banID() ban.ID {
 	return ban.NewID()
 }
 
-// deleteUnguarded deletes keys with a ban or a condition. Neither can undo a later write, so the call is never challenged.
+// banGuarded serves a delete of keys as a ban. It has a plain delete's fingerprint, since its first attempt may have been one.
+func (s *server) banGuarded(ctx context.Context, c *collection, call *writeCall, keys []schema.Key, order *ban.Order) (at hlc.Timestamp, err error) {
+	call.Identify(sdkretry.Keyed, hashKeys(c, keys))
+	if call.ID != [16]byte{} {
+		// A ban may take several writes, which cannot share an ID. No other call has this fingerprint.
+		call.Retry = shardclient.Retry{Fingerprint: call.Fingerprint, Earliest: call.Earliest, ResentSince: call.Arrived}
+		call.RepeatsOnly = true
+	}
+	err = call.submit(ctx, func(retry shardclient.Retry) (err error) {
+		at, err = s.gateway.BanGuarded(ctx, c.ID, possibleKeys(keys), order, retry)
+		return s.explainDrop(ctx, c, err)
+	})
+	return at, err
+}
+
+// deleteUnguarded deletes keys with a ban or a condition, and never challenges the call.
 func (s *server) deleteUnguarded(ctx context.Context, c *collection, call *writeCall, keys []schema.Key, options deleteOptions) (hlc.Timestamp, error) {
 	if options.unchangedSince == 0 {
 		at, err := s.gateway.Ban(ctx, c.ID, keys, options.ban)

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // This file adds fields to a live collection, and alters them. No stored row changes.
@@ -126,7 +128,17 @@ func (s *server) alterCollectionField(ctx context.Context, r *milvuspb.AlterColl
 	if err := checkAlteration(r.Properties, r.DeleteKeys); err != nil {
 		return nil, err
 	}
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterField(r) })
+	request := fmt.Sprintf("alter field %q %q %q %q %q", r.CollectionName, r.FieldName,
+		convert(r.Properties, (*commonpb.KeyValuePair).GetKey), convert(r.Properties, (*commonpb.KeyValuePair).GetValue), r.DeleteKeys)
+	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error {
+			before := proto.CloneOf(c.declaredField(r.FieldName))
+			if err := c.alterField(r); err != nil || proto.Equal(before, c.declaredField(r.FieldName)) {
+				return err
+			}
+			return attempt.recordOf(c, catalog.FieldChange, max(uint64(c.ID), c.LastRemovals[catalog.FieldChange].Version))
+		})
+	})
 }
 
 func (c *collection) alterField(r *milvuspb.AlterCollectionFieldRequest) error {

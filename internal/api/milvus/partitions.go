@@ -86,7 +86,15 @@ func (s *server) createPartition(ctx context.Context, r *milvuspb.CreatePartitio
 	if err := checkPartitionName(r.PartitionName); err != nil {
 		return nil, err
 	}
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error { return c.CreatePartition(r.PartitionName, failpoint.Wall()) })
+	return success, s.guardAddition(ctx, fmt.Sprintf("create partition %q %q", r.CollectionName, r.PartitionName), func(attempt addition) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error {
+			_, existed := c.Partition(r.PartitionName)
+			if err := c.CreatePartition(r.PartitionName, failpoint.Wall()); err != nil || existed {
+				return err
+			}
+			return attempt.checkLast(c, catalog.PartitionDrop)
+		})
+	})
 }
 
 // dropPartition returns once every row has been deleted. It succeeds if there is no such partition, as in Milvus.

@@ -50,6 +50,7 @@ type Gateway interface {
 	Edit(ctx context.Context, id catalog.ID, e gateway.Edit) (hlc.Timestamp, []schema.Key, error)
 	CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error
 	Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error)
+	BanGuarded(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order, retry shardclient.Retry) (hlc.Timestamp, error)
 	Lift(ctx context.Context, def *catalog.Collection, keys []schema.Key, ids []ban.ID, note ban.Note) ([][]ban.Ban, error)
 	Bans(ctx context.Context, name string) (ban.Snapshot, error)
 	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)

@@ -199,11 +199,15 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
 	keys, _, sufficient := which.Keys()
+	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
+	if sufficient && options.banImplied && options.unchangedSince == 0 && !pastedByJava {
+		at, err := s.banGuarded(ctx, c, &call, keys, options.ban)
+		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
+	}
 	if sufficient && options != (deleteOptions{}) {
 		at, err := s.deleteUnguarded(ctx, c, &call, possibleKeys(keys), options)
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
 	}
-	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
 	if pastedByJava {
 		// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
 		call.CannotAnswer()

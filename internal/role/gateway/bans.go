@@ -37,10 +37,18 @@ func (m *Mutation) bans(parts []schema.Write, def *catalog.Collection, cluster s
 
 // Ban deletes keys and bans them, whether or not they have rows. Repeating an order changes nothing,
 // even after it has been lifted. It then fails, so that a caller never takes a key for banned when it is not.
-func (g *Gateway) Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (at hlc.Timestamp, err error) {
+func (g *Gateway) Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error) {
+	return g.BanGuarded(ctx, id, keys, order, shardclient.Retry{})
+}
+
+// BanGuarded is Ban for a call that may be a retry with a new order. The guard must have no ID.
+func (g *Gateway) BanGuarded(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order, retry shardclient.Retry) (at hlc.Timestamp, err error) {
 	for done := 0; done < len(keys); {
 		n := banBatch(keys[done:])
-		t, lifted, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[done : done+n], Ban: order}, protocol.Condition{})
+		t, lifted, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[done : done+n], Ban: order, Retry: retry}, protocol.Condition{})
+		if retry.Fingerprint != 0 { // The next batch is no repeat of this one.
+			retry.Fingerprint = max((retry.Fingerprint+1)%protocol.FingerprintLimit, 1)
+		}
 		if err == nil {
 			at, done = max(at, t), done+n-len(lifted)
 		}

@@ -29,6 +29,7 @@ const (
 	Release         Removal = "last_release"
 	IndexDrop       Removal = "last_index_drop"
 	PartitionDrop   Removal = "last_partition_drop"
+	FieldChange     Removal = "last_field_change"
 	TTLChange       Removal = "last_ttl_change"
 	BanPropertyDrop Removal = "last_ban_property_drop"
 )
