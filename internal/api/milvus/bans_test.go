@@ -37,3 +37,7 @@ func TestABanThatStopsAPartlyAppliedCallListsItsKeys(t *testing.T) {
 		t.Errorf("the reply says %v", info)
 	}
 }
+
+func (g *stub) BanGuarded(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order, _ shardclient.Retry) (hlc.Timestamp, error) {
+	return g.Ban(ctx, id, keys, order)
+}
