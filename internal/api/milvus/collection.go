@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -244,7 +245,20 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 	return s.editDefinition(ctx, name, func(c *collection) error {
 		c.Epoch++
 		c.dateRemovals()
-		return edit(c)
+		metric, before := c.Metric, c.Schema
+		if err := edit(c); err != nil {
+			return err
+		}
+		now := hlc.At(failpoint.Wall())
+		if c.Metric != metric {
+			c.noteRedefined(c.Schema.Vector, now)
+		}
+		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
+			if before.Dynamic && !added.Hidden() {
+				c.noteRedefined(added.Name, now)
+			}
+		}
+		return nil
 	})
 }
 

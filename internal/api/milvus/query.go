@@ -43,6 +43,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	page, err := c.page(ctx, freshness, o)
+	if err == nil {
+		err = s.checkPageDefinition(ctx, c, page, &o, r.OutputFields, r.Expr)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,9 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	var iterator *paging.Iterator
 	if o.iterator {
 		iterator, err = s.resumeIterator(ctx, c, &query, &o)
+		if err == nil {
+			err = s.checkPageDefinition(ctx, c, query.Page, &o, r.OutputFields, r.Dsl, c.Schema.Vector)
+		}
 		if err != nil {
 			return nil, err
 		}
