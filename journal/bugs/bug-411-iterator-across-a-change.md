@@ -24,4 +24,4 @@ A change is dated by its gateway's clock, before it is published. An iterator th
 
 ## Cost
 
-A first page may take one more barrier. A definition's notes gain `redefined:FIELD`.
+A first page may take one more barrier. A page without a collection ID refreshes the catalog if its collection has had an alias or a rename. A definition's notes gain `redefined:FIELD`.

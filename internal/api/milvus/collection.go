@@ -251,11 +251,11 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		}
 		now := hlc.At(failpoint.Wall())
 		if c.Metric != metric {
-			c.noteRedefined(c.Schema.Vector, now)
+			c.NoteRedefined(c.Schema.Vector, now)
 		}
 		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
 			if before.Dynamic && !added.Hidden() {
-				c.noteRedefined(added.Name, now)
+				c.NoteRedefined(added.Name, now)
 			}
 		}
 		return nil

@@ -2,9 +2,7 @@ package milvus
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -20,20 +18,12 @@ import (
 // maxChangeLead is how far ahead of the logs the time of a change may be. Any later one is from a wrong clock.
 const maxChangeLead = 2 * time.Second
 
-// redefinedNote, with a field's name, is the key of the note that says when the field took over a
-// dynamic field's name or, for the vector, when its metric changed.
-const redefinedNote = "redefined:"
-
-// noteRedefined writes a redefinedNote in a definition that is being altered.
-func (c *collection) noteRedefined(field string, at hlc.Timestamp) {
-	c.Notes = maps.Collect(maps.All(c.Notes))
-	c.Notes[redefinedNote+field] = strconv.FormatUint(uint64(at), 10)
-}
-
 // redefinedAt returns when a page last changed its meaning. Mentions are the texts in which it may name fields.
 func (s *server) redefinedAt(ctx context.Context, c *collection, o *options, mentions []string) (at hlc.Timestamp) {
 	if o.collectionID == 0 { // An ID is better evidence, and has been checked.
 		at = c.Created()
+	}
+	if o.collectionID == 0 && c.Naming.NamedIn != 0 {
 		for _, move := range s.gateway.Catalog(ctx).MovesOf(c.fullName) {
 			if move.From != c.ID {
 				at = max(at, move.At)
@@ -42,10 +32,7 @@ func (s *server) redefinedAt(ctx context.Context, c *collection, o *options, men
 	}
 	for _, text := range mentions {
 		for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
-			if note, found := c.Notes[redefinedNote+word]; found {
-				noted, _ := strconv.ParseUint(note, 10, 64)
-				at = max(at, hlc.Timestamp(noted))
-			}
+			at = max(at, c.RedefinedAt(word))
 		}
 	}
 	return at

@@ -84,7 +84,7 @@ func (c *Collection) MayImport(exported *Collection, scan func(visit func(schema
 		ourImport, theirImport := c.Notes[noteImported], exported.Notes[noteImported]
 		return c.SameNotes(exported) && (theirImport == "" || theirImport == ourImport), nil
 	}
-	if c.Declared == exported.Declared && maps.Equal(c.Notes, exported.Notes) {
+	if c.Declared == exported.Declared && sameIdentity(c.Notes, exported.Notes) {
 		return true, nil
 	}
 	theirs, err := digestKeys(scan, func(schema.Key) {})

@@ -50,7 +50,7 @@ func (c *Collection) DroppedAt() hlc.Timestamp {
 
 // SameNotes reports whether two definitions have the same declared schema and notes, apart from the time of an import.
 func (c *Collection) SameNotes(other *Collection) bool {
-	return c.Declared == other.Declared && maps.Equal(c.ImportedAt(0).Notes, other.ImportedAt(0).Notes)
+	return c.Declared == other.Declared && sameIdentity(c.ImportedAt(0).Notes, other.ImportedAt(0).Notes)
 }
 
 // historyNotes returns the fewest notes from which Created and DroppedAt give the same times.
