@@ -383,34 +383,36 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [348](bug-348-read-before-new-logs-are-up.md) |  | A read gave up on a new collection whose logs were slow to start | fixed |
 | [350](bug-350-data-race-in-the-go-client.md) |  | The Go client had a data race when opening a collection was slow | fixed |
 | [356](bug-356-compaction-debt-rises.md) |  | Compaction's debt counted regions that were not due, and a new coordinator made half the collection due | fixed |
+| [357](bug-357-scan-returns-a-replaced-row.md) |  | A query that chose its keys first could return the sealed version of a replaced row | fixed |
 | [358](bug-358-calls-in-flight-at-a-stop.md) |  | A gateway that was stopped politely failed its calls in flight | fixed |
 | [359](bug-359-retry-id-across-a-restart.md) |  | A write with a retry ID can be stopped after the whole cluster restarts | open |
+| [360](bug-360-no-loan-of-a-damaged-region.md) |  | A query node did not borrow a region whose file was damaged | fixed |
 | [401](bug-401-gateway-missed-change-writes-deletes.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | open |
 | [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
 | [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
 | [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
 | [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | open |
 | [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | open |
-| [407](bug-407-refused-rename-alias-call-already.md) | M5 | A refused rename or alias call has already deleted and banned rows | open |
+| [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
 | [408](bug-408-java-loses-an-added-field.md) | C1 | Java's writes lost a field that had been added | fixed |
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
 | [410](bug-410-own-client-with-an-outdated-key-name.md) | C3 | The Go client confirmed a takedown that deleted nothing | fixed |
-| [411](bug-411-iterators-end-early-no-error.md) | C4, A10 | Iterators end early with no error when their name, metric or fields change | open |
+| [411](bug-411-iterator-across-a-change.md) | C4, A10 | Iterators ended silently when their name, metric or fields changed | fixed |
 | [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
 | [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
-| [414](bug-414-renamed-collection-bans-lifts-leak.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | open |
+| [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's later bans and lifts leak into its old name | open |
 | [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
-| [416](bug-416-restore-another-cluster-lacks-bans.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | open |
+| [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster drops the bans made after a rename | fixed |
 | [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | open |
-| [418](bug-418-restore-alias-take-stale-backup.md) | O1 | `restore ALIAS` can take a stale backup for the newest | open |
-| [419](bug-419-after-rename-restore-holds-live.md) | O15 | After a rename, a restore holds live rows, and releases are refused | open |
+| [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` takes a stale backup for the newest | fixed |
+| [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, restores hold live rows and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | open |
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
 | [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
-| [425](bug-425-dynamic-field-hidden-field-name.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | open |
-| [426](bug-426-row-over-about-48-mib.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | open |
+| [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup unrestorable | fixed |
+| [426](bug-426-large-row-spoils-a-backup.md) | O12 | A backup with a row over 48 MiB cannot be restored | fixed |
 | [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | open |
 | [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | open |
 | [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | open |
@@ -422,9 +424,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [435](bug-435-import-ignores-lowered-max-length.md) | O10 | An import ignores a lowered `max_length` | open |
 | [436](bug-436-import-reads-spreadsheet-1-200.md) | O13 | Import reads a spreadsheet's `1.200` as 1.2, and refuses one of its forms of a table | open |
 | [437](bug-437-import-refuses-parquet-list-column.md) | O20 | Import refuses a Parquet list in a column of type JSON | open |
-| [438](bug-438-damage-region-next-owner-finds.md) | S1 | Damage that a region's next owner finds is never reported or mended | open |
-| [439](bug-439-file-store-cannot-read-never.md) | S3 | A file that the store cannot read is never mended, and stops all sealing | open |
-| [440](bug-440-drain-drops-sound-copy-region.md) | S2 | A drain drops a sound copy of a region for one that cannot serve | open |
+| [438](bug-438-damage-found-by-a-new-owner.md) | S1 | Damage that a new owner found was never reported | fixed |
+| [439](bug-439-file-that-the-store-cannot-read.md) | S3 | A file that the store could not read was never mended | fixed |
+| [440](bug-440-move-counted-before-the-owner-can-serve.md) | S2 | A move counted before the new owner could serve | fixed |
 | [441](bug-441-row-stops-matching-during-forwarded.md) | K4 | A row that stops matching during a forwarded delete by filter is lost at the switch | open |
 | [442](bug-442-copy-cannot-remove-field-so.md) | M2 | A copy cannot remove a field, so its old value returns at the switch | open |
 | [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | open |
@@ -448,8 +450,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [461](bug-461-sticky-retry-id.md) | C11 | pymilvus 2.4 reused a retry ID, and later writes were dropped | fixed |
 | [462](bug-462-node-edit-wipes-fields.md) | C13 | A Node edit whose rows named different fields wiped the others | fixed |
 | [463](bug-463-insert-pymilvus-up-2-6.md) | C17 | `insert` in pymilvus up to 2.6.2 drops `if_unchanged_since` | open |
-| [464](bug-464-where-deletes-bans-resent-delete.md) | M13, C15 | Where deletes are bans, a resent delete erases a row that was listed after the lift | open |
-| [465](bug-465-resent-change-definition-undoes-later.md) | C19 | A resent change of definition undoes a later one | open |
+| [464](bug-464-resent-delete-where-deletes-are-bans.md) | M13, C15 | A resent delete erased a later listing where deletes are bans | fixed |
+| [465](bug-465-resent-change-of-definition.md) | C19 | A resent change of a partition or a field undid a later one | fixed |
 | [466](bug-466-session-read-of-an-older-sdk.md) | C5 | A Session read by Go SDK 2.4 showed a taken-down row | fixed |
 | [467](bug-467-iterator-from-the-last-write.md) | C2 | Older iterators read as of their client's last write | fixed |
 | [468](bug-468-ordered-node-iterator.md) | C12 | Node's ordered query iterator repeated and skipped rows | fixed |
@@ -475,14 +477,15 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | open |
-| [491](bug-491-inserts-stop-seconds-on-cluster.md) | K42 | Inserts stop for seconds on a cluster that is short of processor time | open |
-| [492](bug-492-test-mending-missing-delta-base.md) | K43 | The test of mending a missing delta and base failed once, for no known cause | open |
+| [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
+| [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
 | [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | open |
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
-| [496](bug-496-rows-lost-if-file-both.md) | K19 | Rows are lost if a file and both of its owners go before it is mended | open |
+| [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 
 ### Known items with no number
 
