@@ -50,8 +50,8 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	abandoned := map[string]bool{p.Collection.Name: false, p.target: false}
 	roots := map[string][]string{} // A collection that has taken a name from the backed-up one has a root of its own.
 	for _, s := range p.sources.all {
-		roots[s.latest.Name] = append(roots[s.latest.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
-		abandoned[s.latest.Name] = abandoned[s.latest.Name] || s.local && s.abandoned && !s.Dropped
+		roots[s.Name] = append(roots[s.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
+		abandoned[s.Name] = abandoned[s.Name] || s.local && s.abandoned && !s.Dropped
 	}
 	delete(abandoned, "")
 	for _, name := range slices.Sorted(maps.Keys(abandoned)) {
@@ -69,12 +69,12 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	return own, others
 }
 
-// readBans returns the target's own bans, and those made in related collections of other names.
-func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
+// eachBanned passes to visit each of the backup's rows whose key is banned, and whether all its bans were made in related collections of other names.
+func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers bool) error) error {
 	ownSources, otherSources := j.banSources(p)
 	others, err := ban.Concat(otherSources...).Load(ctx)
 	if err != nil {
-		return nil, nil, fmt.Errorf("cannot read the bans of a related collection: %w", err)
+		return fmt.Errorf("cannot read the bans of a related collection: %w", err)
 	}
 	own, root := new(ban.Set), string(p.subject().Root)
 	err = ban.Concat(ownSources...)(ctx, func(records []ban.Record) error {
@@ -88,20 +88,7 @@ func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) 
 		return nil
 	})
 	if err != nil {
-		return nil, nil, fmt.Errorf("cannot read the bans: %w", err)
-	}
-	return own, others, nil
-}
-
-// eachBanned passes to visit each of the backup's rows whose key is banned, and whether all its bans were made in related collections of other names.
-func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers bool) error) error {
-	var own, others *ban.Set
-	err := retryStep(ctx, func() (err error) {
-		own, others, err = j.readBans(ctx, p)
-		return err
-	})
-	if err != nil {
-		return err
+		return fmt.Errorf("cannot read the bans: %w", err)
 	}
 	if own.Empty() && others.Empty() {
 		return nil
@@ -130,7 +117,7 @@ func (p *Plan) leaveBanned(r row, byOthers bool) error {
 // installBans gives the target the bans that it lacks. It deletes no row.
 func (j Job) installBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	own, others := j.banSources(p)
-	return retryStep(ctx, func() error { return j.Gateway.LoadBans(ctx, def, slices.Concat(own, others)...) })
+	return j.Gateway.LoadBans(ctx, def, slices.Concat(own, others)...)
 }
 
 // catchUpBans gives the loaded target the bans that have been made since the plan, and deletes their rows.
@@ -205,18 +192,18 @@ func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
 		}
 	}
 	for _, s := range slices.Backward(p.sources.all) {
-		want := expected[s.latest.Name]
+		want := expected[s.Name]
 		if want == 0 {
 			continue
 		}
-		delete(expected, s.latest.Name)
-		found, err := ban.Concat(ban.NewLedger(p.store, s.latest.Name).Source(), j.Gateway.ReachableBansOf(s.latest.Name)).Load(ctx)
+		delete(expected, s.Name)
+		found, err := ban.Concat(ban.NewLedger(p.store, s.Name).Source(), j.Gateway.ReachableBansOf(s.Name)).Load(ctx)
 		if err != nil {
-			return fmt.Errorf("cannot read the bans of %q: %w", s.latest.Name, err)
+			return fmt.Errorf("cannot read the bans of %q: %w", s.Name, err)
 		}
 		if found.Len() < want {
 			reason := fmt.Sprintf("a backup left %d bans and lifts under %s%s in this place, but the place and the cluster have only %d; "+
-				"put that folder back", want, ban.Folder, s.latest.Name, found.Len())
+				"put that folder back", want, ban.Folder, s.Name, found.Len())
 			p.Gaps = append(p.Gaps, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
 		}
 	}
