@@ -69,12 +69,12 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	return own, others
 }
 
-// eachBanned passes to visit each of the backup's rows whose key is banned, and whether all its bans were made in related collections of other names.
-func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers bool) error) error {
+// readBans returns the target's own bans, and those made in related collections of other names.
+func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
 	ownSources, otherSources := j.banSources(p)
 	others, err := ban.Concat(otherSources...).Load(ctx)
 	if err != nil {
-		return fmt.Errorf("cannot read the bans of a related collection: %w", err)
+		return nil, nil, fmt.Errorf("cannot read the bans of a related collection: %w", err)
 	}
 	own, root := new(ban.Set), string(p.subject().Root)
 	err = ban.Concat(ownSources...)(ctx, func(records []ban.Record) error {
@@ -88,7 +88,20 @@ func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("cannot read the bans: %w", err)
+		return nil, nil, fmt.Errorf("cannot read the bans: %w", err)
+	}
+	return own, others, nil
+}
+
+// eachBanned passes to visit each of the backup's rows whose key is banned, and whether all its bans were made in related collections of other names.
+func (j Job) eachBanned(ctx context.Context, p *Plan, visit func(r row, byOthers bool) error) error {
+	var own, others *ban.Set
+	err := retryStep(ctx, func() (err error) {
+		own, others, err = j.readBans(ctx, p)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if own.Empty() && others.Empty() {
 		return nil
@@ -117,7 +130,7 @@ func (p *Plan) leaveBanned(r row, byOthers bool) error {
 // installBans gives the target the bans that it lacks. It deletes no row.
 func (j Job) installBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	own, others := j.banSources(p)
-	return j.Gateway.LoadBans(ctx, def, slices.Concat(own, others)...)
+	return retryStep(ctx, func() error { return j.Gateway.LoadBans(ctx, def, slices.Concat(own, others)...) })
 }
 
 // catchUpBans gives the loaded target the bans that have been made since the plan, and deletes their rows.

@@ -131,14 +131,27 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 	})
 }
 
+func retryable(err error) bool {
+	return errors.Is(err, failure.Unavailable) || errors.Is(err, failure.Unknown) || errors.Is(err, failure.Overloaded)
+}
+
+// retryStep repeats a step through a short fault. The step must be safe to repeat.
+func retryStep(ctx context.Context, step func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := step()
+		if !retryable(err) || attempt == finishAttempts || wait.Sleep(ctx, finishPause) != nil {
+			return err
+		}
+	}
+}
+
 // finish applies the deletes that were made during the load, and has the collection opened.
 func (j Job) finish(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	var err error
 	for range finishAttempts {
 		var done bool
 		done, err = j.tryToFinish(ctx, def, p)
-		retryable := errors.Is(err, failure.Unavailable) || errors.Is(err, failure.Unknown) || errors.Is(err, failure.Overloaded)
-		if done || err != nil && !retryable {
+		if done || err != nil && !retryable(err) {
 			return err
 		}
 		if err := wait.Sleep(ctx, finishPause); err != nil {
