@@ -65,7 +65,7 @@ func (s *Server) ban(ctx context.Context, r banRequest, _ reply) error {
 	if len(r.IDs) != 1 {
 		return failure.Invalid.Errorf("a ban has one ID")
 	}
-	_, err = s.Gateway.Ban(gateway.UnderName(ctx, r.Collection), def.ID, r.Keys, &ban.Order{ID: r.IDs[0], Note: note})
+	_, err = s.Gateway.Ban(gateway.Decoded(ctx, r.Collection, def), def.ID, r.Keys, &ban.Order{ID: r.IDs[0], Note: note})
 	return err
 }
 

@@ -145,22 +145,26 @@ func (s *server) describedProperties(ctx context.Context, c *collection) []*comm
 type writeTarget struct{ name, namespace, partition string }
 
 // writeTo runs a write against the collection that has a name. If the name passes to another collection
-// meanwhile, it runs the write again there, as an attempt of the same age.
+// meanwhile, or the definition changes, it decodes and runs the write again, as an attempt of the same age.
 func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
 	if err != nil {
 		return nil, err
 	}
-	ctx = gateway.UnderName(ctx, c.fullName)
 	forgetAttempt, partly := callOf(ctx).checkpoint(), false
-	for moves := 0; err == nil; moves++ {
+	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult
+		ctx = gateway.Decoded(ctx, c.fullName, c.Collection)
 		result, err = write(ctx, c, call)
 		if err == nil {
 			return result, nil
 		}
-		if errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves {
+		moved := errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves
+		if moved {
+			moves++
+		}
+		if moved || errors.Is(err, gateway.ErrDecodeAgain) && ctx.Err() == nil {
 			if errors.Is(err, failure.Unknown) {
 				ctx, partly = gateway.Resumed(ctx), true
 			}
@@ -169,7 +173,7 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 		}
 	}
 	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
-		err = failure.Unknown.Errorf("some of the write may have applied before %q passed to another collection, and then: %v", to.name, err)
+		err = failure.Unknown.Errorf("some of the write may have applied before %q was altered or passed to another collection, and then: %v", to.name, err)
 	}
 	return nil, err
 }

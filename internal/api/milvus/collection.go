@@ -115,7 +115,7 @@ func (c *collection) errNotLoaded() error {
 	return coded{invalid("collection not loaded[collection=%s]", c.Name), notLoaded}
 }
 
-var errRedefined = failure.Unavailable.Errorf("the collection's definition changed during the call; retry")
+var errRedefined = gateway.DecodeAgainError(false)
 
 // read answers a query that was built from c, unless c turns out to have been replaced.
 func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {

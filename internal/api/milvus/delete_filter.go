@@ -39,10 +39,8 @@ type filterDelete struct {
 	retry      shardclient.Retry
 	deleted    int64
 	options    deleteOptions
-	changed    []schema.Key // the matching keys that options.unchangedSince has spared
-	// startedBanning is server.startedBanning.
-	startedBanning func(context.Context, *collection) (bool, error)
-	began          hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
+	changed    []schema.Key  // the matching keys that options.unchangedSince has spared
+	began      hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others shardclient.Retry
 }
@@ -89,7 +87,7 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		return nil, err
 	}
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
-	d.options, d.startedBanning = options, s.startedBanning
+	d.options = options
 	d.retry.Stated = retry.Stated
 	if start != nil {
 		d.others = shardclient.Retry{
@@ -124,6 +122,9 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	}
 	if err == nil && len(d.changed) > 0 {
 		return nil, &changedError{keys: d.changed, applied: int(d.deleted), at: hlc.Timestamp(result.Timestamp), resent: usesSDK(ctx)}
+	}
+	if errors.Is(err, gateway.ErrDecodeAgain) && result.DeleteCnt > 0 {
+		return result, gateway.DecodeAgainError(true)
 	}
 	if err != nil && result.DeleteCnt > 0 {
 		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
@@ -195,8 +196,8 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 	if err == nil && d.began == 0 {
 		d.began = answer.Snapshot
 	}
-	if err == nil && answer.Epoch > d.collection.Epoch && d.options.ban == nil {
-		err = d.checkProperty(ctx)
+	if err == nil && answer.Epoch > d.collection.Epoch {
+		err = errRedefined
 	}
 	if err == nil && len(answer.Results[0].Hits) > 0 {
 		err = d.checkOthers(ctx)
@@ -205,15 +206,6 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 		return nil, 0, err
 	}
 	return convert(answer.Results[0].Hits, keyOf), answer.Snapshot, nil
-}
-
-// checkProperty stops a plain delete in a collection whose deletes have become bans. Once a row is gone, no filter can ban its key.
-func (d *filterDelete) checkProperty(ctx context.Context) error {
-	banning, err := d.startedBanning(ctx, d.collection)
-	if banning {
-		return errRedefined
-	}
-	return err
 }
 
 // deleteUnchanged is deleteKeys for a call with a condition of its own, which spares the keys that have changed.

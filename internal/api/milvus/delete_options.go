@@ -2,14 +2,12 @@ package milvus
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -55,28 +53,7 @@ func (s *server) deleteIn(ctx context.Context, c *collection, call writeCall, r 
 		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, "deleted while "+banProperty+" was set")}
 		options.banImplied = true
 	}
-	result, err := s.deleteRows(ctx, c, call, r, options)
-	if err != nil || options.ban != nil {
-		return result, err
-	}
-	banning, err := s.startedBanning(ctx, c)
-	if banning {
-		_, err = s.deleteWith(ctx, r, options)
-	}
-	if err != nil {
-		return nil, failure.Unknown.Errorf("the rows were deleted, but may not have been banned as the collection now requires: %v", err)
-	}
-	return result, nil
-}
-
-// startedBanning reports whether c is an outdated definition, and deletes are bans under the current one. A gateway that
-// has lost its leases may not have heard of that change, but it has once a shard has answered one of its reads or writes.
-func (s *server) startedBanning(ctx context.Context, c *collection) (bool, error) {
-	current, err := s.collection(ctx, c.Name)
-	if errors.Is(err, failure.NotFound) {
-		return false, nil
-	}
-	return err == nil && current.ID == c.ID && current.Properties.DeletesAreBans, err
+	return s.deleteRows(ctx, c, call, r, options)
 }
 
 // banID returns the ID of the ban that a delete makes. Attempts that are known to be of one call share it.
@@ -87,7 +64,7 @@ func (c *writeCall) banID() ban.ID {
 	case c.NodeCall != 0:
 		return ban.ID(c.NodeCall)
 	}
-	return ban.NewID()
+	return ban.ID(max(c.attempt, 1))
 }
 
 // banGuarded serves a delete of keys as a ban. It has a plain delete's fingerprint, since its first attempt may have been one.

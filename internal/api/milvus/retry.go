@@ -45,6 +45,8 @@ type writeCall struct {
 	awaited   bool                         // a ruling has been asked for
 	challenge protocol.Challenge
 	absence   time.Duration // from the last answer until arrived
+	// deleted counts the rows that a delete by filter has removed, under every definition that has decoded it.
+	deleted *int64
 	// stopped says that the call was ended as a retry that conflicts with something newer.
 	stopped bool
 }
@@ -52,7 +54,7 @@ type writeCall struct {
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	age, err := s.callers.Date(ctx, maxCallTime)
-	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64()}
+	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), deleted: new(int64)}
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened
 	}
@@ -180,8 +182,8 @@ func dependsOnTiming(err error) bool {
 
 // report returns the error for an attempt that ended with err. It is a refusal only if no attempt at the call can have applied.
 func (c *writeCall) report(ctx context.Context, err error) error {
-	if errors.Is(err, gateway.ErrNameMoved) {
-		return err // The attempt goes on in another collection.
+	if errors.Is(err, gateway.ErrNameMoved) || errors.Is(err, gateway.ErrDecodeAgain) {
+		return err // The attempt goes on under another definition.
 	}
 	if !dependsOnTiming(err) {
 		if err != nil && c.challenge.Partial {

@@ -237,6 +237,10 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 			err = write(gateway.Mutation{Deletes: possible, Confirm: len(possible) == 0, Retry: retry})
 		} else {
 			result, err = s.deleteMatching(ctx, c, which, options, retry, start)
+			if result != nil {
+				*call.deleted += result.DeleteCnt
+				result.DeleteCnt = *call.deleted
+			}
 		}
 		return s.explainDrop(ctx, c, err)
 	})
@@ -274,5 +278,5 @@ func possibleKeys(keys []schema.Key) []schema.Key {
 // resent delete is therefore not repeated. A new call still is, so takedowns do not depend on the query nodes.
 func (s *server) noneMatch(ctx context.Context, c *collection, which *filter.Expr) bool {
 	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Scan(which, 1)}})
-	return err == nil && len(answer.Results[0].Hits) == 0
+	return err == nil && answer.Epoch <= c.Epoch && len(answer.Results[0].Hits) == 0
 }

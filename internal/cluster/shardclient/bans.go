@@ -52,7 +52,7 @@ func (l *link) errLoadingBans() error {
 // CheckBans fails if a write that spans shards has a banned key. Without it, the shards that have none would apply
 // their parts. A ban that overtakes the write after this check is still enforced, but leaves the call's outcome unknown.
 func (f *Follower) CheckBans(ctx context.Context, parts []schema.Write, retry Retry) error {
-	if !SpansShards(parts) || !f.machine.MayHaveBans() {
+	if !SpansShards(parts) || f.Leased() && !f.machine.MayHaveBans() {
 		return nil
 	}
 	// With the ID, a shard that applied an earlier attempt before the ban says so.

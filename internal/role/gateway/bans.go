@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -54,6 +55,9 @@ func (g *Gateway) BanGuarded(ctx context.Context, id catalog.ID, keys []schema.K
 		}
 		if err == nil && len(lifted) > 0 {
 			err = failure.Invalid.Errorf("ban %v of key %.200s has been lifted; use a new ID to ban the key again", order.ID, lifted[0])
+		}
+		if errors.Is(err, ErrDecodeAgain) && done > 0 {
+			return 0, DecodeAgainError(true)
 		}
 		if err != nil && done > 0 {
 			return 0, failure.Unknown.Errorf("%d keys were banned, and then: %v", done, err)

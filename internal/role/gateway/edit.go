@@ -49,8 +49,11 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 			return 0, nil, err
 		}
 	}
+	if err := attemptOf(ctx).identify(&e.Retry); err != nil {
+		return 0, nil, err
+	}
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
-	g.stamp(c.Def(), &e.Patches) // for those that become new rows
+	g.stamp(g.newestDefinition(c), &e.Patches) // for those that become new rows
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
@@ -68,6 +71,9 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 		}
 		if isStale {
 			err = failure.Unavailable.Errorf("%v, %d times over; edit fewer rows at once", stale, reads)
+		}
+		if errors.Is(err, ErrDecodeAgain) && at != 0 {
+			err = attemptOf(ctx).interrupt(true)
 		}
 		if err != nil && at != 0 && !errors.Is(err, failure.Unknown) {
 			err = shardclient.PartlyApplied(err)
@@ -100,7 +106,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	}
 	newest := c.Newest()
 	for i := range w.Parts {
-		g.stamp(c.Def(), &w.Parts[i].Rows)
+		g.stamp(g.newestDefinition(c), &w.Parts[i].Rows)
 		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
 	}
 	return g.send(ctx, c, w)

@@ -25,8 +25,6 @@ const (
 	purgeTurn = time.Minute
 )
 
-var errRedefinedInPurge = errors.New("the collection's definition has changed")
-
 // Purge deletes the rows that a collection's definition hides: those that have expired, and those of dropped
 // partitions. They go as a client's deletes do, so restores and retries leave them down, and compaction erases them.
 func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
@@ -36,7 +34,7 @@ func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 			return nil
 		}
 		err := g.purge(ctx, def)
-		if !errors.Is(err, errRedefinedInPurge) {
+		if !errors.Is(err, ErrDecodeAgain) {
 			return err
 		}
 		if err := g.Refresh(ctx); err != nil {
@@ -59,7 +57,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
 	for done := len(def.DroppedPartitions) == 0; !done; {
 		var err error
-		if done, err = g.deleteAll(UnderName(ctx, def.Name), def, def.InDroppedPartitions()); err != nil {
+		if done, err = g.deleteAll(Decoded(ctx, def.Name, def), def, def.InDroppedPartitions()); err != nil {
 			return err
 		}
 	}
@@ -72,7 +70,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 		now = logTime.Time()
 	}
 	for hidden, done := def.Visible(now).Not(), false; !done; {
-		if done, err = g.deleteAll(ctx, def, hidden); err != nil || !final {
+		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err
 		}
 	}
@@ -98,7 +96,7 @@ func (g *Gateway) deleteAll(ctx context.Context, def *catalog.Collection, which 
 			return false, err
 		}
 		if answer.Epoch > def.Epoch && def.Properties.TTL != (catalog.TTL{}) {
-			return false, errRedefinedInPurge // Rows may now live longer.
+			return false, DecodeAgainError(false) // Rows may now live longer.
 		}
 		hits := answer.Results[0].Hits
 		keys := make([]schema.Key, len(hits))

@@ -20,16 +20,9 @@ import (
 // This file is what a client's write does about names that move.
 
 type (
-	nameKey    struct{}
 	resumedKey struct{}
 	rehashKey  struct{}
 )
-
-// UnderName marks a context's writes as a client's, sent to a name. They apply only while their collection has that name, and otherwise
-// fail with ErrNameMoved. They are checked against the name's earlier holders, and their takedowns go to the collection's successor too.
-func UnderName(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, nameKey{}, name)
-}
 
 // Resumed marks a context's writes as the rest of an attempt that ErrNameMoved cut short. What that
 // attempt did in the name's last holder must not be taken for the work of an earlier one.
@@ -43,12 +36,6 @@ func Rehashing(ctx context.Context, rehash Rehash) context.Context {
 	return context.WithValue(ctx, rehashKey{}, rehash)
 }
 
-// calledName returns what UnderName was given, or "".
-func calledName(ctx context.Context) string {
-	name, _ := ctx.Value(nameKey{}).(string)
-	return name
-}
-
 // ErrNameMoved is matched by the error of a write whose collection has lost the name that it was
 // sent to. The error is a failure.Unknown if some shards had applied their parts by then.
 var ErrNameMoved = errors.New("the name has passed from its collection during the call")
@@ -60,22 +47,18 @@ func errNameMoved(partly bool) error {
 	return failure.Unavailable.Errorf("%w; retry", ErrNameMoved)
 }
 
-// sendByName is sendUnder, with all that UnderName promises.
+// sendByName is sendUnder, with all that Decoded promises of a name.
 func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *catalog.Collection, w shardclient.Write) (at hlc.Timestamp, skipped []schema.Key, err error) {
-	name := calledName(ctx)
+	name := attemptOf(ctx).name
 	if name == "" {
 		return sendUnder(ctx, c, def, w)
-	}
-	if !def.HasName(name) {
-		return 0, nil, ErrNameMoved
 	}
 	if err := g.checkEarlierHolders(ctx, def, name, &w); err != nil {
 		return 0, nil, err
 	}
-	own, changed := w, false
-	own.Retry.BeforeEpoch = def.NextRoutingEpoch()
+	var changed bool
 	if w.Condition.FromClient { // Only the keys that meet the condition are taken down.
-		at, skipped, err = sendUnder(ctx, c, def, own)
+		at, skipped, err = sendUnder(ctx, c, def, w)
 		changed = err == nil
 		if changed {
 			_, err = g.forwardTakedown(ctx, c, def, withoutKeys(w, skipped))
@@ -83,7 +66,7 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	} else {
 		changed, err = g.forwardTakedown(ctx, c, def, &w)
 		if err == nil {
-			at, skipped, err = sendUnder(ctx, c, def, own)
+			at, skipped, err = sendUnder(ctx, c, def, w)
 		}
 	}
 	if err != nil && changed && !errors.Is(err, failure.Unknown) {
@@ -116,10 +99,14 @@ func (g *Gateway) forwardTakedown(ctx context.Context, c *serving.Collection, de
 		if len(keys) == 0 || w.Retry.DryRun {
 			return false, nil
 		}
-		if w.Bans == nil && !w.Condition.Set() && !forwarded {
-			// A repeat that this collection would stop must not reach one that lacks its record.
-			ask := w.Retry
-			ask.DryRun = true
+		if !forwarded {
+			// Only this collection's logs know whether it still forwards. And a repeat
+			// that they would stop must not reach a collection that lacks its record.
+			var ask shardclient.Retry
+			if w.Bans == nil && !w.Condition.Set() {
+				ask = w.Retry
+			}
+			ask.DryRun, ask.BeforeEpoch = true, epochAfter(def)
 			if _, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(w.Parts), Retry: ask}); err != nil {
 				return false, err
 			}

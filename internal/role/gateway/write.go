@@ -57,7 +57,13 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	if !m.Restore {
-		g.stamp(c.Def(), &m.Rows)
+		g.stamp(g.newestDefinition(c), &m.Rows)
+	}
+	// A plain ban may be repeated. The other writes choose their keys anew each time that their call is decoded.
+	if condition.FromClient || !condition.Set() && m.Ban == nil && !m.Confirm {
+		if err := attemptOf(ctx).identify(&m.Retry); err != nil {
+			return 0, nil, err
+		}
 	}
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
