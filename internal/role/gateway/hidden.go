@@ -27,7 +27,7 @@ func epochAfter(def *catalog.Collection) catalog.Epoch { return def.Epoch + 1 }
 // sendUnder sends a write that applies only while def is current, so that no row follows the purge of its partition.
 func sendUnder(ctx context.Context, c *serving.Collection, def *catalog.Collection, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
 	for i := range w.Parts {
-		if _, err := def.CheckPartitions(&w.Parts[i].Rows); err != nil {
+		if err := def.CheckPartitions(&w.Parts[i].Rows); err != nil {
 			return 0, nil, err
 		}
 	}

@@ -156,17 +156,17 @@ func (c *Collection) InPartitions(partitions []Partition) *filter.Expr {
 }
 
 // CheckPartitions refuses rows of a partition that c lacks. It reports whether any is in one that could be dropped.
-func (c *Collection) CheckPartitions(rows *schema.Rows) (droppable bool, err error) {
+func (c *Collection) CheckPartitions(rows *schema.Rows) error {
 	if c.Partitions == nil {
-		return false, nil
+		return nil
 	}
 	attr, checked := c.Schema.Attr(schema.PartitionField), int64(0)
 	for _, attrs := range rows.Attrs {
 		id := schema.Attr(attrs, attr).Int
 		if id != checked && !slices.ContainsFunc(c.Partitions, func(p Partition) bool { return p.ID == id }) {
-			return false, failure.Invalid.Errorf("a row's partition has been dropped, or belongs to another collection than %q", c.Name)
+			return failure.Invalid.Errorf("a row's partition has been dropped, or belongs to another collection than %q", c.Name)
 		}
-		checked, droppable = id, droppable || id != 0
+		checked = id
 	}
-	return droppable, nil
+	return nil
 }
