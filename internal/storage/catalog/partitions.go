@@ -155,7 +155,7 @@ func (c *Collection) InPartitions(partitions []Partition) *filter.Expr {
 	return nil
 }
 
-// CheckPartitions refuses rows of a partition that c lacks. It reports whether any is in one that could be dropped.
+// CheckPartitions refuses rows of a partition that c lacks.
 func (c *Collection) CheckPartitions(rows *schema.Rows) error {
 	if c.Partitions == nil {
 		return nil
