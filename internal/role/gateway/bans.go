@@ -151,22 +151,7 @@ func (g *Gateway) Bans(ctx context.Context, name string) (ban.Snapshot, error) {
 	if def := g.State.Catalog().Resolve(name); def != nil {
 		return g.bansInLedger(ctx, def.RecordName())
 	}
-	snapshot, err := g.bansInLedger(ctx, name)
-	if err != nil {
-		return snapshot, err
-	}
-	links, _, err := snapshot.Ledger.Links(ctx)
-	for i := 0; i < len(links) && err == nil; i++ {
-		var linked ban.Snapshot
-		linked, err = g.bansInLedger(ctx, links[i])
-		if err == nil {
-			err = linked.Each(ctx, func(records []ban.Record) error {
-				snapshot.Unsealed = append(snapshot.Unsealed, records...)
-				return nil
-			})
-		}
-	}
-	return snapshot, err
+	return g.freeNameBans(ctx, name)
 }
 
 // bansInLedger returns a ledger with the unsealed bans of the collection that adds to it, if there is one.

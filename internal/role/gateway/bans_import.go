@@ -20,20 +20,19 @@ const scanPageBytes = 16 << 20
 // ImportBans adds records that were made elsewhere to those of a name. It deletes the rows of integer keys,
 // and leaves any others to DeleteBannedRows. No collection need have the name.
 func (g *Gateway) ImportBans(ctx context.Context, name string, records []ban.Record) error {
-	own, err := g.Bans(ctx, name)
-	if err != nil {
+	if _, err := g.Bans(ctx, name); err != nil {
 		return err
 	}
-	def := g.banHolder(name)
+	def := g.State.Catalog().Resolve(name)
 	if def == nil {
-		if err := own.Ledger.AddAndCompact(ctx, records); err != nil {
+		if err := g.importUnderFreeName(ctx, name, records); err != nil {
 			return err
 		}
 		// A collection that has been created meanwhile may have read the ledger already.
 		if err := g.Refresh(ctx); err != nil {
 			return err
 		}
-		def = g.banHolder(name)
+		def = g.State.Catalog().Resolve(name)
 	}
 	if def == nil {
 		return nil
@@ -77,12 +76,6 @@ func (g *Gateway) importBansInto(ctx context.Context, def *catalog.Collection, r
 	return g.addBans(ctx, def.ID, records, def.Schema.Key.Type != schema.String)
 }
 
-// banHolder returns the collection through whose logs a name gets its bans, or nil. If the name is free, a renamed collection may still own its ledger.
-func (g *Gateway) banHolder(name string) *catalog.Collection {
-	current := g.State.Catalog()
-	return cmp.Or(current.Resolve(name), current.RecordOwner(name))
-}
-
 // BanSource is Bans as a source.
 func (g *Gateway) BanSource(name string) ban.Source {
 	return func(ctx context.Context, visit func([]ban.Record) error) error {
@@ -97,19 +90,22 @@ func (g *Gateway) BanSource(name string) ban.Source {
 // DeleteBannedRows scans a collection's keys, and deletes the rows that imported bans cover. It returns how many there were.
 // Unless always is set, it does nothing if no ban has been imported since the last scan.
 func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool) (deleted int, err error) {
-	recordName := name
-	if def := g.banHolder(name); def != nil {
-		recordName = def.RecordName()
+	if err := g.Refresh(ctx); err != nil {
+		return 0, err
 	}
-	owed, clearReminders, err := ban.NewLedger(g.Store, recordName).Reminded(ctx)
+	def := g.State.Catalog().Resolve(name)
+	if def == nil {
+		return 0, nil
+	}
+	owed, clearReminders, err := ban.NewLedger(g.Store, def.RecordName()).Reminded(ctx)
 	if err != nil || !owed && !always {
 		return 0, err
 	}
-	set, err := g.BanSource(name).Load(ctx)
+	set, err := g.ledgerSource(def.RecordName()).Load(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if def := g.banHolder(name); def != nil && def.Schema.Key.Type == schema.String {
+	if def.Schema.Key.Type == schema.String {
 		deleted, err = g.scanForBanned(ctx, def, ban.Union{set})
 	}
 	if err != nil {

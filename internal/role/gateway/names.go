@@ -1,15 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
-	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -98,7 +97,7 @@ func (g *Gateway) CreateAlias(ctx context.Context, alias, collection string, cal
 		if slices.Contains(def.Naming.Aliases, alias) {
 			return g.fenceChanged(ctx, def.ID)
 		}
-		if err := before.CheckFree(alias); err != nil {
+		if err := cmp.Or(before.CheckFree(alias), def.CheckAliasRoom()); err != nil {
 			return err
 		}
 		if err := call.Check(0, before.DropsOf(alias)); err != nil {
@@ -129,17 +128,14 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 			return err
 		}
 		return g.takeFreeName(ctx, before, def, to, func(c *catalog.Catalog) error {
-			if err := c.Rename(c.Get(def.ID), to, g.departure(def, call.ID)); err != nil {
-				return err
-			}
-			return c.CheckRoom(c.Get(def.ID))
+			return c.Rename(c.Get(def.ID), to, g.departure(def, call.ID))
 		})
 	})
 }
 
 // takeFreeName gives def the bans of a free name, and then publishes the change that gives it the name.
 func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def *catalog.Collection, name string, take func(*catalog.Catalog) error) error {
-	_, clearLinks, err := ban.NewLedger(g.Store, name).Links(ctx)
+	ledgers, clearLinks, err := g.freeNameLedgers(ctx, name)
 	if err == nil {
 		err = g.fenceChanged(ctx, lastHolder(before, name)) // It must have stopped taking bans under the name.
 	}
@@ -164,9 +160,9 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	}
 	_ = clearLinks() // One that is left only costs a later holder a read.
 	// Bans may have been imported under the name while it was free.
-	imported, err := g.bansInLedger(ctx, name)
-	if taker := g.State.Catalog().Get(def.ID); err == nil && taker != nil {
-		err = g.copyBans(ctx, imported.Each, taker)
+	imports := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger != name && ledger != importLedger(name) })
+	if taker := g.State.Catalog().Get(def.ID); taker != nil {
+		err = g.copyBans(ctx, g.ledgerSource(imports...), taker)
 	}
 	if err != nil {
 		return failure.Unknown.Errorf("the name %q has moved, but any sync or copy of bans that overlapped this call must be repeated: %v", name, err)
@@ -188,7 +184,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := call.Check(from.NamedIn(), before.DropsOf(alias)); err != nil {
+		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
 			return err
 		}
 		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
@@ -342,17 +338,6 @@ func (g *Gateway) departure(def *catalog.Collection, call uint64) catalog.Depart
 	return catalog.Departure{Cluster: g.Net.Cluster(), Call: call, At: g.Clock(def)}
 }
 
-// leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans.
-func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name string) error {
-	if name == def.RecordName() {
-		return nil
-	}
-	if err := ban.NewLedger(g.Store, name).Link(blob.UsingReserve(ctx), def.RecordName()); err != nil {
-		return failure.Unavailable.Errorf("cannot leave the bans of %q to its next holder: %v", name, err)
-	}
-	return nil
-}
-
 // copyBans gives a collection some bans and lifts, and deletes the rows that are then banned.
 func (g *Gateway) copyBans(ctx context.Context, from ban.Source, to *catalog.Collection) error {
 	_, err := ban.Copy(ctx, []ban.Source{from}, g.BanSource(to.Name), func(records []ban.Record) error {
@@ -366,24 +351,4 @@ func (g *Gateway) copyBans(ctx context.Context, from ban.Source, to *catalog.Col
 
 func errBansNotCopied(name string, err error) error {
 	return failure.Unavailable.Errorf("the name %q has not moved, because its bans could not be carried over: %v", name, err)
-}
-
-// prepareRecords returns the Naming of a collection that is about to be created, and fills its ledger with the bans of its name.
-func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, name string) (naming catalog.Naming, _ error) {
-	links, clearLinks, err := ban.NewLedger(g.Store, name).Links(ctx)
-	switch {
-	case err != nil:
-	case before.RecordOwner(name) != nil:
-		naming.Records = name[:min(len(name), 200)] + catalog.RecordSuffix + rand.Text()[:8] // A file's name may have 255 bytes.
-		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
-	case len(links) > 0:
-		_, err = ban.NewLedger(g.Store, name).Save(ctx, g.BanSource(name))
-		if err == nil {
-			_ = clearLinks()
-		}
-	}
-	if err != nil {
-		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)
-	}
-	return naming, nil
 }

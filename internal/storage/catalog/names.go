@@ -124,13 +124,18 @@ func (c *Catalog) CheckFree(name string) error {
 	}
 }
 
+// CheckAliasRoom refuses a collection that can take no more aliases.
+func (c *Collection) CheckAliasRoom() error {
+	if len(c.Naming.Aliases) >= maxAliases {
+		return failure.Invalid.Errorf("collection %q already has %d aliases, which is the limit", c.Name, maxAliases)
+	}
+	return nil
+}
+
 // AddAlias gives a free name to def, which is part of c.
 func (c *Catalog) AddAlias(def *Collection, alias string) error {
-	if err := c.CheckFree(alias); err != nil {
+	if err := cmp.Or(c.CheckFree(alias), def.CheckAliasRoom()); err != nil {
 		return err
-	}
-	if len(def.Naming.Aliases) >= maxAliases {
-		return failure.Invalid.Errorf("collection %q already has %d aliases, which is the limit", def.Name, maxAliases)
 	}
 	def.Naming.Aliases = append(def.Naming.Aliases, alias)
 	def.Naming.AllAliases = appendBounded(def.Naming.AllAliases, alias)
@@ -176,7 +181,9 @@ func (c *Catalog) CheckRename(def *Collection, name string) error {
 	if to, _ := SplitName(name); to != from && len(def.Naming.Aliases) > 0 {
 		return failure.Invalid.Errorf("collection %q cannot move to another database until its aliases %q are dropped", def.Name, def.Naming.Aliases)
 	}
-	return c.CheckFree(name)
+	renamed := &Collection{Name: name}
+	after := Catalog{Databases: c.Databases, Collections: append(slices.DeleteFunc(slices.Clone(c.Collections), hasID(def.ID)), renamed)}
+	return cmp.Or(c.CheckFree(name), after.CheckRoom(renamed))
 }
 
 // RecordMove notes that def is giving up a name.

@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file decides which ledgers hold the bans of a free name: its last holder's, and the name's import ledger.
+//
+// The ledger that is called after the name may belong to a collection that was renamed long ago. A link to the
+// import ledger marks the name's links as complete, and that ledger then counts only if it is linked too.
+
+// suffixed returns the name of a ledger that no client can name. A file's name may have 255 bytes.
+func suffixed(name, suffix string) string {
+	return name[:min(len(name), 200)] + catalog.RecordSuffix + suffix
+}
+
+// importLedger returns the ledger, which no collection ever owns, for bans that are imported under a free name.
+func importLedger(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return suffixed(name, fmt.Sprintf("imports%x", sum[:8]))
+}
+
+// freeNameLedgers returns the ledgers that hold a free name's bans. Call clearLinks once the name's next holder has them all.
+func (g *Gateway) freeNameLedgers(ctx context.Context, name string) (ledgers []string, clearLinks func() error, err error) {
+	ledgers, clearLinks, err = ban.NewLedger(g.Store, name).Links(ctx)
+	if !slices.Contains(ledgers, importLedger(name)) {
+		ledgers = append(ledgers, name, importLedger(name))
+	}
+	slices.Sort(ledgers)
+	return slices.Compact(ledgers), clearLinks, err
+}
+
+// freeNameBans is Bans for a name that no collection has. After an error, the snapshot has what could be read.
+func (g *Gateway) freeNameBans(ctx context.Context, name string) (ban.Snapshot, error) {
+	ledgers, _, err := g.freeNameLedgers(ctx, name)
+	if err != nil {
+		return ban.Snapshot{Ledger: ban.NewLedger(g.Store, name)}, err
+	}
+	snapshot, err := g.bansInLedger(ctx, ledgers[0])
+	if err != nil {
+		return snapshot, err
+	}
+	err = g.ledgerSource(ledgers[1:]...)(ctx, func(records []ban.Record) error {
+		snapshot.Unsealed = append(snapshot.Unsealed, records...)
+		return nil
+	})
+	return snapshot, err
+}
+
+// ledgerSource returns the records of some ledgers, with those that their owners have yet to seal.
+func (g *Gateway) ledgerSource(ledgers ...string) ban.Source {
+	return func(ctx context.Context, visit func([]ban.Record) error) error {
+		for _, ledger := range ledgers {
+			snapshot, err := g.bansInLedger(ctx, ledger)
+			if err == nil {
+				err = snapshot.Each(ctx, visit)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// linkBans links a name to a ledger, and then marks its links as complete.
+func (g *Gateway) linkBans(ctx context.Context, name, ledger string) error {
+	ctx, own := blob.UsingReserve(ctx), ban.NewLedger(g.Store, name)
+	if err := own.Link(ctx, ledger); err != nil {
+		return err
+	}
+	return own.Link(ctx, importLedger(name))
+}
+
+// importUnderFreeName stores records for a name's next holder, where no other collection reads them.
+func (g *Gateway) importUnderFreeName(ctx context.Context, name string, records []ban.Record) error {
+	ledgers, _, err := g.freeNameLedgers(ctx, name)
+	if err != nil {
+		return err
+	}
+	ledger := name
+	if g.State.Catalog().RecordOwner(name) != nil || !slices.Contains(ledgers, name) {
+		ledger = importLedger(name)
+	}
+	if ledger != name && slices.Contains(ledgers, name) {
+		// A name is listed, and so synced onwards, only if its folder has a file.
+		if err := ban.NewLedger(g.Store, name).Link(ctx, name); err != nil {
+			return err
+		}
+	}
+	return ban.NewLedger(g.Store, ledger).AddAndCompact(ctx, records)
+}
+
+// leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans, and no earlier holder's.
+func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name string) error {
+	earlier, clearEarlier, err := ban.NewLedger(g.Store, name).Links(ctx)
+	if err == nil && (len(earlier) > 0 || name != def.RecordName()) {
+		err = g.linkBans(ctx, name, def.RecordName())
+	}
+	if err == nil && len(earlier) > 0 {
+		// If the name has moved since def was read, those links may be a later holder's.
+		err = g.Refresh(ctx)
+		if holder := g.State.Catalog().Resolve(name); err == nil && holder != nil && holder.ID == def.ID {
+			err = clearEarlier()
+		}
+	}
+	if err != nil {
+		return failure.Unavailable.Errorf("cannot leave the bans of %q to its next holder: %v", name, err)
+	}
+	return nil
+}
+
+// prepareRecords returns the Naming of a collection that is about to be created, and fills its ledger with the bans of its name.
+func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, name string) (naming catalog.Naming, _ error) {
+	ledgers, clearLinks, err := g.freeNameLedgers(ctx, name)
+	own := ban.NewLedger(g.Store, name)
+	taken := before.RecordOwner(name) != nil
+	if err == nil && !taken && !slices.Contains(ledgers, name) {
+		var foreign int // records that a collection added after it had lost the name
+		foreign, err = ban.Copy(ctx, []ban.Source{own.Source()}, g.BanSource(name), func([]ban.Record) error { return nil })
+		taken = foreign > 0
+	}
+	switch {
+	case err != nil:
+	case taken:
+		naming.Records = suffixed(name, rand.Text()[:8])
+		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
+	default:
+		others := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger == name })
+		_, err = own.Save(ctx, g.ledgerSource(others...))
+		if err == nil {
+			_ = clearLinks() // leaveBans replaces any that are left.
+		}
+	}
+	if err != nil {
+		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)
+	}
+	return naming, nil
+}
