@@ -56,7 +56,7 @@ func restoreCommand() *cobra.Command {
 		if err == nil && target.CatchingUp() && target.Origin.CatchUp.Name == job.Collection && !*dry && !held.given() {
 			return resumeRestore(cmd, job.Gateway, target, *accepted)
 		}
-		backups, unreadable, err := backup.List(cmd.Context(), store, job.Collection)
+		backups, unreadable, err := backup.ListUnder(cmd.Context(), store, job.Collection)
 		if err != nil {
 			return err
 		}

@@ -24,8 +24,8 @@ const (
 	version = "v1"
 )
 
-// maxRequest is far above a batch of rows.
-const maxRequest = 64 << 20
+// maxRequest has room for a batch of rows that ends with the largest one that a client can write, 64 MiB, in base64.
+const maxRequest = 128 << 20
 
 // Server answers on one node.
 type Server struct {

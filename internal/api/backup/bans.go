@@ -50,8 +50,8 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	abandoned := map[string]bool{p.Collection.Name: false, p.target: false}
 	roots := map[string][]string{} // A collection that has taken a name from the backed-up one has a root of its own.
 	for _, s := range p.sources.all {
-		roots[s.Name] = append(roots[s.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
-		abandoned[s.Name] = abandoned[s.Name] || s.local && s.abandoned && !s.Dropped
+		roots[s.latest.Name] = append(roots[s.latest.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
+		abandoned[s.latest.Name] = abandoned[s.latest.Name] || s.local && s.abandoned && !s.Dropped
 	}
 	delete(abandoned, "")
 	for _, name := range slices.Sorted(maps.Keys(abandoned)) {
@@ -205,18 +205,18 @@ func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
 		}
 	}
 	for _, s := range slices.Backward(p.sources.all) {
-		want := expected[s.Name]
+		want := expected[s.latest.Name]
 		if want == 0 {
 			continue
 		}
-		delete(expected, s.Name)
-		found, err := ban.Concat(ban.NewLedger(p.store, s.Name).Source(), j.Gateway.ReachableBansOf(s.Name)).Load(ctx)
+		delete(expected, s.latest.Name)
+		found, err := ban.Concat(ban.NewLedger(p.store, s.latest.Name).Source(), j.Gateway.ReachableBansOf(s.latest.Name)).Load(ctx)
 		if err != nil {
-			return fmt.Errorf("cannot read the bans of %q: %w", s.Name, err)
+			return fmt.Errorf("cannot read the bans of %q: %w", s.latest.Name, err)
 		}
 		if found.Len() < want {
 			reason := fmt.Sprintf("a backup left %d bans and lifts under %s%s in this place, but the place and the cluster have only %d; "+
-				"put that folder back", want, ban.Folder, s.Name, found.Len())
+				"put that folder back", want, ban.Folder, s.latest.Name, found.Len())
 			p.Gaps = append(p.Gaps, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
 		}
 	}

@@ -82,8 +82,8 @@ func (s *deleteSet) each(visit func(row, []deletion) error) error {
 				return err
 			}
 		}
-		if last := len(group) - 1; last >= 0 && group[last].time == x.time && group[last].in == x.in {
-			group[last].flags |= x.flags
+		if i := indexOfCopy(group, x); i >= 0 {
+			group[i].flags |= x.flags
 		} else {
 			group = append(group, x)
 		}
@@ -93,6 +93,16 @@ func (s *deleteSet) each(visit func(row, []deletion) error) error {
 		return err
 	}
 	return endGroup()
+}
+
+// indexOfCopy returns the index of x among its key's deletes up to its time, or -1. The copy may have another of the collection's names.
+func indexOfCopy(sorted []deletion, x deletion) int {
+	for i := len(sorted) - 1; i >= 0 && sorted[i].time == x.time; i-- {
+		if in := sorted[i].in; in.cluster == x.in.cluster && in.id == x.in.id && in.restored == x.in.restored {
+			return i
+		}
+	}
+	return -1
 }
 
 // close frees the set's space, and leaves it empty.

@@ -15,6 +15,8 @@ import (
 // source is a collection whose deletes a restore reads. Its times decide only which gaps need consent, and never which rows are held.
 type source struct {
 	admin.Relative
+	// latest is the description that has seen the most renames. The ledger under its name has all the collection's bans.
+	latest admin.Relative
 	// local means that the cluster's catalog has it. Any other is in another cluster, or was lost in a rollback of the store.
 	local bool
 	// Its deletes later than start must be provably complete.
@@ -60,7 +62,7 @@ func (list *sources) find(r admin.Relative) *source {
 }
 
 func (p *Plan) addSource(r admin.Relative, local bool) *source {
-	s := &source{Relative: r, local: local, start: r.Since, position: r.Since, abandoned: p.ignores(collectionOf(r))}
+	s := &source{Relative: r, latest: r, local: local, start: r.Since, position: r.Since, abandoned: p.ignores(collectionOf(r))}
 	if p.sources.byID == nil {
 		p.sources.byID = map[catalog.GlobalID][]*source{}
 	}
@@ -97,6 +99,9 @@ func (p *Plan) findSources(relatives []admin.Relative) {
 			s := p.sources.find(r.Relative)
 			if s == nil {
 				s = p.addSource(r.Relative, false)
+			}
+			if !s.local && len(r.FormerNames) >= len(s.latest.FormerNames) && r.Name != "" {
+				s.latest = r.Relative
 			}
 			s.outlivedBackup = s.outlivedBackup || !isEarlier
 			// The backup that saw the most of it stands in for the catalog.

@@ -266,8 +266,9 @@ func (b *builder) addExtras() error {
 	}
 	for name := range members {
 		// A field that was added follows the dynamic one, in which older rows may have a member of its name.
+		// Clients cannot see hidden fields, so any row may have a member named after one.
 		attr := s.Attr(name)
-		if name == s.Key.Name || name == s.Vector || attr >= 0 && !(b.Exported && attr > s.DynamicAttr()) {
+		if name == s.Key.Name || name == s.Vector || attr >= 0 && !(b.Exported && (attr > s.DynamicAttr() || s.Attrs[attr].Hidden())) {
 			return fmt.Errorf("a dynamic field has the name of field %q", name)
 		}
 		if slices.Contains(b.extras.Names, name) {
