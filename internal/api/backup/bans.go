@@ -69,17 +69,37 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	return own, others
 }
 
+// laterNames returns the names to which the backed-up collection has been renamed since the backup.
+func (p *Plan) laterNames() []string {
+	noted, _ := p.note(admin.Relative{Cluster: p.Cluster, ID: p.Collection.ID})
+	s := p.sources.find(noted.Relative)
+	if s == nil {
+		return nil
+	}
+	return slices.DeleteFunc(append(slices.Clone(s.latest.FormerNames), s.latest.Name), noted.HasHadName)
+}
+
 // readBans returns the target's own bans, and those made in related collections of other names.
 func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
 	ownSources, otherSources := j.banSources(p)
-	others, err := ban.Concat(otherSources...).Load(ctx)
+	own, others, root := new(ban.Set), new(ban.Set), string(p.subject().Root)
+	laterNames := p.laterNames()
+	err := ban.Concat(otherSources...)(ctx, func(records []ban.Record) error {
+		for _, r := range records {
+			if slices.Contains(laterNames, r.Note.Collection) {
+				own.Add(r)
+			} else {
+				others.Add(r)
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read the bans of a related collection: %w", err)
 	}
-	own, root := new(ban.Set), string(p.subject().Root)
 	err = ban.Concat(ownSources...)(ctx, func(records []ban.Record) error {
 		for _, r := range records {
-			if r.Note.Root == root && r.Note.Collection != p.Collection.Name && r.Note.Collection != p.target {
+			if r.Note.Root == root && r.Note.Collection != p.Collection.Name && r.Note.Collection != p.target && !slices.Contains(laterNames, r.Note.Collection) {
 				others.Add(r) // An earlier restore may have brought it here.
 			} else {
 				own.Add(r)
