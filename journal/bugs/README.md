@@ -387,13 +387,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [358](bug-358-calls-in-flight-at-a-stop.md) |  | A gateway that was stopped politely failed its calls in flight | fixed |
 | [359](bug-359-retry-id-across-a-restart.md) |  | A write with a retry ID can be stopped after the whole cluster restarts | open |
 | [360](bug-360-no-loan-of-a-damaged-region.md) |  | A query node did not borrow a region whose file was damaged | fixed |
-| [401](bug-401-gateway-missed-change-writes-deletes.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | open |
+| [401](bug-401-write-under-an-old-definition.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | fixed |
 | [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
 | [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
 | [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
 | [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | open |
 | [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | open |
-| [407](bug-407-refused-rename-alias-call-already.md) | M5 | A refused rename or alias call has already deleted and banned rows | open |
+| [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
 | [408](bug-408-java-loses-an-added-field.md) | C1 | Java's writes lost a field that had been added | fixed |
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
 | [410](bug-410-own-client-with-an-outdated-key-name.md) | C3 | The Go client confirmed a takedown that deleted nothing | fixed |
@@ -402,16 +402,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
 | [414](bug-414-renamed-collection-bans-lifts-leak.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | open |
 | [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
-| [416](bug-416-restore-another-cluster-lacks-bans.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | open |
+| [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
 | [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | open |
-| [418](bug-418-restore-alias-take-stale-backup.md) | O1 | `restore ALIAS` can take a stale backup for the newest | open |
-| [419](bug-419-after-rename-restore-holds-live.md) | O15 | After a rename, a restore holds live rows, and releases are refused | open |
+| [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` can take a stale backup for the newest | fixed |
+| [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | open |
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
 | [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
-| [425](bug-425-dynamic-field-hidden-field-name.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | open |
+| [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
 | [426](bug-426-row-over-about-48-mib.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | open |
 | [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | open |
 | [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | open |
