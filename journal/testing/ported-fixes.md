@@ -1,6 +1,6 @@
 # Fixes ported from the work that CI refused
 
-Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of bugs that 9c5d3a5 has too, hunk by hunk. Their tests came with them, and were not run again without the fixes.
+Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of bugs that 9c5d3a5 has too, hunk by hunk. Their tests came with them. Only that of 357 was run again without its fix.
 
 | Bug or repair | Decision | Note |
 |---|---|---|
@@ -20,3 +20,6 @@ Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of b
 | 176, 184, 194, 262, 309 | Nothing to port | Still open there |
 | 336 to 338, 343 to 346, 355 | Not in this tree | They need the audit log, text search, second names of indexes, bulk import or guessed ceilings |
 | 329 to 331, 333, 334, 350 to 352, 360 | Judged separately | See the list of bugs |
+
+The first full run with these fixes failed `every-workload`, seed 5564707872624521179, because no restore completed. It reported no wrong answer. [Bug 184](../bugs/bug-184-failover-on-slow-disks.md) has that symptom, but we did not find this run's cause.
+One replay completed four restores, which does not cancel the failure.
