@@ -391,8 +391,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
 | [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
 | [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
-| [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | open |
-| [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | open |
+| [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | fixed |
+| [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | fixed |
 | [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
 | [408](bug-408-java-loses-an-added-field.md) | C1 | Java's writes lost a field that had been added | fixed |
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
@@ -418,12 +418,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | open |
 | [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | open |
 | [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | open |
-| [432](bug-432-exports-imported-together-store-their.md) | O4 | Exports that are imported together store their hidden columns as dynamic fields | open |
-| [433](bug-433-import-create-works-only-default.md) | O5 | `import --create` works only in the default database | open |
-| [434](bug-434-import-dry-run-passes-files.md) | O9 | `import --dry-run` passes files that the import refuses | open |
-| [435](bug-435-import-ignores-lowered-max-length.md) | O10 | An import ignores a lowered `max_length` | open |
-| [436](bug-436-import-reads-spreadsheet-1-200.md) | O13 | Import reads a spreadsheet's `1.200` as 1.2, and refuses one of its forms of a table | open |
-| [437](bug-437-import-refuses-parquet-list-column.md) | O20 | Import refuses a Parquet list in a column of type JSON | open |
+| [432](bug-432-exports-imported-together-store-their.md) | O4 | Exports that are imported together store their hidden columns as dynamic fields | fixed |
+| [433](bug-433-import-create-works-only-default.md) | O5 | `import --create` works only in the default database | fixed |
+| [434](bug-434-import-dry-run-passes-files.md) | O9 | `import --dry-run` passes files that the import refuses | fixed |
+| [435](bug-435-import-ignores-lowered-max-length.md) | O10 | An import ignores a lowered `max_length` | fixed |
+| [436](bug-436-import-reads-spreadsheet-1-200.md) | O13 | Import reads a spreadsheet's `1.200` as 1.2, and refuses one of its forms of a table | fixed |
+| [437](bug-437-import-refuses-parquet-list-column.md) | O20 | Import refuses a Parquet list in a column of type JSON | fixed |
 | [438](bug-438-damage-found-by-a-new-owner.md) | S1 | Damage that a new owner found was never reported | fixed |
 | [439](bug-439-file-that-the-store-cannot-read.md) | S3 | A file that the store could not read was never mended | fixed |
 | [440](bug-440-move-counted-before-the-owner-can-serve.md) | S2 | A move counted before the new owner could serve | fixed |

@@ -1,19 +1,23 @@
 # Bug 435: An import ignores a lowered `max_length`
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools (O10).
 
-## How it showed, and its likely cause
+## How it showed, and its cause
 
 - Kind: other promise. P237, P95.
 - What happens: with `max_length` lowered to 8, an insert of 30 bytes is refused, but an import stores it: for the key from any file, and for every field from an export, even another collection's.
-- Cause: internal/data/record/builder.go `check` uses `s.Key.Check`, and `f.Check` if `Exported`; only `CheckNew` knows `Lowered`. Fix: excuse only restores.
+- Cause: internal/data/record/builder.go `check` uses `s.Key.Check`, and `f.Check` if `Exported`; only `CheckNew` knows `Lowered`.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+One function checks the key and the fields. Lowered limits are waived only for a restore, and for an export of this collection or of its original, whose rows may be older than the limit.
 
 ## Tests
 
-`test_O10_import_keeps_to_a_lowered_limit`, expected to fail.
+`test_O10_import_keeps_to_a_lowered_limit`.
+
+## Cost
+
+None.

@@ -515,7 +515,9 @@ def test_O19_import_fills_a_field_that_was_added_before_the_row_is_written(up, t
         add()
         assert not ids(client, among=[n - 1]), "set-up: the import was too quick"
         command.send_signal(signal.SIGCONT)
-    status = command.wait(60)  # to stop with an error would be right too
+    status = command.wait(60)
+    if added != "before_an_export_is_imported":
+        assert (status, count(client)) == (0, n), "the import did not go on after the change"
     stock = [r["stock"] for r in client.get("c", [n - 1], ["stock"], consistency_level="Strong")]
     assert stock == [7] or status != 0 and not stock, f"the import exited with {status}, and a row written after the field was added has the stock {stock}, not 7"
 

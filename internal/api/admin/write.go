@@ -77,6 +77,7 @@ type writeRequest struct {
 	Retry      shardclient.Retry
 	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
 	Began *clockReading
+	importedAs
 }
 
 const (
@@ -95,7 +96,7 @@ const (
 // up and one of its keys is deleted meanwhile, and some of its rows may then have applied.
 // It leaves out the rows whose keys are banned, and returns the key of each.
 func (c Client) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, Rows: codec.Marshal(rows)}, &banned)
+	err = c.write(ctx, writeRequest{Collection: def.ID, Restore: def.Restoring(), SkipBanned: true, Rows: codec.Marshal(rows)}, time.Now(), &banned)
 	return banned, err
 }
 
@@ -104,7 +105,7 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 	for batch := range slices.Chunk(keys, keysPerDelete) {
 		var encoded codec.Writer
 		schema.EncodeKeys(&encoded, batch)
-		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf}, nil)
+		err := c.write(ctx, writeRequest{Collection: def.ID, Deletes: encoded.Buf}, time.Now(), nil)
 		if err != nil {
 			return err
 		}
@@ -113,9 +114,8 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 }
 
 // write gives all its attempts one ID, so that none can apply after another and undo a delete.
-func (c Client) write(ctx context.Context, request writeRequest, skipped *[]schema.Key) error {
-	began := time.Now()
-	request.Retry = shardclient.Retry{Expiry: hlc.At(began.Add(writePatience))}
+func (c Client) write(ctx context.Context, request writeRequest, began time.Time, skipped *[]schema.Key) error {
+	request.Retry = shardclient.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}
 	rand.Read(request.Retry.ID[:])
 	return persist(ctx, func(ctx context.Context) (err error) {
 		if request.Rows != nil && !request.Restore {
@@ -146,11 +146,13 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	}
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
-		_, banned, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
-		if err != nil || len(banned) == 0 {
-			return err
-		}
-		return out.answer(banned)
+		return r.under(ctx, def, func(ctx context.Context) error {
+			_, banned, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
+			if err != nil || len(banned) == 0 {
+				return err
+			}
+			return out.answer(banned)
+		})
 	}
 	if r.Restore {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/milvus"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
 )
@@ -63,7 +65,43 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 	if isNew {
 		x.Created(def)
 	}
-	return x.write(ctx, def, options)
+	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection}
+	done, err := x.write(ctx, importer, def, options)
+	for err != nil && !x.DryRun {
+		changed, lookup := x.Gateway.Describe(ctx, x.Collection)
+		if errors.Is(lookup, failure.NotFound) || lookup == nil && changed.ID != def.ID {
+			return ResumePoint{}, fmt.Errorf("%q no longer names the collection that took the first %d rows; import all the rows again", x.Collection, done.Rows)
+		}
+		if lookup != nil || !errors.Is(err, failure.Invalid) || changed.DecodesLike(def) {
+			break
+		}
+		def = changed
+		done, err = x.resumeUnder(ctx, importer, def, options, done)
+	}
+	return done, err
+}
+
+// resumeUnder builds the rows that are not done for a new definition of their collection.
+func (x Import) resumeUnder(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, done ResumePoint) (_ ResumePoint, err error) {
+	x.Skip = ResumePoint{Rows: done.Rows} // The checksum is of the rows as they were built before.
+	options.Check = rowCheck(def)
+	options.Defaults, err = milvus.Defaults(def)
+	if err != nil {
+		return x.Skip, err
+	}
+	return x.write(ctx, importer, def, options)
+}
+
+// rowCheck has the rules that a gateway adds to the schema's.
+func rowCheck(def *catalog.Collection) func(schema.Row) error {
+	return func(row schema.Row) error {
+		if def.Metric != vector.Cosine {
+			if err := schema.CheckMagnitude(row.Vector); err != nil {
+				return err
+			}
+		}
+		return def.CheckPartitions(&schema.Rows{Attrs: [][]byte{row.Attrs}})
+	}
 }
 
 // destination returns the collection's definition, or the one that it is to be created with.
@@ -81,7 +119,9 @@ func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew b
 	case x.Create == nil:
 		return nil, false, fmt.Errorf("%w; create it first, or add --create", err)
 	}
-	inferred, err := record.Infer(x.records(new(float64)), x.Create.Choices)
+	choices := x.Create.Choices
+	choices.MayGroupWithPoints = x.Data.MayGroupWithPoints()
+	inferred, err := record.Infer(x.records(new(float64)), choices)
 	if err != nil {
 		return nil, false, err
 	}
@@ -90,15 +130,17 @@ func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew b
 }
 
 func (x Import) options(def *catalog.Collection, isNew bool) (record.Options, error) {
-	options := record.Options{TimeUnit: x.TimeUnit, Exported: x.Data.Collection != nil}
+	exported := x.Data.Collection
+	options := record.Options{TimeUnit: x.TimeUnit, Check: rowCheck(def)}
+	options.Accepted = exported != nil && exported.Notes[catalog.NoteCreated] == def.Notes[catalog.NoteCreated]
 	var err error
 	safeKeys := !def.Schema.AutoID
 	switch {
 	case safeKeys:
-	case options.Exported && isNew:
+	case exported != nil && isNew:
 		safeKeys = true
-	case options.Exported:
-		safeKeys, err = def.MayImport(x.Data.Collection, x.Data.Keys)
+	case exported != nil:
+		safeKeys, err = def.MayImport(exported, x.Data.Keys)
 	default:
 		var columns []string
 		columns, err = x.Data.Columns()
@@ -124,12 +166,12 @@ func (x Import) records(share *float64) record.Source {
 	}
 }
 
-func (x Import) write(ctx context.Context, def *catalog.Collection, options record.Options) (ResumePoint, error) {
-	send := x.Gateway.Write
+func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options) (ResumePoint, error) {
+	send := importer.Write
 	if x.DryRun {
 		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
 	} else if options.WithoutKeys {
-		send = x.Gateway.Insert
+		send = importer.Insert
 	}
 	progress := newImportProgress(def.ID, x.Skip)
 	source := func(write func(*schema.Rows) error) error {

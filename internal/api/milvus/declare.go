@@ -16,6 +16,9 @@ import (
 // Declare returns the definition that a client would get by asking for the fields of s, and for an index
 // with some metric. The fields need no IDs, and the dynamic one is not among them.
 func Declare(name string, s schema.Schema, metric string) (*catalog.Collection, error) {
+	if err := catalog.CheckName(name); err != nil {
+		return nil, err
+	}
 	key := declareField(s.Key)
 	key.IsPrimaryKey, key.AutoID = true, s.AutoID
 	vector := &schemapb.FieldSchema{Name: s.Vector, DataType: schemapb.DataType_FloatVector}
@@ -26,11 +29,12 @@ func Declare(name string, s schema.Schema, metric string) (*catalog.Collection, 
 	if err != nil {
 		return nil, err
 	}
-	request := &milvuspb.CreateCollectionRequest{CollectionName: name, Schema: encoded, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded}
+	request := &milvuspb.CreateCollectionRequest{CollectionName: localName(name), Schema: encoded, ConsistencyLevel: commonpb.ConsistencyLevel_Bounded}
 	c, err := requestedCollection(context.Background(), request)
 	if err != nil {
 		return nil, err
 	}
+	c.Collection.Name = name
 	index := catalog.Index{Field: s.Vector, Params: map[string]string{"index_type": "AUTOINDEX", "metric_type": metric}}
 	return c.Collection, c.addIndex(s.Vector, index)
 }

@@ -23,9 +23,11 @@ type Options struct {
 	TimeUnit TimeUnit
 	// Defaults stand in for nulls and missing columns, by the field's name. An export keeps its nulls.
 	Defaults map[string]schema.Value
-	// Exported says that the rows were exported from a collection. They were accepted once, perhaps by
-	// an earlier version, so they are not held to the rules for new values. They may fill hidden fields.
-	Exported bool
+	// Accepted says that the rows come from this collection, or from the one that it is a copy of.
+	// They may then be older than a lowered limit, or than an added field.
+	Accepted bool
+	// Check, unless nil, refuses a row that fits the schema, but that its collection would not take.
+	Check func(schema.Row) error
 	// WithoutKeys says that the collection will choose the keys, so the records must have none.
 	WithoutKeys bool
 }
@@ -71,9 +73,10 @@ func CheckColumns(sample Record, s *schema.Schema, options Options) error {
 // builder makes one row at a time.
 type builder struct {
 	Options
-	schema  *schema.Schema
-	names   []string // of the last record
-	targets []target // for each of names
+	schema   *schema.Schema
+	names    []string // of the last record
+	exported bool     // as the last record
+	targets  []target // for each of names
 
 	// The row in hand.
 	key    schema.Value
@@ -116,7 +119,7 @@ func (b *builder) match(names []string) error {
 
 func (b *builder) targetOf(name string) (target, error) {
 	s := b.schema
-	switch attr := s.Attr(name); {
+	switch attr, hidden := s.Attr(name), (&schema.Field{Name: name}).Hidden(); {
 	case !utf8.ValidString(name):
 		return target{}, fmt.Errorf("column name %q is not UTF-8", name)
 	case name == s.Vector:
@@ -125,11 +128,11 @@ func (b *builder) targetOf(name string) (target, error) {
 		return target{}, fmt.Errorf("the collection chooses its own IDs, so a row cannot have %q", name)
 	case name == s.Key.Name:
 		return target{field: &s.Key, into: &b.key}, nil
-	case attr >= 0 && s.Attrs[attr].Hidden() && !b.Exported:
-		return target{}, fmt.Errorf("column %q has the name of a hidden field", name)
+	case hidden && !b.exported:
+		return target{}, fmt.Errorf("column %q has the name of a hidden field; remove or rename it", name)
 	case attr >= 0:
 		return target{field: &s.Attrs[attr], into: &b.attrs[attr]}, nil
-	case rowNumbers.MatchString(name), b.Exported && (&schema.Field{Name: name}).Hidden():
+	case rowNumbers.MatchString(name), hidden:
 		return target{ignored: true}, nil
 	case b.unfilledField(name) != "":
 		return target{}, fmt.Errorf("column %q differs from field %q only in case or spaces; rename it", name, b.unfilledField(name))
@@ -165,11 +168,16 @@ func (b *builder) build(r Record) (schema.Row, error) {
 		return schema.Row{}, err
 	}
 	key := schema.Key{Int: b.key.Int, Str: string(b.key.Bytes)}
-	return schema.Row{Key: key, Vector: b.vector, Attrs: schema.AppendAttrs(nil, b.attrs)}, nil
+	row := schema.Row{Key: key, Vector: b.vector, Attrs: schema.AppendAttrs(nil, b.attrs)}
+	if b.Check != nil {
+		return row, b.Check(row)
+	}
+	return row, nil
 }
 
 func (b *builder) fill(r Record) error {
-	if b.names == nil || !slices.Equal(r.Names, b.names) {
+	if b.names == nil || !slices.Equal(r.Names, b.names) || r.Exported != b.exported {
+		b.exported = r.Exported
 		if err := b.match(r.Names); err != nil {
 			return err
 		}
@@ -178,7 +186,7 @@ func (b *builder) fill(r Record) error {
 		}
 	}
 	b.key, b.vector = schema.Value{}, b.vector[:0]
-	b.extras = Record{b.extras.Names[:0], b.extras.Values[:0]}
+	b.extras = Record{Names: b.extras.Names[:0], Values: b.extras.Values[:0]}
 	clear(b.attrs)
 	for i, value := range r.Values {
 		if err := b.take(i, value); err != nil {
@@ -234,23 +242,36 @@ func (b *builder) check() error {
 	if err != nil {
 		return fmt.Errorf("field %q: %w", s.Vector, err)
 	}
-	if err := s.Key.Check(b.key); err != nil && !b.WithoutKeys {
+	if err := b.checkValue(&s.Key, b.key); err != nil && !b.WithoutKeys {
 		return fmt.Errorf("field %q: %w", s.Key.Name, err)
 	}
 	for i := range s.Attrs {
 		f := &s.Attrs[i]
-		if b.attrs[i].Null() && !(b.Exported && slices.Contains(b.names, f.Name)) {
+		if b.attrs[i].Null() && !b.exports(f.Name) {
 			b.attrs[i] = b.Defaults[f.Name]
 		}
-		check := f.CheckNew
-		if b.Exported {
-			check = f.Check
-		}
-		if err := check(b.attrs[i]); err != nil {
+		if err := b.checkValue(f, b.attrs[i]); err != nil {
 			return fmt.Errorf("field %q: %w", f.Name, err)
 		}
 	}
 	return nil
+}
+
+func (b *builder) checkValue(f *schema.Field, v schema.Value) error {
+	if b.Accepted || b.exported && f.Type == schema.JSON {
+		return f.Check(v)
+	}
+	return f.CheckNew(v)
+}
+
+// exports reports whether the record is of an export that has a column for some field.
+func (b *builder) exports(field string) bool { return b.exported && slices.Contains(b.names, field) }
+
+// mayShadow reports whether a dynamic field may have the name of an attribute. Clients cannot see hidden fields, so they may
+// use those names. A field that was added follows the dynamic one, in which older rows may have a member of its name.
+func (b *builder) mayShadow(attr int) bool {
+	f := &b.schema.Attrs[attr]
+	return f.Hidden() || attr > b.schema.DynamicAttr() && (b.Accepted || b.exports(f.Name))
 }
 
 // addExtras checks the row's dynamic fields, and adds the extra columns to them.
@@ -265,10 +286,8 @@ func (b *builder) addExtras() error {
 		return errors.New("the dynamic fields must be a JSON object")
 	}
 	for name := range members {
-		// A field that was added follows the dynamic one, in which older rows may have a member of its name.
-		// Clients cannot see hidden fields, so any row may have a member named after one.
 		attr := s.Attr(name)
-		if name == s.Key.Name || name == s.Vector || attr >= 0 && !(b.Exported && (attr > s.DynamicAttr() || s.Attrs[attr].Hidden())) {
+		if name == s.Key.Name || name == s.Vector || attr >= 0 && !b.mayShadow(attr) {
 			return fmt.Errorf("a dynamic field has the name of field %q", name)
 		}
 		if slices.Contains(b.extras.Names, name) {

@@ -34,6 +34,10 @@ func typed(value any, f *schema.Field) any {
 		if f.Type != schema.JSON || x[0] == 'n' {
 			return parseJSON(x)
 		}
+	case Document:
+		if f.Type != schema.JSON && f.Type != schema.String { // which keep its text
+			return parseJSON(x.value())
+		}
 	case Text:
 		return parseText(string(x), f)
 	}

@@ -26,6 +26,8 @@ type Choices struct {
 	AutoID bool
 	// Vector names the vector's column. It may be empty if only one column could be the vector.
 	Vector string
+	// MayGroupWithPoints says that the file could write 1200 as 1.200.
+	MayGroupWithPoints bool
 }
 
 // Infer reads every record, and returns a schema that holds them all. Each field is nullable, and has the widest
@@ -50,6 +52,13 @@ func Infer(source Source, choices Choices) (schema.Schema, error) {
 	}
 	if len(columns) == 0 {
 		return schema.Schema{}, errors.New("there are no rows from which to create the collection")
+	}
+	for _, c := range columns {
+		// A program that writes three decimals does so in every cell.
+		if c.grouped != "" && !c.ungrouped && (c.pointless || choices.MayGroupWithPoints) && c.field().Type == schema.Double {
+			return schema.Schema{}, fmt.Errorf("the points in column %q, as in %s, may separate thousands; "+
+				"write integers without them, or create the collection yourself if they are decimal points", c.name, c.grouped)
+		}
 	}
 	vector, err := chooseVector(columns, choices.Vector)
 	if err != nil {
@@ -117,6 +126,9 @@ type survey struct {
 	// fractions says that the lists are not plainly of integers, as a list of tags may be.
 	fractions bool
 	vector    []float32
+	// grouped is a cell such as 1.200. The column also has a pointless one such as 35, or an ungrouped one such as 1.5 or 1200.
+	grouped              Text
+	pointless, ungrouped bool
 }
 
 // kinds is a set of the types of values.
@@ -162,8 +174,9 @@ func (c *survey) field() schema.Field {
 }
 
 func (c *survey) add(value any) {
-	_, isText := value.(Text)
-	c.cells = c.cells || isText
+	if cell, ok := value.(Text); ok {
+		c.addCell(cell)
+	}
 	if c.dim >= 0 && c.addVector(value) && c.dim >= longList && c.elements&kindOf(schema.Double) != 0 {
 		return
 	}
@@ -189,6 +202,20 @@ func (c *survey) add(value any) {
 		c.elements |= kindOf(schema.Double)
 	}
 	c.fractions = c.fractions || c.elements&kindOf(schema.Double) != 0
+}
+
+var groupedInteger = regexp.MustCompile(`^-?(0|[1-9]\d{0,2}(\.\d{3})*)$`)
+
+func (c *survey) addCell(cell Text) {
+	c.cells = true
+	switch {
+	case c.ungrouped || !groupedInteger.MatchString(string(cell)):
+		c.ungrouped = true
+	case strings.Contains(string(cell), "."):
+		c.grouped = cell
+	default:
+		c.pointless = true
+	}
 }
 
 // addVector reports whether the column could still be the vector.

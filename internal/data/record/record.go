@@ -5,6 +5,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 )
@@ -14,6 +15,9 @@ import (
 type Record struct {
 	Names  []string
 	Values []any
+	// Exported marks a row of an export. It may fill hidden fields, and keeps its nulls. Its JSON was
+	// accepted once, perhaps by an earlier version, so it is not held to the rules for new JSON.
+	Exported bool
 }
 
 // Text is a cell of a format without types. The field that it goes to says how it is read.
@@ -24,6 +28,8 @@ type JSON []byte
 
 // Document is the valid text in a column whose own type is JSON. It is kept byte for byte.
 type Document []byte
+
+func (d Document) value() JSON { return bytes.TrimSpace(d) }
 
 // Decimal is an exact number, in digits with an optional sign and point.
 type Decimal string

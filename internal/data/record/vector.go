@@ -56,6 +56,8 @@ func appendVector(vector []float32, value any) ([]float32, error) {
 			return appendVector(vector, parseJSON(x))
 		}
 		return appendVectorText(vector, string(x))
+	case Document:
+		return appendVector(vector, x.value())
 	case Text:
 		return appendVectorText(vector, string(x))
 	case string:

@@ -109,6 +109,7 @@ func (c *columns) beside(tables func(visitor) error, visit visitor) error {
 			return fmt.Errorf("%s has only %d rows", c.paths[0], c.rows())
 		}
 		c.read++
+		c.whole.Exported = r.Exported
 		c.whole.Names, c.whole.Values = append(append(c.whole.Names[:0], r.Names...), c.names...), append(c.whole.Values[:0], r.Values...)
 		for i, a := range c.arrays {
 			value, err := a.next()

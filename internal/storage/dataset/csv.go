@@ -16,6 +16,8 @@ import (
 
 const notUTF8 = "the text is not UTF-8; save it as that, or give --encoding, such as windows-1252"
 
+var errBareReturn = errors.New("its lines end in a carriage return alone; save it with line feeds, as in CSV UTF-8")
+
 func delimiterOf(f format, chosen string) (rune, error) {
 	switch {
 	case chosen == `\t` || chosen == "tab" || chosen == "" && f == formatTSV:
@@ -64,7 +66,8 @@ func readCSV(t *text, delimiter rune, visit visitor) error {
 }
 
 // returnKeeper doubles the carriage return of each line ending in a quoted cell, because encoding/csv drops one.
-type returnKeeper struct{ quoted, afterReturn bool }
+// It refuses a first line that ends in a return alone, which that package takes for part of a cell.
+type returnKeeper struct{ quoted, afterReturn, pastFirstLine bool }
 
 func (k *returnKeeper) Reset() { *k = returnKeeper{} }
 
@@ -74,6 +77,10 @@ func (k *returnKeeper) Transform(dst, src []byte, _ bool) (written, read int, er
 			return written, i, transform.ErrShortDst
 		}
 		switch {
+		case !k.quoted && b == '\n':
+			k.pastFirstLine = true
+		case !k.quoted && k.afterReturn && !k.pastFirstLine && b != 0: // A zero is UTF-16, which readHeader names.
+			return 0, 0, errBareReturn
 		case b == '"':
 			k.quoted = !k.quoted
 		case b == '\n' && k.quoted && k.afterReturn:
@@ -95,9 +102,6 @@ func readHeader(cells []string, delimiter rune) (names []string, err error) {
 	for _, cell := range cells {
 		if strings.Contains(cell, "\x00") {
 			return nil, errors.New(notUTF8)
-		}
-		if strings.Contains(cell, "\r") {
-			return nil, errors.New("its lines end in a carriage return alone; save it with line feeds, as in CSV UTF-8")
 		}
 		if len(names) > 0 && hasText(cell) && cell[0] == ' ' {
 			return nil, fmt.Errorf("there is a space after the delimiter, in %.40q; remove those, since they would be stored as text", cell)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -66,6 +67,15 @@ func (d *Dataset) eachParquet(use func(*parquetio.File) error) error {
 		}
 	}
 	return nil
+}
+
+// MayGroupWithPoints reports whether a file could be from a spreadsheet that writes 1200 as 1.200. Those
+// have decimal commas, and so separate their cells with something else.
+func (d *Dataset) MayGroupWithPoints() bool {
+	return slices.ContainsFunc(d.tables, func(f file) bool {
+		delimiter, _ := delimiterOf(f.format, d.options.Delimiter)
+		return delimiter != ','
+	})
 }
 
 // Keys passes to visit the key of each row of an export.

@@ -145,7 +145,7 @@ func (f file) addingPartition(visit visitor) visitor {
 	}
 	var whole record.Record
 	return func(r record.Record, share float64) error {
-		whole = record.Record{Names: append(whole.Names[:0], r.Names...), Values: append(whole.Values[:0], r.Values...)}
+		whole = record.Record{Names: append(whole.Names[:0], r.Names...), Values: append(whole.Values[:0], r.Values...), Exported: r.Exported}
 		for i, name := range f.partition.Names {
 			if !slices.Contains(r.Names, name) {
 				whole.Names, whole.Values = append(whole.Names, name), append(whole.Values, f.partition.Values[i])

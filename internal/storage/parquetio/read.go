@@ -89,7 +89,7 @@ func readKeys(chunk parquet.ColumnChunk, visit func(schema.Key)) (err error) {
 // Read passes the rows to visit, which owns them, in order and a batch at a time. Columns are matched
 // to the fields of s by name. A file with a damaged page is refused before any row is passed on.
 func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
-	options := record.Options{Exported: f.Collection != nil}
+	options := record.Options{Accepted: f.Collection != nil}
 	if err := f.CheckColumns(s, options); err != nil {
 		return err
 	}
@@ -105,6 +105,7 @@ func (f *File) CheckColumns(s *schema.Schema, options record.Options) error {
 	if err != nil {
 		return err
 	}
+	a.sample.Exported = f.Collection != nil
 	return record.CheckColumns(a.sample, s, options)
 }
 
@@ -129,6 +130,7 @@ func (f *File) Records(visit func(record.Record) error) error {
 			number++
 			r, err := a.assemble(values)
 			if err == nil {
+				r.Exported = f.Collection != nil
 				err = visit(r)
 			}
 			if err != nil {
