@@ -19,6 +19,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where replicas and regions go after a fault](log/after-a-fault.md)
 - [Takedown leases](log/takedown-leases.md)
 - [Bans](log/bans.md)
+- [The bans of a free name](api/bans-of-a-free-name.md)
 - [Retries, delayed requests and takedowns](log/retries.md)
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
 - [Where the growing rows are searched](log/growing-rows.md)
@@ -87,6 +88,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## The cluster
 
+- [A write carries the epoch that decoded it](cluster/writes-carry-their-epoch.md)
 - [The read replica's call](cluster/read-replica-call.md)
 - [Stateless gateways](cluster/stateless-gateways.md)
 - [The object store, and ledgers in it](cluster/object-store.md)
@@ -120,6 +122,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## The API
 
+- [One table of the SDKs' quirks](api/sdk-quirks.md)
 - [The choice of API](api/api.md)
 - [Importing files as they are saved](api/import-of-saved-files.md)
 - [Bans and compare-and-set, as clients see them](api/bans-api.md)
@@ -143,6 +146,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## Whether it keeps its promises
 
+- [Fixes ported from the work that CI refused](testing/ported-fixes.md)
 - [The simulator](testing/simulator.md)
 - [The fault suite and its checker](testing/fault-suite.md)
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
