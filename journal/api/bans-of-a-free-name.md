@@ -15,5 +15,18 @@ A collection that gives up a name replaces the earlier links, since it inherited
 A new collection takes a ledger with a suffix only if the plain one is in use or has foreign records. The ledger's name
 is also the collection's label in metrics, which should not change without need.
 
-Left to do: a link has no end in time, so a free name follows its last holder's later bans. A ban's note names the collection
-that it was made in, which may serve to cut those off, here and in a restore. A mixed cluster has not been tested.
+## Where a holder's say ends
+
+A link has no end in time. With links alone, renaming `listings`, emptying it with bans and then renaming `v2` to `listings` still emptied `v2`.
+
+| Option | Outcome |
+|---|---|
+| Cut the ledger off at the time of the move | Rejected: a ban's time is one gateway's clock, and an imported ban can be of any age |
+| Go by the collection that a ban's note names | Rejected: a lift names none, and neither does a note name an alias |
+| Copy the bans to the name's own ledger once the move is fenced, and remove the link | Chosen |
+
+The link is stored before the move, so a gateway that dies half way loses no ban. The name then follows its last holder until the call is repeated or the name is taken.
+So does a name that 9c5d3a5 freed, since nothing says which bans came later.
+
+A restore leaves out the bans of a collection from which the backup's rows took a name, unless it has the same root or has taken a name back.
+Its earlier bans came with the name, and so are in the backed-up collection's own ledger.

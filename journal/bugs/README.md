@@ -400,13 +400,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [411](bug-411-iterator-across-a-change.md) | C4, A10 | Iterators ended silently when their name, metric or fields changed | fixed |
 | [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
 | [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
-| [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | open |
+| [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | fixed |
 | [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
-| [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | open |
+| [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | fixed |
 | [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` can take a stale backup for the newest | fixed |
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
-| [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | open |
+| [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
 | [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |

@@ -1,20 +1,25 @@
 # Bug 417: The first backup after an alias switch copies no deletes
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools (O17).
 
-## How it showed, and its likely cause
+## How it showed
 
-- Kind: other promise. docs/operate/backup-and-restore.md, top ("Each backup copies the deletes since the one before") and Gaps ("rows deleted there *after* its newest backup"); P128.
-- What happens: `backup listings`, delete 1, switch, delete 2, `backup listings`. In another cluster the first backup restores rows 1 and 2 with the consent that a lost cluster always needs. The gaps are printed. `retire` does not end the need for consent.
-- Cause: `admin.Snapshot.RelatedTo` is one-way, so in `beginBackup` (internal/api/backup/backup.go) the successor finds no `previous` and `copyAfter` is `hlc.Max`; nor does it list its predecessor.
-- Fix: a backup should also count as earlier those whose subject it is related *to*, and copy both collections' deletes for them.
+Two rows were deleted through an alias, one on each side of a switch, and the alias was backed up. In another cluster, the backup before that restored both.
+
+## Cause
+
+Being related is one-way. The old collection's restore reads the new one's deletes, but the new one's backup did not look for the backups that depend on it.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+A backup also lists, and copies the deletes and bans of, the relatives of every backup in the place whose restore would read it. They stay out of its own list of known deletes.
 
 ## Tests
 
-`test_O17_backup_after_a_switch_copies_the_deletes_since_the_one_before`, expected to fail.
+`test_O17_backup_after_a_switch_copies_the_deletes_since_the_one_before`, and a story in `TestARestoreHoldsTheTakedownsOfANameThatMoved`.
+
+## Cost
+
+One more call to the gateway for each such collection.

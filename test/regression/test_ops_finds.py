@@ -290,6 +290,24 @@ def test_O11_ban_in_a_renamed_collection_spares_the_rows_under_its_old_name(up, 
     assert ids(client, "listings") == keys, f"bans that were made only in v1, after it had lost the name, left listings with the rows {ids(client, 'listings')}"
 
 
+@bug(414)
+def test_O11_free_name_keeps_the_bans_that_it_had_when_it_was_freed(up):
+    k = up()
+    client = k.client()
+    for name in "listings", "v2":
+        create(client, name)
+        client.insert(name, [row(key) for key in range(3)])
+    client.create_alias("listings", "live")
+    k.cli("ban", "listings", "1", "--reason", "counterfeit")
+    client.drop_alias("live")
+    client.rename_collection("listings", "evidence")
+    k.cli("unban", "evidence", "1", "--reason", "for the investigators")
+    k.cli("ban", "evidence", "2", "--reason", "a test")
+    client.rename_collection("v2", "listings")
+    client.create_alias("listings", "live")
+    assert ids(client, "live") == [0, 2], "a ban or a lift that was made in evidence reached the next holder of its old names"
+
+
 @pytest.mark.parametrize("case", ["renamed", "control"])
 @bug(414)
 def test_O11_sync_of_a_free_name_deletes_no_row_of_another_collection(up, second, tmp_path, case):

@@ -30,7 +30,7 @@ func (s *Server) catchUpBans(ctx context.Context, def *catalog.Collection, f Fin
 	var sources []ban.Source
 	seen := map[string]bool{"": true, def.Name: true}
 	for _, r := range slices.Backward(relatives) { // Only a name's last collection can be live.
-		if seen[r.Name] {
+		if seen[r.Name] || r.Name != f.Backup.Collection.Name && f.Backup.Supersedes(r, relatives) {
 			continue
 		}
 		seen[r.Name] = true
@@ -66,7 +66,7 @@ func (s *Server) catchUpBans(ctx context.Context, def *catalog.Collection, f Fin
 // deleteBannedStrings is Gateway.DeleteBannedRows for a target that serves no reads yet. Unless searchAll
 // is set, it looks only at the rows written since the opening, and leaves the others to the replay of deletes.
 func (s *Server) deleteBannedStrings(ctx context.Context, def *catalog.Collection, searchAll bool) error {
-	owed, _, err := ban.NewLedger(s.Store, def.Name).Reminded(ctx)
+	owed, _, err := ban.NewLedger(s.Store, def.RecordName()).Reminded(ctx)
 	if err != nil || !owed {
 		return err
 	}

@@ -82,6 +82,14 @@ func (s Snapshot) RelatedTo(other Relative) bool {
 	return other.Root == root || slices.Contains(other.Predecessors, root) || tookAlias || other.HasHadName(s.Collection.Name) || other.Name == ""
 }
 
+// Supersedes reports whether s's rows have taken a name from another collection, which has different rows and has taken none
+// from them. They got its bans with the name, and its later ones do not concern them. The relatives are those of s.
+func (s Snapshot) Supersedes(other Relative, relatives []Relative) bool {
+	root := s.Collection.Root(s.Cluster)
+	tookName := func(r Relative) bool { return r.Root == root && slices.Contains(r.Predecessors, other.Root) }
+	return other.Root != root && !slices.Contains(other.Predecessors, root) && slices.ContainsFunc(relatives, tookName)
+}
+
 // Replaced reports whether s's collection shares nothing with another but its name, and has a higher ID in the same cluster.
 // Older programs took such a collection for unrelated, so their backups and restores say nothing of it.
 func (s Snapshot) Replaced(other Relative) bool {

@@ -112,15 +112,24 @@ func beginBackup(ctx context.Context, records records, store blob.Store, def *ca
 		d.Sequence = sameName[len(sameName)-1].Sequence + 1
 	}
 	// What a backup cannot read, it does not know of. That can only make its restore hold more rows.
-	place, err := listRelated(ctx, store, admin.Snapshot{Cluster: cluster, Collection: def}.RelatedTo)
+	place, err := listRelated(ctx, store, func(admin.Relative) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	d.earlier = place.backups
-	for _, m := range d.earlier {
-		d.Earlier = append(d.Earlier, m.path(""))
+	self := Manifest{Snapshot: admin.Snapshot{Cluster: cluster, Collection: def}}
+	var dependent []*Manifest // Their restores read this collection's deletes, although its own would not read theirs.
+	for _, m := range place.backups {
+		if self.RelatedTo(m.subject()) {
+			d.earlier, d.Earlier = append(d.earlier, m), append(d.Earlier, m.path(""))
+		} else if m.RelatedTo(self.subject()) {
+			dependent = append(dependent, m)
+		}
 	}
-	d.previous = choosePrevious(cluster, d.earlier, sameName)
+	d.previous = cmp.Or(choosePrevious(cluster, d.earlier, sameName), choosePrevious(cluster, dependent, nil))
+	relatives, err = addRelativesOf(ctx, records, dependent, relatives)
+	if err != nil {
+		return nil, err
+	}
 	for _, r := range relatives {
 		reading, err := records.Takedowns(ctx, r.ID, hlc.Max, nil)
 		if err != nil {
@@ -130,6 +139,24 @@ func beginBackup(ctx context.Context, records records, store blob.Store, def *ca
 		d.Related = append(d.Related, Related{Relative: r, Position: reading.Through})
 	}
 	return d, nil
+}
+
+// addRelativesOf adds to a list, by rising ID, the cluster's collections that are related to some backups.
+func addRelativesOf(ctx context.Context, records records, backups []*Manifest, relatives []admin.Relative) ([]admin.Relative, error) {
+	asked := map[collection]bool{}
+	for _, m := range slices.Backward(backups) {
+		if asked[collectionOf(m.subject())] {
+			continue
+		}
+		asked[collectionOf(m.subject())] = true
+		_, more, err := records.Relatives(ctx, m.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		relatives = append(relatives, more...)
+	}
+	slices.SortStableFunc(relatives, func(a, b admin.Relative) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(relatives, func(a, b admin.Relative) bool { return a.ID == b.ID }), nil
 }
 
 // choosePrevious prefers a backup of the same name, so that deleting another collection's backups leaves no gap in this one's.
@@ -174,7 +201,7 @@ func (d *draft) recordDeletes(ctx context.Context, keys *keySorter) error {
 			if x.flags.has(banned) {
 				return nil
 			}
-			if x.flags.has(held | applied) {
+			if x.flags.has(held|applied) || d.wasUndone(x) {
 				x.flags = known | applied // A row that was held has since been released, or written anew.
 			} else {
 				x.flags = known | settled
@@ -200,10 +227,18 @@ func (d *draft) recordDeletes(ctx context.Context, keys *keySorter) error {
 	return out.flush()
 }
 
+// wasUndone takes a delete for which the collection's restore held no row. It reports whether that was the operator's
+// choice, as it must be if the backup did not know of the delete, and the row is back under the name that it was deleted from.
+func (d *draft) wasUndone(x deletion) bool {
+	noted, _ := d.note(admin.Relative{Cluster: x.in.cluster, ID: x.in.id})
+	sameName := x.in.name == d.Collection.Name || noted.HasHadName(x.in.name) && noted.HasHadName(d.Collection.Name)
+	return sameName && !x.flags.has(known)
+}
+
 // readCluster adds one collection's record to the set, and copies what the previous backup lacks. It returns the record's gaps.
 func (d *draft) readCluster(ctx context.Context, r *Related, deletes *deleteSet) ([]takedown.Interval, error) {
 	in, reflected := collectionOf(r.Relative), d.reflected(r.Relative)
-	copyAfter := hlc.Max
+	copyAfter, related := hlc.Max, d.RelatedTo(r.Relative)
 	if d.previous != nil {
 		copyAfter = max(d.previous.position(r.Relative), r.Since)
 	}
@@ -223,6 +258,8 @@ func (d *draft) readCluster(ctx context.Context, r *Related, deletes *deleteSet)
 	reading, err := d.records.Takedowns(ctx, r.ID, r.Since, eachEntry(func(e takedown.Entry) error {
 		if e.Time <= r.Position {
 			sums.add(e)
+		}
+		if e.Time <= r.Position && related {
 			x := deletion{e.Key, e.Time, in, known}
 			if e.Time <= reflected { // The cluster's record is of the backup's own history, so a position in it is exact.
 				x.flags |= applied

@@ -50,10 +50,16 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 	abandoned := map[string]bool{p.Collection.Name: false, p.target: false}
 	roots := map[string][]string{} // A collection that has taken a name from the backed-up one has a root of its own.
 	for _, s := range p.sources.all {
+		if s.superseded && s.latest.Name != p.Collection.Name {
+			continue
+		}
 		roots[s.latest.Name] = append(roots[s.latest.Name], string(p.subject().Root), string(cmp.Or(s.Root, p.subject().Root)))
 		abandoned[s.latest.Name] = abandoned[s.latest.Name] || s.local && s.abandoned && !s.Dropped
 	}
 	delete(abandoned, "")
+	for _, name := range p.laterNames() {
+		delete(roots, name) // The backed-up collection may have inherited bans of any root.
+	}
 	for _, name := range slices.Sorted(maps.Keys(abandoned)) {
 		inCluster := j.Gateway.BansOf(name)
 		if abandoned[name] {
@@ -226,7 +232,7 @@ func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
 	}
 	for _, s := range slices.Backward(p.sources.all) {
 		want := expected[s.latest.Name]
-		if want == 0 {
+		if want == 0 || s.superseded && s.latest.Name != p.Collection.Name && s.latest.Name != p.target {
 			continue
 		}
 		delete(expected, s.latest.Name)

@@ -43,6 +43,12 @@ func TestARestoreHoldsTheTakedownsOfANameThatMoved(t *testing.T) {
 			a.backUp("v2")
 			return b.restore(first, "c")
 		},
+		"bug 417: the next holder's first backup copies the earlier holder's deletes": func(a, b *fakeCluster, first *Manifest) outcome {
+			a.delete("c", 7)
+			a.create("v2").def.Naming.Predecessors = []catalog.GlobalID{first.subject().Root}
+			a.backUp("v2")
+			return b.restore(first, "c")
+		},
 		"a copy takes the name of its renamed original": func(a, _ *fakeCluster, first *Manifest) outcome {
 			a.restore(first, "copy")
 			a.delete("c", 7)
@@ -62,5 +68,16 @@ func TestARestoreHoldsTheTakedownsOfANameThatMoved(t *testing.T) {
 				t.Errorf("%v are held", o.held)
 			}
 		})
+	}
+}
+
+// Bug 414. The rows had already replaced the old collection's when that was emptied.
+func TestEmptyingAReplacedCollectionHoldsNoRowInAnotherCluster(t *testing.T) {
+	a, b, first := twoClusters(t)
+	a.rename("c", "old")
+	a.create("c", 7, 8).def.Naming.Predecessors = []catalog.GlobalID{first.subject().Root}
+	a.delete("old", 7, 8)
+	if o := b.restore(a.backUp("c"), "c"); len(o.held) > 0 {
+		t.Errorf("%v are held", o.held)
 	}
 }

@@ -23,6 +23,9 @@ func (p *Plan) returnsTo(c collection) bool {
 		return false
 	}
 	return c.name == p.target || slices.ContainsFunc(p.sources.byID[c.id.In(c.cluster)], func(s *source) bool {
+		if s.superseded && p.Collection.Name == p.target {
+			return false // The rows had replaced that collection's under this very name.
+		}
 		return s.HasHadName(c.name) && s.HasHadName(p.target)
 	})
 }

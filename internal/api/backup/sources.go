@@ -17,6 +17,8 @@ type source struct {
 	admin.Relative
 	// latest is the description that has seen the most renames. The ledger under its name has all the collection's bans.
 	latest admin.Relative
+	// superseded is what admin.Snapshot.Supersedes says of it.
+	superseded bool
 	// local means that the cluster's catalog has it. Any other is in another cluster, or was lost in a rollback of the store.
 	local bool
 	// Its deletes later than start must be provably complete.
@@ -110,8 +112,12 @@ func (p *Plan) findSources(relatives []admin.Relative) {
 			}
 		}
 	}
+	var latest []admin.Relative
 	for _, s := range p.sources.all {
-		s.start = p.start(s.Relative, earlier)
+		latest = append(latest, s.latest)
+	}
+	for _, s := range p.sources.all {
+		s.start, s.superseded = p.start(s.Relative, earlier), p.Supersedes(s.latest, latest)
 	}
 	p.excuseNamesakes(relatives)
 }

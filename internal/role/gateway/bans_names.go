@@ -13,7 +13,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// This file decides which ledgers hold the bans of a free name: its last holder's, and the name's import ledger.
+// This file decides which ledgers hold the bans of a free name: the name's import ledger and, until
+// the call that freed the name has copied it there, its last holder's.
 //
 // The ledger that is called after the name may belong to a collection that was renamed long ago. A link to the
 // import ledger marks the name's links as complete, and that ledger then counts only if it is linked too.
@@ -23,7 +24,7 @@ func suffixed(name, suffix string) string {
 	return name[:min(len(name), 200)] + catalog.RecordSuffix + suffix
 }
 
-// importLedger returns the ledger, which no collection ever owns, for bans that are imported under a free name.
+// importLedger returns the ledger, which no collection ever owns, for the bans that a name has while it is free.
 func importLedger(name string) string {
 	sum := sha256.Sum256([]byte(name))
 	return suffixed(name, fmt.Sprintf("imports%x", sum[:8]))
@@ -115,6 +116,41 @@ func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name s
 	}
 	if err != nil {
 		return failure.Unavailable.Errorf("cannot leave the bans of %q to its next holder: %v", name, err)
+	}
+	return nil
+}
+
+// detachBans follows the change that freed a name. It copies the name's bans to its import ledger and removes its other links,
+// so that what the last holder bans or lifts from now on is that collection's own affair. It may be repeated.
+func (g *Gateway) detachBans(ctx context.Context, name string) error {
+	ctx, own := blob.UsingReserve(ctx), ban.NewLedger(g.Store, name)
+	clearLinks, err := own.LinksExcept(ctx, importLedger(name)) // First, since a later link may be a later holder's.
+	if err != nil {
+		return err
+	}
+	current, err := g.CurrentCatalog(ctx)
+	if err != nil || current.Resolve(name) != nil {
+		return err
+	}
+	if err := g.fenceChanged(ctx, lastHolder(current, name)); err != nil {
+		return err
+	}
+	if _, err := ban.NewLedger(g.Store, importLedger(name)).Save(ctx, g.BanSource(name)); err != nil {
+		return err
+	}
+	if err := own.Link(ctx, importLedger(name)); err != nil {
+		return err
+	}
+	return clearLinks()
+}
+
+// finishLeaving returns once a collection that has given up a name takes no more writes under it, and has no more say in its bans.
+func (g *Gateway) finishLeaving(ctx context.Context, id catalog.ID, name string) error {
+	if err := g.fenceChanged(ctx, id); err != nil || id == 0 {
+		return err
+	}
+	if err := g.detachBans(ctx, name); err != nil {
+		return failure.Unknown.Errorf("the name %q is free, but still follows its last holder's bans; repeat the call: %v", name, err)
 	}
 	return nil
 }

@@ -288,6 +288,11 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 		return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some gateways may still show rows: %v", err)
 	}
 	g.broadcastCatalog(ctx)
+	if def.RecordName() != name { // A later collection may be given that ledger.
+		if err := g.detachBans(ctx, name); err != nil {
+			g.Log.Warn("a free name still follows the ledger of bans that its last holder had", "name", name, "error", err)
+		}
+	}
 	return nil
 }
 

@@ -112,7 +112,7 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
 		moves, renamed := before.MovesOf(from), before.Named(to)
 		if n := len(moves); n > 0 && renamed != nil && moves[n-1].From == renamed.ID && before.Resolve(from) == nil {
-			return g.fenceChanged(ctx, renamed.ID) // The call repeats the last rename.
+			return g.finishLeaving(ctx, renamed.ID, from) // The call repeats the last rename.
 		}
 		def, err := findOwn(before, from)
 		if err == nil {
@@ -127,9 +127,13 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 		if err != nil {
 			return err
 		}
-		return g.takeFreeName(ctx, before, def, to, func(c *catalog.Catalog) error {
+		err = g.takeFreeName(ctx, before, def, to, func(c *catalog.Catalog) error {
 			return c.Rename(c.Get(def.ID), to, g.departure(def, call.ID))
 		})
+		if err != nil {
+			return err
+		}
+		return g.finishLeaving(ctx, def.ID, from)
 	})
 }
 
@@ -238,7 +242,7 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 	return g.untilCurrent(ctx, func(before *catalog.Catalog) error {
 		def, err := findAlias(before, alias)
 		if err != nil {
-			return g.fenceChanged(ctx, lastHolder(before, alias))
+			return g.finishLeaving(ctx, lastHolder(before, alias), alias)
 		}
 		err = call.Check(def.NamedIn(), before.DropsOf(alias))
 		if err == nil {
@@ -257,7 +261,7 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 		if err != nil {
 			return err
 		}
-		return g.fenceChanged(ctx, def.ID)
+		return g.finishLeaving(ctx, def.ID, alias)
 	})
 }
 

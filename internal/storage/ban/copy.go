@@ -23,8 +23,9 @@ func (s Source) Load(ctx context.Context) (*Set, error) {
 	})
 }
 
-// InForce returns the source's unlifted bans of the rows of some roots. A name such as "staging" may also
-// have held copies of other collections, and a lift that was made in a copy must not reach its original.
+// InForce returns the source's unlifted bans of the rows of some roots, or of any if none is given.
+// A name such as "staging" may also have held copies of other collections,
+// and a lift that was made in a copy must not reach its original.
 func (s Source) InForce(roots ...string) Source {
 	return func(ctx context.Context, visit func([]Record) error) error {
 		all, err := s.Load(ctx)
@@ -33,7 +34,7 @@ func (s Source) InForce(roots ...string) Source {
 		}
 		return s(ctx, func(records []Record) error {
 			return visit(slices.DeleteFunc(records, func(r Record) bool {
-				return r.Lifted || !slices.Contains(roots, r.Note.Root) || all.Has(Record{Key: r.Key, ID: r.ID, Lifted: true})
+				return r.Lifted || len(roots) > 0 && !slices.Contains(roots, r.Note.Root) || all.Has(Record{Key: r.Key, ID: r.ID, Lifted: true})
 			}))
 		})
 	}

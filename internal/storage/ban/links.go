@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -26,6 +27,13 @@ func (l Ledger) Links(ctx context.Context) (others []string, clear func() error,
 		others = append(others, path.Base(object.Name))
 	}
 	return others, func() error { return blob.DeleteAll(ctx, l.store, objects) }, err
+}
+
+// LinksExcept returns a function that removes the links which l has now, apart from those to one ledger.
+func (l Ledger) LinksExcept(ctx context.Context, kept string) (clear func() error, err error) {
+	objects, err := l.store.List(ctx, l.folder+linksFolder)
+	objects = slices.DeleteFunc(objects, func(o blob.Object) bool { return path.Base(o.Name) == kept })
+	return func() error { return blob.DeleteAll(ctx, l.store, objects) }, err
 }
 
 func isLink(nameInFolder string) bool { return strings.HasPrefix(nameInFolder, linksFolder) }
