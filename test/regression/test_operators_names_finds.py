@@ -2,12 +2,15 @@
 import json
 import os
 
+import grpc
 import pytest
+from pymilvus.grpc_gen import milvus_pb2
+from pymilvus.grpc_gen.milvus_pb2_grpc import MilvusServiceStub
 
 import conftest
 import restores
 from conftest import BINARY, bug, create, eventually, ids, row
-from scenarios import rest_call
+from scenarios import await_release, live_keys, rest_call
 from test_ops_finds import last_line, second  # noqa: F401
 
 
@@ -184,3 +187,35 @@ def test_first_create_during_an_upgrade_does_not_raise_the_version(old_cluster, 
     rest_call(k, "collections/create", collectionName="c", dimension=4)
     exited = lambda: [node for node in k.nodes if not k.alive(node)]
     assert not eventually(exited, 3), f"nobody raised the version, but a create made {exited()} exit"
+
+
+@pytest.mark.parametrize("case", ["bans", "control"])
+@bug(568)
+def test_javas_resent_delete_spares_a_row_listed_after_an_unban(up, case):
+    """A plain gRPC client sends the Java SDK's user agent and filter, twice."""
+    k = up()
+    client = k.client()
+    filled(client, "c")
+    client.alter_collection_properties("c", {"tidewater.deletes_are_bans": case == "bans"})
+    stub = MilvusServiceStub(grpc.insecure_channel(k.gateways[0], [("grpc.primary_user_agent", "grpc-java-netty/1.59.1")]))
+    request = milvus_pb2.DeleteRequest(collection_name="c", expr="id in [1]")
+    assert stub.Delete(request, timeout=8).status.code == 0, "set-up"
+    k.cli("unban", "c", "1", "--reason=appeal")
+    k.rest("entities/upsert", {"collectionName": "c", "data": [row(1, price=2)]})
+    conftest.attempt(stub.Delete, request, timeout=8)
+    assert ids(client, among=[1]), "the resent delete erased and banned a row that was listed after it"
+
+
+@pytest.mark.parametrize("case", ["query", "control"])
+@bug(569)
+def test_status_fails_while_no_read_can_be_served(up, case):
+    """The control loses every stream node instead."""
+    k = up()
+    client = k.client()
+    filled(client, "c")
+    client.flush("c")
+    await_release(k)
+    for node in ["query-1", "query-2"] if case == "query" else k.streams:
+        k.kill(node)
+    assert live_keys(k) is None, "set-up: reads still work"
+    assert eventually(lambda: k.cli("status", check=False).returncode, 15, 1), "every query node is dead and reads fail, but status exits with 0"
