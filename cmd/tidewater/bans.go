@@ -123,6 +123,8 @@ func parseKeysOf(ctx context.Context, gateway admin.Client, collection string, a
 
 func bansCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bans", Short: "List bans, and exchange them between collections and clusters"}
+	// Cobra checks the arguments only of a command that can run.
+	cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	cmd.AddCommand(listBansCommand(), syncBansCommand(), copyBansCommand())
 	return cmd
 }

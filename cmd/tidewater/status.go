@@ -20,7 +20,7 @@ func statusCommand() *cobra.Command {
 	var brief bool
 	cmd := &cobra.Command{
 		Use:   "status --node STATUS_URL",
-		Short: "Show the nodes, shards and collections; fail if a shard is stalled or lacks a replica, or a node has a problem",
+		Short: "Show the nodes, shards and collections; fail if a shard is stalled or lacks a replica, a region has no live owner, or a node has a problem",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var o console.Overview
@@ -51,9 +51,9 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 		return cmp.Or(text, "-") + "\t"
 	}
 	fmt.Fprintf(w, "NODE\tROLES\t%sADDRESS\tSTATE\n", zoneColumn("ZONE"))
-	answering := map[string]bool{}
+	answering, alive := map[string]bool{}, map[string]bool{}
 	for _, n := range o.Nodes {
-		answering[n.Name] = n.Vitals != nil
+		answering[n.Name], alive[n.Name] = n.Vitals != nil, up(n)
 		if n.Drained {
 			n.State += ", drained"
 		}
@@ -66,6 +66,12 @@ func printOverview(out io.Writer, o console.Overview) (err error) {
 		fmt.Fprintf(w, "\n%s: %d dimensions, %s; view %d has %d regions and %d deltas\n", c.Name, c.Dim, c.Metric, c.View, len(c.Regions), c.Deltas)
 		if c.Restoring {
 			fmt.Fprintln(w, "RESTORING: it refuses clients until its restore finishes. If that was interrupted, drop it and restore again.")
+		}
+		unserved := func(r console.Region) bool {
+			return !slices.ContainsFunc(r.Owners, func(owner string) bool { return alive[owner] })
+		}
+		if slices.ContainsFunc(c.Regions, unserved) {
+			err = errors.Join(err, fmt.Errorf("collection %s has a region that no live query node serves", c.Name))
 		}
 		fmt.Fprintln(w, "SHARD\tLEADER\tREPLICAS\tUNSEALED")
 		for _, s := range c.Shards {

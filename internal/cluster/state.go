@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -45,6 +46,9 @@ func IsDroppedTopic(topic string, c *catalog.Catalog) bool {
 
 // State follows the catalog and the views. Its getters never block.
 type State struct {
+	// FirstVersion, unless nil, chooses the cluster version of the first catalog. Set it before any other use.
+	FirstVersion func() compat.Version
+
 	store      blob.Store
 	catalogs   *catalog.Ledger
 	notices    Notices
@@ -112,7 +116,12 @@ func (s *State) Refresh(ctx context.Context) error { return s.RefreshFrom(ctx, s
 
 // Update publishes the next catalog, as catalog.Ledger.Update does, and announces it.
 func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	c, err := s.catalogs.Update(ctx, edit)
+	c, err := s.catalogs.Update(ctx, func(next *catalog.Catalog) error {
+		if next.ClusterVersion == 0 && s.FirstVersion != nil {
+			next.ClusterVersion = s.FirstVersion()
+		}
+		return edit(next)
+	})
 	if err == nil {
 		s.notices.Announce(catalogTopic, c.Version)
 		s.learnCatalog(ctx, c)

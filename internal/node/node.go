@@ -188,6 +188,7 @@ func (n *node) run(ctx context.Context) error {
 // assemble reads the catalog, and makes the parts that need it.
 func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network *transport.Network) error {
 	state := cluster.NewState(store, p.meta, n.log)
+	state.FirstVersion = commonVersion(p.meta)
 	if err := n.persist(ctx, state.Refresh); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -24,6 +25,13 @@ type membership interface {
 	Connected() bool
 	Self() meta.Member
 	Members() []meta.Member
+}
+
+// commonVersion returns a function that gives the newest version which every live node supports.
+func commonVersion(etcd membership) func() compat.Version {
+	return func() compat.Version {
+		return admin.ClusterVersion{Nodes: append([]meta.Member{etcd.Self()}, etcd.Members()...)}.Possible()
+	}
 }
 
 // upgradeUnversioned returns once the catalog has a cluster version. If an Unversioned release wrote it, giving

@@ -1,6 +1,6 @@
 # Bug 569: `tidewater status` exits with 0 while every query node is dead
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -8,10 +8,18 @@ Found by: an independent test of the operator's tools.
 
 Seal some rows, and kill every query node. Strong queries fail, but `status` exits with 0, even 40 s later. It lists the nodes as dead, and `status --brief` exits with 1.
 
-## Likely cause
+## Cause
 
 `printOverview` fails for dead nodes only if they hold log replicas, and no live node reports a problem.
+
+## Fix
+
+`status` fails if a region has no owner that is alive.
 
 ## Tests
 
 `make regression ONLY=569`. The control kills the stream nodes.
+
+## Cost
+
+None.

@@ -21,8 +21,9 @@ def filled(client, name, rows=5):
 
 @pytest.fixture
 def previous():
-    if not (binary := os.environ.get("TIDEWATER_9C5D3A5")):
-        pytest.skip("TIDEWATER_9C5D3A5 does not name that release's program")
+    binary = os.path.abspath(os.path.join(os.path.dirname(__file__), "../../.tools/tidewater-9c5d3a5"))
+    if not os.path.exists(binary):
+        pytest.skip("`make regression` builds the last release's program, if the checkout has its commit")
     return binary
 
 

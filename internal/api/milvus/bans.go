@@ -78,7 +78,8 @@ func (s *server) restBan(ctx context.Context, r banRequest) (_ restReply, err er
 }
 
 func (s *server) deleteRequestOf(ctx context.Context, r banRequest) (*milvuspb.DeleteRequest, error) {
-	if (r.ID.list == nil) == (r.Filter == "" && r.ExprParams == nil) {
+	byFilter := r.Filter != "" || r.ExprParams != nil
+	if byFilter && r.ID.given || !byFilter && r.ID.list == nil {
 		return nil, invalid("a ban needs either an id, or a list of them, or a filter")
 	}
 	if r.ID.list == nil {

@@ -111,9 +111,13 @@ func (l *list[T]) UnmarshalJSON(text []byte) error {
 }
 
 // oneOrMany takes a lone value as a list of one.
-type oneOrMany struct{ list[json.RawMessage] }
+type oneOrMany struct {
+	list[json.RawMessage]
+	given bool // even as an empty list
+}
 
 func (l *oneOrMany) UnmarshalJSON(text []byte) error {
+	l.given = true
 	if text[0] == '[' {
 		return l.list.UnmarshalJSON(text)
 	}
