@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -56,23 +55,7 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	if err := g.checkEarlierHolders(ctx, def, name, &w); err != nil {
 		return 0, nil, err
 	}
-	var changed bool
-	if w.Condition.FromClient { // Only the keys that meet the condition are taken down.
-		at, skipped, err = sendUnder(ctx, c, def, w)
-		changed = err == nil
-		if changed {
-			_, err = g.forwardTakedown(ctx, c, def, withoutKeys(w, skipped))
-		}
-	} else {
-		changed, err = g.forwardTakedown(ctx, c, def, &w)
-		if err == nil {
-			at, skipped, err = sendUnder(ctx, c, def, w)
-		}
-	}
-	if err != nil && changed && !errors.Is(err, failure.Unknown) {
-		err = shardclient.PartlyApplied(err)
-	}
-	return at, skipped, err
+	return g.sendAndForward(ctx, c, def, w)
 }
 
 // keysOf returns the keys that a write inserts, and those that it deletes.
@@ -81,79 +64,6 @@ func keysOf(w *shardclient.Write) (inserted, deleted []schema.Key) {
 		inserted, deleted = append(inserted, part.Rows.Keys...), append(deleted, part.Deletes...)
 	}
 	return inserted, deleted
-}
-
-// forwardTakedown applies a client's delete or ban to def's successor and heirs, and reports whether any may have applied it. It comes before the
-// write itself, since a delete by filter that failed in between would find nothing to forward when it was repeated.
-func (g *Gateway) forwardTakedown(ctx context.Context, c *serving.Collection, def *catalog.Collection, w *shardclient.Write) (forwarded bool, _ error) {
-	targets := []catalog.ID{def.Naming.Successor}
-	if w.Bans != nil {
-		targets = append(targets, def.Naming.BanHeirs...)
-	}
-	for _, id := range targets {
-		target := g.State.Catalog().Get(id)
-		if target == nil || target.Dropping() || target.Schema.Key.Type != def.Schema.Key.Type {
-			continue
-		}
-		_, keys := keysOf(w)
-		if len(keys) == 0 || w.Retry.DryRun {
-			return false, nil
-		}
-		if !forwarded {
-			// Only this collection's logs know whether it still forwards. And a repeat
-			// that they would stop must not reach a collection that lacks its record.
-			var ask shardclient.Retry
-			if w.Bans == nil && !w.Condition.Set() {
-				ask = w.Retry
-			}
-			ask.DryRun, ask.BeforeEpoch = true, epochAfter(def)
-			if _, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(w.Parts), Retry: ask}); err != nil {
-				return false, err
-			}
-		}
-		err := g.takeDownIn(ctx, target, keys, w)
-		forwarded = forwarded || err == nil || errors.Is(err, failure.Unknown)
-		if err != nil && !errors.Is(err, ErrDropped) {
-			return forwarded, err
-		}
-	}
-	return forwarded, nil
-}
-
-// takeDownIn deletes some of w's keys in another collection, with their bans.
-func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, keys []schema.Key, w *shardclient.Write) error {
-	c, err := g.Writable(ctx, target.ID)
-	if err != nil {
-		return err
-	}
-	shards := len(target.Shards)
-	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
-	if !w.Condition.Set() {
-		copied.Retry = w.Retry
-	}
-	if w.Bans != nil {
-		copied.Bans = make([][]ban.Record, shards)
-		for _, record := range slices.Concat(w.Bans...) {
-			shard := record.Key.Shard(shards)
-			copied.Bans[shard] = append(copied.Bans[shard], record)
-		}
-	}
-	_, _, err = c.Logs.Write(ctx, copied)
-	return g.Explain(target.ID, err)
-}
-
-// withoutKeys returns a takedown less some of its keys.
-func withoutKeys(w shardclient.Write, keys []schema.Key) *shardclient.Write {
-	spared := make(map[ban.Digest]bool, len(keys))
-	for _, key := range keys {
-		spared[ban.DigestOf(key)] = true
-	}
-	_, deleted := keysOf(&w)
-	w.Parts = []schema.Write{{Deletes: slices.DeleteFunc(deleted, func(key schema.Key) bool { return spared[ban.DigestOf(key)] })}}
-	if w.Bans != nil {
-		w.Bans = [][]ban.Record{slices.DeleteFunc(slices.Concat(w.Bans...), func(r ban.Record) bool { return spared[r.Key] })}
-	}
-	return &w
 }
 
 const (

@@ -36,6 +36,10 @@ type Naming struct {
 	AllAliases []string `json:"AllAliases,omitempty"`
 	// Successor, unless zero, also gets the deletes and bans that clients send here.
 	Successor ID `json:"Successor,omitempty"`
+	// VersionField is the field by which the rows that are copied here are compared with their originals, once a copy has named one.
+	VersionField string `json:"VersionField,omitempty"`
+	// PausedIn, unless zero, is the version of the catalog in which a switch to the successor paused the writing of rows here.
+	PausedIn uint64 `json:"PausedIn,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 }

@@ -60,7 +60,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			owed, covered, work := late.splitCovered(s.Attempt)
 			checked += work
 			if outcome.Verdict == protocol.Applied && s.Guard.DryRun {
-				outcome.Skipped = covered
+				outcome.Skipped = append(covered, edit.skipped...)
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/serving"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file passes a client's takedowns on to a collection's successor and heirs. The collection judges each first,
+// so only the keys that it took down go further. If the gateway dies in between, the switch makes up for it: see handover.
+
+// forwardTimeout bounds a forward, which goes on when its caller has left.
+const forwardTimeout = 10 * time.Second
+
+// sendAndForward is sendUnder, followed by the forward of whatever that took down.
+func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def *catalog.Collection, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
+	targets := g.forwardTargets(def, &w)
+	if len(targets) == 0 {
+		return sendUnder(ctx, c, def, w)
+	}
+	_, keys := keysOf(&w)
+	records := slices.Concat(w.Bans...)
+	at, skipped, err := sendUnder(ctx, c, def, w)
+	if errors.Is(err, shardclient.ErrSuperseded) && len(keys) > 0 {
+		// The caller acknowledges a repeat whose rows are gone, though its first attempt may have stopped halfway.
+		if err := g.mendSuccessor(ctx, def, keys); err != nil {
+			return 0, nil, shardclient.PartlyApplied(err)
+		}
+	}
+	if err != nil {
+		return at, skipped, err
+	}
+	spared := make(map[ban.Digest]bool, len(skipped))
+	for _, key := range skipped {
+		spared[ban.DigestOf(key)] = true
+	}
+	if len(spared) > 0 {
+		keys = slices.DeleteFunc(keys, func(key schema.Key) bool { return spared[ban.DigestOf(key)] })
+		records = slices.DeleteFunc(records, func(r ban.Record) bool { return spared[r.Key] })
+	}
+	if len(keys)+len(records) == 0 {
+		return at, skipped, nil
+	}
+	ctx, cancel := outliveCaller(ctx)
+	defer cancel()
+	for _, target := range targets {
+		if err := g.takeDownIn(ctx, target, keys, records, &w); err != nil && !g.State.Catalog().Dropped(target.ID) {
+			return at, skipped, failure.Unknown.Errorf("collection %q has the change, but %q may not: %v", def.Name, target.Name, err)
+		}
+	}
+	return at, skipped, nil
+}
+
+// outliveCaller returns a context that ends forwardTimeout after ctx does.
+func outliveCaller(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(forwardTimeout, cancel) })
+	return longer, func() {
+		stop()
+		cancel()
+	}
+}
+
+// forwardTargets returns the collections that get the takedowns in a write to def.
+func (g *Gateway) forwardTargets(def *catalog.Collection, w *shardclient.Write) (targets []*catalog.Collection) {
+	if w.Retry.DryRun || def.Naming.Successor == 0 && len(def.Naming.BanHeirs) == 0 {
+		return nil
+	}
+	for _, target := range g.State.Catalog().Collections {
+		inherits := target.ID == def.Naming.Successor || w.Bans != nil && slices.Contains(def.Naming.BanHeirs, target.ID)
+		if inherits && !target.Dropping() && target.Schema.Key.Type == def.Schema.Key.Type {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// takeDownIn gives another collection some of w's deletes and records of bans.
+func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, keys []schema.Key, records []ban.Record, w *shardclient.Write) error {
+	if err := failpoint.Hit("takedown/forward"); err != nil {
+		return err
+	}
+	c, err := g.Writable(ctx, target.ID)
+	if err != nil {
+		return err
+	}
+	shards := len(target.Shards)
+	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
+	if !w.Condition.Set() {
+		copied.Retry = w.Retry
+	}
+	if w.Bans != nil {
+		copied.Bans = make([][]ban.Record, shards)
+		for _, record := range records {
+			shard := record.Key.Shard(shards)
+			copied.Bans[shard] = append(copied.Bans[shard], record)
+		}
+	}
+	_, _, err = c.Logs.Write(ctx, copied)
+	return g.Explain(target.ID, err)
+}
+
+// mendSuccessor deletes those of some keys that def has taken down, and of which its successor still has copies.
+func (g *Gateway) mendSuccessor(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
+	p, err := g.pairOf(def.ID, def.Naming.Successor)
+	if err != nil || !p.onlyCopies {
+		return nil // There is no successor, or it has taken over.
+	}
+	_, err = p.reconcile(ctx, keys)
+	return err
+}

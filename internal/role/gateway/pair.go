@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// pair is a collection and its successor, as they are defined at one moment. It judges whether a row is a true copy.
+type pair struct {
+	g         *Gateway
+	old, next side
+	// onlyCopies says that the application does not use the successor yet, so its rows may be mended.
+	onlyCopies bool
+	// compared has the positions, in old and in next, of the fields that must be equal.
+	compared [][2]int
+	// partitions maps the IDs of old's partitions to those of the same names in next.
+	partitions map[int64]int64
+}
+
+// side is one collection of a pair.
+type side struct {
+	*catalog.Collection
+	visible *filter.Expr
+}
+
+func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
+	current := g.State.Catalog()
+	if current.Get(old) == nil || current.Get(next) == nil || current.Dropped(old) || current.Dropped(next) {
+		return nil, failure.NotFound.Errorf("%w", ErrDropped)
+	}
+	sideOf := func(def *catalog.Collection) side { return side{def, def.Visible(failpoint.Wall())} }
+	p := &pair{g: g, old: sideOf(current.Get(old)), next: sideOf(current.Get(next)), partitions: map[int64]int64{}}
+	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
+	for i, f := range p.old.Schema.Attrs {
+		if j := p.next.Schema.Attr(f.Name); j >= 0 && p.compares(&f, &p.next.Schema.Attrs[j]) {
+			p.compared = append(p.compared, [2]int{i, j})
+		}
+	}
+	if !p.old.Keyed() && !p.next.Keyed() && len(p.old.AllPartitions()) > 1 {
+		for _, from := range p.old.AllPartitions() {
+			if to, found := p.next.Partition(from.Name); found {
+				p.partitions[from.ID] = to.ID
+			}
+		}
+	}
+	return p, nil
+}
+
+// compares reports whether two fields of one name must be equal. A copy that has its original's version may
+// change any other field but its expiry. If the copies have named no version, only the fields show which row is outdated.
+func (p *pair) compares(old, next *schema.Field) bool {
+	version := p.next.Naming.VersionField
+	if old.Name == version {
+		return true
+	}
+	if p.old.Schema.Attr(version) >= 0 {
+		return old.Name == p.old.Properties.TTL.Field && old.Name == p.next.Properties.TTL.Field
+	}
+	return !old.Hidden() && old.Type == next.Type && old.Element == next.Element
+}
+
+// shows reports whether there is a row, and clients can see it.
+func (s side) shows(row *schema.Row) bool { return row != nil && s.visible.Match(row.Key, row.Attrs) }
+
+// value returns a row's value in a field, or null if the position is negative.
+func (s side) value(row *schema.Row, attr int) schema.Value {
+	if attr < 0 {
+		return schema.Value{}
+	}
+	return s.Schema.Attrs[attr].Filled(schema.Attr(row.Attrs, attr))
+}
+
+func (s side) field(row *schema.Row, name string) schema.Value { return s.value(row, s.Schema.Attr(name)) }
+
+// likeness is how a key's row in the successor compares with its original.
+type likeness int
+
+const (
+	alike    likeness = iota
+	outdated          // The original lives, and its copy is missing or differs. Only the application can make the vector.
+	surplus           // Only the copy lives.
+	misdated          // The copy would expire at another time, since it was written later.
+)
+
+// compare takes nil for a row that does not exist.
+func (p *pair) compare(original, copied *schema.Row) likeness {
+	lives, shown := p.old.shows(original), p.next.shows(copied)
+	switch {
+	case !lives && !shown:
+		return alike
+	case !lives:
+		return surplus
+	case !shown || !p.sameFields(original, copied):
+		return outdated
+	case p.sharesAge() && p.old.field(original, schema.WrittenField).Int != p.next.field(copied, schema.WrittenField).Int:
+		return misdated
+	}
+	return alike
+}
+
+// sharesAge reports whether a copy must keep its original's time of writing.
+func (p *pair) sharesAge() bool {
+	return p.onlyCopies && p.old.Properties.TTL.Seconds > 0 && p.next.Properties.TTL.Seconds > 0
+}
+
+func (p *pair) sameFields(original, copied *schema.Row) bool {
+	partition, mapped := p.partitions[p.old.field(original, schema.PartitionField).Int]
+	if mapped && partition != p.next.field(copied, schema.PartitionField).Int {
+		return false
+	}
+	return !slices.ContainsFunc(p.compared, func(attrs [2]int) bool {
+		return !sameValue(p.old.value(original, attrs[0]), p.next.value(copied, attrs[1]))
+	})
+}
+
+// sameValue allows for a client that has spelt some JSON in another way.
+func sameValue(a, b schema.Value) bool {
+	if a.Type == b.Type && a.Int == b.Int && a.Float == b.Float && bytes.Equal(a.Bytes, b.Bytes) {
+		return true
+	}
+	return (a.Type == schema.JSON || b.Type == schema.JSON) && reflect.DeepEqual(parsedJSON(a), parsedJSON(b))
+}
+
+// parsedJSON returns nil for both a null and an empty object, which are two ways to have no dynamic field.
+func parsedJSON(v schema.Value) (parsed any) {
+	if !v.Null() && json.Unmarshal(v.Bytes, &parsed) != nil {
+		return v.Bytes
+	}
+	if object, ok := parsed.(map[string]any); ok && len(object) == 0 {
+		return nil
+	}
+	return parsed
+}
+
+// withField returns a row of s with another value in one field, if s has that field.
+func (s side) withField(row schema.Row, name string, v schema.Value) schema.Row {
+	if attr := s.Schema.Attr(name); attr >= 0 {
+		one := schema.Rows{Attrs: [][]byte{row.Attrs}}
+		one.SetAttr(attr, v)
+		row.Attrs = one.Attrs[0]
+	}
+	return row
+}
+
+// dated gives a copy the time from which its life counts.
+func (p *pair) dated(copied schema.Row, original *schema.Row) schema.Row {
+	if p.sharesAge() {
+		return p.next.withField(copied, schema.WrittenField, p.old.field(original, schema.WrittenField))
+	}
+	one := schema.Rows{Keys: []schema.Key{copied.Key}, Attrs: [][]byte{copied.Attrs}}
+	p.g.stamp(p.next.Collection, &one)
+	copied.Attrs = one.Attrs[0]
+	return copied
+}

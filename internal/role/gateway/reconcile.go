@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+// This file reads the same keys in both collections of a pair, and mends the successor's rows.
+//
+// It reads the successor first, and writes to it only if the key is unchanged since. Takedowns and copies reach
+// the original first, so one that the second read misses either stops that write or follows it.
+
+const (
+	// comparedBytes bounds the rows of one read, and comparedKeys the keys that are judged at once.
+	comparedBytes, comparedKeys = 64 << 20, 1024
+)
+
+// rowPage is some stored rows, hidden ones included.
+type rowPage struct {
+	rows map[schema.Key]*schema.Row
+	at   hlc.Timestamp
+	// last is the highest key, or nil if no row follows it.
+	last *schema.Key
+}
+
+// readPage returns the lowest rows that pass a filter: as many as limit, or fewer if they are large.
+func (p *pair) readPage(ctx context.Context, s side, which *filter.Expr, limit int, vectors bool) (rowPage, error) {
+	request := read.Scan(which, limit)
+	request.WantAttrs, request.WantVector = true, vectors
+	answer, err := p.g.Read(ctx, s.ID, Query{Requests: []read.Request{request}, Reserve: func(total int64) error {
+		if total > comparedBytes && limit > 1 {
+			return failure.TooLarge
+		}
+		return nil
+	}})
+	if errors.Is(err, failure.TooLarge) && limit > 1 {
+		return p.readPage(ctx, s, which, max(limit/4, 1), vectors)
+	}
+	if err != nil {
+		return rowPage{}, err
+	}
+	if answer.Epoch > s.Epoch {
+		current, err := p.g.CurrentCatalog(ctx)
+		if err != nil {
+			return rowPage{}, err
+		}
+		if def := current.Get(s.ID); def == nil || !def.DecodesLike(s.Collection) {
+			return rowPage{}, DecodeAgainError(false)
+		}
+	}
+	hits := answer.Results[0].Hits
+	page := rowPage{rows: make(map[schema.Key]*schema.Row, len(hits)), at: answer.Snapshot}
+	for i := range hits {
+		page.rows[hits[i].Key] = &hits[i].Row
+	}
+	if len(hits) == limit {
+		page.last = &hits[limit-1].Key
+	}
+	return page, nil
+}
+
+// readKeys returns the rows of some sorted keys, and a Strong snapshot that is no later than any of them was read.
+func (p *pair) readKeys(ctx context.Context, s side, keys []schema.Key, vectors bool) (rowPage, error) {
+	page, err := p.readPage(ctx, s, (*filter.Expr)(nil).Among(&s.Schema, keys), len(keys), vectors)
+	if err != nil || page.last == nil || *page.last == keys[len(keys)-1] {
+		return page, err
+	}
+	rest, err := p.readKeys(ctx, s, keys[slices.Index(keys, *page.last)+1:], vectors)
+	maps.Copy(page.rows, rest.rows)
+	return page, err
+}
+
+// readBoth returns the rows of some sorted keys. It fails with ErrDecodeAgain if the successor has taken over meanwhile.
+func (p *pair) readBoth(ctx context.Context, keys []schema.Key) (originals, copies rowPage, err error) {
+	copies, err = p.readKeys(ctx, p.next, keys, false)
+	if err != nil {
+		return originals, copies, err
+	}
+	current := p.g.State.Catalog()
+	if next := current.Get(p.next.ID); next == nil || p.onlyCopies && current.OriginalOf(next) == nil {
+		return originals, copies, DecodeAgainError(false)
+	}
+	originals, err = p.readKeys(ctx, p.old, keys, false)
+	return originals, copies, err
+}
+
+func sortedKeys(keys []schema.Key) []schema.Key {
+	return slices.Compact(slices.SortedFunc(slices.Values(keys), schema.Key.Compare))
+}
+
+// reconcile mends what it can of some keys' copies, and returns the keys that may still differ.
+func (p *pair) reconcile(ctx context.Context, keys []schema.Key) (differing []schema.Key, _ error) {
+	ctx = p.ownWrites(ctx)
+	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
+		originals, copies, err := p.readBoth(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		found := map[likeness][]schema.Key{}
+		for _, key := range some {
+			verdict := p.compare(originals.rows[key], copies.rows[key])
+			found[verdict] = append(found[verdict], key)
+		}
+		kept, err := p.deleteSurplus(ctx, found[surplus], originals, copies.at)
+		if err != nil {
+			return nil, err
+		}
+		undated, err := p.redate(ctx, found[misdated], originals, copies.at)
+		if err != nil {
+			return nil, err
+		}
+		differing = append(differing, slices.Concat(found[outdated], kept, undated)...)
+	}
+	return differing, nil
+}
+
+// ownWrites marks a context's writes to the successor as no client's, so that they are not forwarded.
+func (p *pair) ownWrites(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attemptKey{}, &attempt{def: p.next.Collection})
+}
+
+// deleteSurplus deletes the copies whose originals were taken down or have expired, and returns the other keys.
+// A row that never had an original may be the only one of its kind.
+func (p *pair) deleteSurplus(ctx context.Context, keys []schema.Key, originals rowPage, since hlc.Timestamp) (kept []schema.Key, _ error) {
+	if len(keys) == 0 || !p.onlyCopies {
+		return keys, nil
+	}
+	recorded, err := p.takenDown(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	var gone []schema.Key
+	for _, key := range keys {
+		if originals.rows[key] != nil || slices.Contains(recorded, key) {
+			gone = append(gone, key)
+		} else {
+			kept = append(kept, key)
+		}
+	}
+	if len(gone) == 0 {
+		return kept, nil
+	}
+	_, changed, err := p.g.WriteIf(ctx, p.next.ID, Mutation{Deletes: gone}, protocol.Condition{UnchangedSince: since})
+	return append(kept, changed...), err
+}
+
+// takenDown returns those of some keys with no original that are banned, or have a delete on record.
+// They are the keys that the dry run of an edit would not insert.
+func (p *pair) takenDown(ctx context.Context, keys []schema.Key) ([]schema.Key, error) {
+	c, err := p.g.Writable(ctx, p.old.ID)
+	if err != nil {
+		return nil, err
+	}
+	now, err := p.g.Now(ctx, p.old.ID)
+	if err != nil {
+		return nil, err
+	}
+	insert := schema.Edit{Patches: schema.Rows{Keys: keys, Attrs: make([][]byte, len(keys))}, OnMissing: schema.InsertMissing}
+	w, err := shardclient.NewEdit(&insert, nil, nil, now, len(p.old.Shards))
+	if err != nil {
+		return nil, err
+	}
+	w.Retry.DryRun, w.BanMode = true, protocol.SkipBanned
+	_, skipped, err := c.Logs.Write(ctx, w)
+	return skipped, p.g.Explain(p.old.ID, err)
+}
+
+// redate gives some copies their originals' times of writing, and returns the keys that changed before it could.
+func (p *pair) redate(ctx context.Context, keys []schema.Key, originals rowPage, since hlc.Timestamp) (changed []schema.Key, _ error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	copies, err := p.readKeys(ctx, p.next, keys, true)
+	if err != nil || len(copies.rows) < len(keys) {
+		return keys, err
+	}
+	var rows schema.Rows
+	for _, key := range keys {
+		rows.Append(p.dated(*copies.rows[key], originals.rows[key]))
+	}
+	_, changed, err = p.g.WriteIf(ctx, p.next.ID, Mutation{Rows: rows, SkipBanned: true, dated: true}, protocol.Condition{UnchangedSince: since})
+	return changed, err
+}

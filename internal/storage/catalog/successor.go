@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+)
+
+// In a change of model, an application copies one collection's rows to its successor, and then switches an alias.
+// The original decides each key's fate until then. See journal/api/change-of-model.md.
+
+// hasHad reports whether a name is or was one of c's.
+func (c *Collection) hasHad(name string) bool {
+	return c.HasName(name) || slices.Contains(c.Naming.AllAliases, name) || slices.Contains(c.Naming.FormerNames, name)
+}
+
+// AwaitsSwitchTo reports whether next is c's successor, and has yet to take over any name from c.
+func (c *Collection) AwaitsSwitchTo(next *Collection) bool {
+	passed := func(name string) bool { return !c.HasName(name) && next.hasHad(name) }
+	return c.Naming.Successor == next.ID && !c.Dropping() &&
+		!slices.ContainsFunc(c.Naming.AllAliases, passed) && !slices.ContainsFunc(c.Naming.FormerNames, passed)
+}
+
+// OriginalOf returns the collection whose rows def's are only copies of, or nil. That is known
+// only while the application reaches the original by an alias, and def by none.
+func (c *Catalog) OriginalOf(def *Collection) (original *Collection) {
+	if len(def.Naming.Aliases) > 0 {
+		return nil
+	}
+	for _, other := range c.Collections {
+		if len(other.Naming.Aliases) == 0 || !other.AwaitsSwitchTo(def) {
+			continue
+		}
+		if original != nil {
+			return nil // Two collections are being merged, and neither decides alone.
+		}
+		original = other
+	}
+	return original
+}
+
+// CheckSuccessorLives refuses to switch an alias from a collection whose successor was dropped before its turn came.
+// The caller may believe that a collection which was made anew, or restored, has had the takedowns.
+func (c *Catalog) CheckSuccessorLives(def *Collection) error {
+	id := def.Naming.Successor
+	if id == 0 || !c.Dropped(id) || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) }) {
+		return nil
+	}
+	return failure.Invalid.Errorf("collection %q forwards its takedowns to a collection that has been dropped; "+
+		"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", def.Name)
+}
