@@ -96,7 +96,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 			}
 			paced = true
 		}
-		at, skipped, err := s.gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Retry: retry, Reserve: reserve})
+		at, skipped, err := s.gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Whole: !r.PartialUpdate, Retry: retry, Reserve: reserve})
 		if err == nil {
 			result = c.editResult(&edit, skipped)
 			result.Timestamp = uint64(at)

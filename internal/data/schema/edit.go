@@ -110,7 +110,7 @@ func (e *Edit) Apply(current func(Key) (Row, Presence), maxBytes int) (result Ed
 			return Edited{}, ErrEditTooLarge
 		case state.presence == Absent && e.OnMissing == InsertMissing:
 			*state = keyState{e.newRow(patch), Present, true}
-		case state.presence == Present && e.isNewer(patch, state.row):
+		case state.presence == Present && e.IsNewer(patch, state.row):
 			state.row, err = e.patch(state.row, patch)
 			if err != nil {
 				return Edited{}, err
@@ -132,8 +132,8 @@ func (e *Edit) Apply(current func(Key) (Row, Presence), maxBytes int) (result Ed
 	return result, nil
 }
 
-// isNewer reports whether a patch passes the version test against a row.
-func (e *Edit) isNewer(patch, row Row) bool {
+// IsNewer reports whether a patch passes the version test against a row.
+func (e *Edit) IsNewer(patch, row Row) bool {
 	if e.Version.Compare == AnyVersion {
 		return true
 	}
@@ -155,7 +155,7 @@ func (e *Edit) Applied(skipped []Key) []int {
 	newest := make(map[Key]int, e.Patches.Len())
 	for i, key := range e.Patches.Keys {
 		applied[key]++
-		if earlier, seen := newest[key]; !seen || e.isNewer(e.Patches.Row(i), e.Patches.Row(earlier)) {
+		if earlier, seen := newest[key]; !seen || e.IsNewer(e.Patches.Row(i), e.Patches.Row(earlier)) {
 			newest[key] = i
 			candidates = append(candidates, i)
 		}

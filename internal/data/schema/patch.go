@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -117,6 +118,10 @@ func mergeJSON(stored, operand Value) Value {
 		return operand
 	}
 	_ = json.Unmarshal(operand.Bytes, &members)
+	return objectValue(members)
+}
+
+func objectValue(members map[string]json.RawMessage) Value {
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
@@ -140,4 +145,25 @@ func removeElements(stored, operand Value) Value {
 	return ArrayValue(slices.DeleteFunc(slices.Collect(stored.Elements()), func(v Value) bool {
 		return unwanted[element{v.Int, v.Float, string(v.Bytes)}]
 	}))
+}
+
+// WithDynamicFields adds to a row's dynamic fields those of another collection's row that it lacks, and that s does not name.
+// It adds none if they would not fit.
+func (s *Schema) WithDynamicFields(own, other Value) Value {
+	var members, given map[string]json.RawMessage
+	if bytes.Equal(own.Bytes, other.Bytes) || json.Unmarshal(other.Bytes, &members) != nil {
+		return own
+	}
+	_ = json.Unmarshal(own.Bytes, &given) // A null has none.
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool {
+		return given[name] != nil || s.Attr(name) >= 0 || name == s.Key.Name || name == s.Vector
+	})
+	if len(members) == 0 {
+		return own
+	}
+	maps.Copy(members, given)
+	if all := objectValue(members); len(all.Bytes) <= MaxJSON {
+		return all
+	}
+	return own
 }

@@ -31,14 +31,15 @@ const (
 // Edit is one call's partial update. Its patches must be valid.
 type Edit struct {
 	schema.Edit
+	// Whole says that the call did not ask for a partial update.
+	Whole bool
 	Retry shardclient.Retry
 	// Reserve is Query.Reserve for the rows that are read.
 	Reserve func(total int64) error
 }
 
-// Edit changes some fields of some rows, atomically on each shard. It returns the
-// write's timestamp, and the key of each patch that did not apply.
-func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Timestamp, skipped []schema.Key, err error) {
+// edit is Edit for patches that are judged by their own collection alone.
+func (g *Gateway) edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Timestamp, skipped []schema.Key, err error) {
 	c, err := g.Writable(ctx, id)
 	if err != nil {
 		return 0, nil, err

@@ -54,7 +54,7 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	ctx, cancel := outliveCaller(ctx)
 	defer cancel()
 	for _, target := range targets {
-		if err := g.takeDownIn(ctx, target, keys, records, &w); err != nil && !g.State.Catalog().Dropped(target.ID) {
+		if err := g.takeDownIn(ctx, target, keys, records, &w); err != nil && !g.State.Catalog().Closed(target.ID) {
 			return at, skipped, failure.Unknown.Errorf("collection %q has the change, but %q may not: %v", def.Name, target.Name, err)
 		}
 	}

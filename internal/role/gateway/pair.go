@@ -33,7 +33,7 @@ type side struct {
 
 func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	current := g.State.Catalog()
-	if current.Get(old) == nil || current.Get(next) == nil || current.Dropped(old) || current.Dropped(next) {
+	if current.Get(old) == nil || current.Get(next) == nil || current.Closed(old) || current.Closed(next) {
 		return nil, failure.NotFound.Errorf("%w", ErrDropped)
 	}
 	sideOf := func(def *catalog.Collection) side { return side{def, def.Visible(failpoint.Wall())} }
@@ -64,8 +64,10 @@ func (p *pair) compares(old, next *schema.Field) bool {
 	if p.old.Schema.Attr(version) >= 0 {
 		return old.Name == p.old.Properties.TTL.Field && old.Name == p.next.Properties.TTL.Field
 	}
-	return !old.Hidden() && old.Type == next.Type && old.Element == next.Element
+	return !old.Hidden() && sameType(old, next)
 }
+
+func sameType(a, b *schema.Field) bool { return a.Type == b.Type && a.Element == b.Element }
 
 // shows reports whether there is a row, and clients can see it.
 func (s side) shows(row *schema.Row) bool { return row != nil && s.visible.Match(row.Key, row.Attrs) }

@@ -31,6 +31,8 @@ type Mutation struct {
 	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
+	// dated says that the rows already have their times of writing.
+	dated bool
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -56,7 +58,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			return 0, nil, err
 		}
 	}
-	if !m.Restore {
+	if !m.Restore && !m.dated {
 		g.stamp(g.newestDefinition(c), &m.Rows)
 	}
 	// A plain ban may be repeated. The other writes choose their keys anew each time that their call is decoded.

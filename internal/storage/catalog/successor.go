@@ -43,7 +43,7 @@ func (c *Catalog) OriginalOf(def *Collection) (original *Collection) {
 // The caller may believe that a collection which was made anew, or restored, has had the takedowns.
 func (c *Catalog) CheckSuccessorLives(def *Collection) error {
 	id := def.Naming.Successor
-	if id == 0 || !c.Dropped(id) || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) }) {
+	if id == 0 || !c.Closed(id) || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) }) {
 		return nil
 	}
 	return failure.Invalid.Errorf("collection %q forwards its takedowns to a collection that has been dropped; "+

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file serves a write with a version test to a successor that is being filled. A patch is a current copy if its
+// original lives and has its version. That replaces the whole row, even one that the successor has deleted or let expire.
+// It needs no guard against retries, since a repeat is judged by the original again. Any other patch is an ordinary edit.
+
+// Edit changes some fields of some rows, atomically on each shard. It returns the
+// write's timestamp, and the key of each patch that did not apply.
+func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (hlc.Timestamp, []schema.Key, error) {
+	current := g.State.Catalog()
+	def := current.Get(id)
+	if e.Version.Compare == schema.AnyVersion || e.OnMissing != schema.InsertMissing || def == nil || e.editsArrays() {
+		return g.edit(ctx, id, e)
+	}
+	original, version := current.OriginalOf(def), def.Schema.Attrs[e.Ops[e.Version.Op].Attr].Name
+	if original == nil || original.Schema.Attr(version) < 0 {
+		return g.edit(ctx, id, e)
+	}
+	if def.Naming.VersionField == "" && current.Allows(compat.Fenced) {
+		if err := g.editNaming(ctx, id, func(n *catalog.Naming) { n.VersionField = version }); err != nil {
+			return 0, nil, failure.Unavailable.Errorf("cannot record which field holds the copies' versions: %v", err)
+		}
+	}
+	p, err := g.pairOf(original.ID, id)
+	if err != nil || !p.onlyCopies {
+		return g.edit(ctx, id, e)
+	}
+	return (&copyCall{p, e, version}).run(ctx)
+}
+
+func (e *Edit) editsArrays() bool {
+	return slices.ContainsFunc(e.Ops, func(op schema.FieldOp) bool {
+		return op.Kind == schema.AppendElements || op.Kind == schema.RemoveElements
+	})
+}
+
+// copyCall is one such write.
+type copyCall struct {
+	*pair
+	edit    Edit
+	version string // the field
+}
+
+func (c *copyCall) run(ctx context.Context) (at hlc.Timestamp, skipped []schema.Key, err error) {
+	rows, readAt, err := c.currentCopies(ctx, c.edit.Patches.Keys)
+	if err != nil {
+		return 0, nil, err
+	}
+	current, others := keySet(rows.Keys), c.edit
+	others.Edit = c.edit.Select(func(key schema.Key) bool { return !current[key] })
+	if others.Patches.Len() > 0 { // These go first, since their guard may refuse the call.
+		at, skipped, err = c.g.edit(ctx, c.next.ID, c.replacing(others))
+	}
+	written := map[schema.Key]bool{}
+	if err == nil {
+		var t hlc.Timestamp
+		t, err = c.write(ctx, rows, readAt, written)
+		at = max(at, t)
+	}
+	if errors.Is(err, ErrDecodeAgain) && at != 0 {
+		err = attemptOf(ctx).interrupt(true)
+	}
+	if err != nil && at != 0 && !errors.Is(err, failure.Unknown) {
+		err = shardclient.PartlyApplied(err)
+	}
+	for _, key := range c.edit.Patches.Keys {
+		if current[key] && !written[key] {
+			skipped = append(skipped, key)
+		}
+		delete(written, key) // Only one of a key's patches has applied.
+	}
+	return at, skipped, err
+}
+
+func keySet(keys []schema.Key) map[schema.Key]bool {
+	set := make(map[schema.Key]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}
+
+// write stores some current copies, and judges again those whose keys have changed in the successor since it was read.
+func (c *copyCall) write(ctx context.Context, rows schema.Rows, readAt hlc.Timestamp, written map[schema.Key]bool) (at hlc.Timestamp, _ error) {
+	for reads := 1; rows.Len() > 0; reads++ {
+		if reads > maxEditReads {
+			return at, failure.Unavailable.Errorf("these keys keep changing in collection %q, or are banned only there: %s", c.next.Name, schema.NameKeys(rows.Keys))
+		}
+		m := Mutation{Rows: rows, SkipBanned: true, dated: true}
+		t, changed, err := c.g.WriteIf(c.ownWrites(ctx), c.next.ID, m, protocol.Condition{UnchangedSince: readAt})
+		if err != nil {
+			return at, err
+		}
+		at = max(at, t)
+		left := keySet(changed)
+		for _, key := range rows.Keys {
+			written[key] = !left[key]
+		}
+		rows, readAt, err = c.currentCopies(ctx, changed)
+		if err != nil {
+			return at, err
+		}
+	}
+	return at, nil
+}
+
+// currentCopies returns the rows to write for those of some keys whose newest patches are
+// current copies and pass the version test. It also returns the snapshot at which it read the successor.
+func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows schema.Rows, _ hlc.Timestamp, _ error) {
+	if len(keys) == 0 {
+		return rows, 0, nil
+	}
+	if decoded := attemptOf(ctx).def; decoded != nil && !c.next.DecodesLike(decoded) {
+		return rows, 0, DecodeAgainError(false)
+	}
+	keys = sortedKeys(keys)
+	originals, copies, err := c.readBoth(ctx, keys)
+	if err != nil && failure.CodeOf(err) == failure.Internal {
+		err = failure.Unavailable.Errorf("cannot read the rows to compare: %v", err)
+	}
+	if err != nil {
+		return rows, 0, err
+	}
+	newest := make(map[schema.Key]schema.Row, len(keys))
+	for i, key := range c.edit.Patches.Keys {
+		patch := c.edit.Patches.Row(i)
+		if earlier, seen := newest[key]; !seen || c.edit.IsNewer(patch, earlier) {
+			newest[key] = patch
+		}
+	}
+	for _, key := range keys {
+		patch, original, stored := newest[key], originals.rows[key], copies.rows[key]
+		if !c.next.shows(stored) {
+			stored = nil
+		}
+		current := c.old.shows(original) && sameValue(c.old.field(original, c.version), c.next.field(&patch, c.version))
+		if current && (stored == nil || c.edit.IsNewer(patch, *stored)) {
+			rows.Append(c.dated(c.completed(patch, original, stored), original))
+		}
+	}
+	return rows, copies.at, nil
+}
+
+// completed gives a current copy what it leaves out, as its original has it. The write to the
+// original may have removed such a field or kept it, and the copy looks the same either way.
+func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) schema.Row {
+	values := make([]schema.Value, len(c.next.Schema.Attrs))
+	for i, f := range c.next.Schema.Attrs {
+		values[i] = schema.Attr(patch.Attrs, i)
+		attr := c.old.Schema.Attr(f.Name)
+		v := c.old.value(original, attr)
+		switch {
+		case f.Name == schema.DynamicField:
+			values[i] = c.next.Schema.WithDynamicFields(values[i], v)
+		case slices.ContainsFunc(c.edit.Ops, func(op schema.FieldOp) bool { return op.Attr == i }):
+		case f.Name == schema.PartitionField:
+			values[i] = schema.Value{Type: schema.Int64, Int: c.partitions[v.Int]}
+		case attr >= 0 && sameType(&f, &c.old.Schema.Attrs[attr]) && f.CheckNew(v) == nil:
+			values[i] = v
+		case stored != nil && !c.edit.Whole:
+			values[i] = schema.Attr(stored.Attrs, i)
+		}
+	}
+	patch.Attrs = schema.AppendAttrs(nil, values)
+	return patch
+}
+
+// replacing has an edit's patches replace whole rows, in any partition, unless its call is a partial update.
+func (c *copyCall) replacing(e Edit) Edit {
+	if !e.Whole {
+		return e
+	}
+	e.Version.Op, e.Ops = c.next.Schema.Attr(c.version), nil
+	for attr := range c.next.Schema.Attrs {
+		e.Ops = append(e.Ops, c.next.Schema.Op(attr, schema.Set))
+	}
+	return e
+}
