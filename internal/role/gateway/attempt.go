@@ -112,6 +112,12 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 		if a.def != nil && !def.Dropping() && !def.DecodesLike(a.def) && hasKeys(&w) {
 			return 0, nil, a.interrupt(partly)
 		}
+		if !partly && isPaused(def, &w) {
+			if err := g.awaitResume(ctx, def); err != nil {
+				return 0, nil, err
+			}
+			continue
+		}
 		if !partly {
 			began = time.Now()
 		}

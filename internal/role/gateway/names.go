@@ -148,7 +148,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err != nil {
 		return errBansNotCopied(name, err)
 	}
-	err = g.change(ctx, func(c *catalog.Catalog) error {
+	err = g.passName(ctx, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
 			return err
 		}
@@ -184,7 +184,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
+		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom(), before.CheckSuccessorLives(from)); err != nil {
 			return err
 		}
 		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
@@ -206,7 +206,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 			_ = g.editNaming(ctx, from.ID, stopForwarding) // If this fails too, bans go to both until either is dropped.
 			return errBansNotCopied(alias, err)
 		}
-		err = g.change(ctx, func(c *catalog.Catalog) error {
+		err = g.passName(ctx, from, to, func(c *catalog.Catalog) error {
 			if err := checkUnchanged(before, c, alias, collection); err != nil {
 				return err
 			}

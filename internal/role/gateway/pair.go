@@ -80,7 +80,9 @@ func (s side) value(row *schema.Row, attr int) schema.Value {
 	return s.Schema.Attrs[attr].Filled(schema.Attr(row.Attrs, attr))
 }
 
-func (s side) field(row *schema.Row, name string) schema.Value { return s.value(row, s.Schema.Attr(name)) }
+func (s side) field(row *schema.Row, name string) schema.Value {
+	return s.value(row, s.Schema.Attr(name))
+}
 
 // likeness is how a key's row in the successor compares with its original.
 type likeness int

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -190,4 +192,58 @@ func (p *pair) redate(ctx context.Context, keys []schema.Key, originals rowPage,
 	}
 	_, changed, err = p.g.WriteIf(ctx, p.next.ID, Mutation{Rows: rows, SkipBanned: true, dated: true}, protocol.Condition{UnchangedSince: since})
 	return changed, err
+}
+
+// scanPage compares the next rows after a key, or the first if that is nil. It returns the keys that
+// looked different, and the last that it covered, which is nil at the end.
+func (p *pair) scanPage(ctx context.Context, after *schema.Key) (suspects []schema.Key, through *schema.Key, _ error) {
+	var pages [2]rowPage
+	var reads errgroup.Group
+	for i, s := range []side{p.old, p.next} {
+		var rest *filter.Expr
+		if after != nil {
+			rest = rest.After(&s.Schema, *after)
+		}
+		reads.Go(func() (err error) {
+			pages[i], err = p.readPage(ctx, s, rest, read.MaxLimit, false)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, nil, err
+	}
+	originals, copies := pages[0], pages[1]
+	through = originals.last
+	if through == nil || copies.last != nil && copies.last.Compare(*through) < 0 {
+		through = copies.last
+	}
+	covered := func(key schema.Key) bool { return through == nil || key.Compare(*through) <= 0 }
+	for key, original := range originals.rows {
+		if covered(key) && p.compare(original, copies.rows[key]) != alike {
+			suspects = append(suspects, key)
+		}
+	}
+	for key, copied := range copies.rows {
+		if covered(key) && originals.rows[key] == nil && p.next.shows(copied) {
+			suspects = append(suspects, key)
+		}
+	}
+	return suspects, through, nil
+}
+
+// repeatDeletes takes keys that have changed in the old collection. It deletes from the
+// successor those that now have no original, unless they have changed there since a snapshot.
+func (p *pair) repeatDeletes(ctx context.Context, keys []schema.Key, since hlc.Timestamp) error {
+	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
+		originals, err := p.readKeys(ctx, p.old, some, false)
+		if err != nil {
+			return err
+		}
+		gone := slices.DeleteFunc(some, func(key schema.Key) bool { return originals.rows[key] != nil })
+		_, _, err = p.g.WriteIf(p.ownWrites(ctx), p.next.ID, Mutation{Deletes: gone}, protocol.Condition{UnchangedSince: since, FromClient: true})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,240 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file passes a name from a collection to its successor, once the two have the same rows. It scans both while it
+// follows their changes. It then pauses the writing of rows to the old one, so that the last copies can land. Takedowns never wait.
+
+const (
+	// copyWait is how long a row may lack its copy before the switch is refused, and pausedWait is that time once writes are paused.
+	copyWait, pausedWait = 5 * time.Second, 3 * time.Second
+	// maxDiffering ends a comparison early, since so many copies cannot all be on their way.
+	maxDiffering = 100_000
+)
+
+// passName publishes a change that gives to a name which from has, or last had.
+func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, change func(*catalog.Catalog) error) error {
+	if from == nil || !from.AwaitsSwitchTo(to) {
+		return g.change(ctx, change)
+	}
+	h := &handover{g: g, from: from.ID, to: to.ID, differing: map[schema.Key]bool{}}
+	lasting, cancel := outliveCaller(ctx)
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	defer cancel()
+	for i, id := range []catalog.ID{h.from, h.to} {
+		changed, err := g.watchKeys(ctx, id)
+		if err != nil {
+			return errNotCompared(err)
+		}
+		h.changed[i] = changed
+		followers.Go(func() { changed.follow(lasting) })
+	}
+	err := errNotCompared(h.prepare(ctx))
+	if err == nil {
+		err = g.change(ctx, func(c *catalog.Catalog) error {
+			if err := h.conclude(c); err != nil {
+				return err
+			}
+			return change(c)
+		})
+	}
+	if err != nil {
+		_ = g.resumeWrites(lasting, h.from, h.pausedIn) // If this fails too, a write that waits ends the pause.
+		return err
+	}
+	if err := h.finish(lasting); err != nil {
+		return failure.Unknown.Errorf("the name has moved, but a takedown that failed during this call may have reached only %q: %v", from.Name, err)
+	}
+	return nil
+}
+
+// errNotCompared makes a refusal of any error that came before the name could move.
+func errNotCompared(err error) error {
+	if err == nil || errors.Is(err, failure.Invalid) {
+		return err
+	}
+	return failure.Unavailable.Errorf("the name has not moved, because the two collections could not be compared: %v", err)
+}
+
+// handover is one attempt to pass a name on.
+type handover struct {
+	g          *Gateway
+	from, to   catalog.ID
+	changed    [2]*changedKeys // in from and in to
+	pair       *pair           // as of the last comparison
+	differing  map[schema.Key]bool
+	pausedIn   uint64
+	comparedAt hlc.Timestamp // a snapshot of to, from before the name moved
+}
+
+func (h *handover) prepare(ctx context.Context) (err error) {
+	if err := h.scan(ctx); err != nil {
+		return err
+	}
+	if err := h.awaitCopies(ctx); err != nil {
+		return err
+	}
+	if h.g.State.Catalog().Allows(compat.Fenced) {
+		h.pausedIn, err = h.g.pauseWrites(ctx, h.from)
+		if err == nil {
+			err = h.awaitLastCopies(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	h.comparedAt, err = h.g.Now(ctx, h.to)
+	if err != nil {
+		return err
+	}
+	return failpoint.Hit("alias/compared")
+}
+
+// withPair runs a step under the newest definitions, and again if they change under it.
+func (h *handover) withPair(step func(*pair) error) (err error) {
+	for {
+		h.pair, err = h.g.pairOf(h.from, h.to)
+		if err == nil {
+			err = step(h.pair)
+		}
+		if !errors.Is(err, ErrDecodeAgain) {
+			return err
+		}
+	}
+}
+
+// scan compares every key, a page at a time.
+func (h *handover) scan(ctx context.Context) error {
+	for after := (*schema.Key)(nil); ; {
+		var suspects []schema.Key
+		var through *schema.Key
+		err := h.withPair(func(p *pair) (err error) {
+			suspects, through, err = p.scanPage(ctx, after)
+			return err
+		})
+		if err == nil {
+			_, err = h.settle(ctx, suspects)
+		}
+		if err == nil && len(h.differing) > maxDiffering {
+			_, err = h.settle(ctx, h.differingKeys())
+		}
+		if err == nil && len(h.differing) > maxDiffering {
+			err = h.refusal(h.differingKeys())
+		}
+		if err != nil || through == nil {
+			return err
+		}
+		after = through
+	}
+}
+
+func (h *handover) differingKeys() []schema.Key { return slices.Collect(maps.Keys(h.differing)) }
+
+// settle reconciles some keys, and all that have changed since it last ran. It returns those that changed in the old collection.
+func (h *handover) settle(ctx context.Context, keys []schema.Key) (rewritten []schema.Key, _ error) {
+	rewritten, err := h.changed[0].take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	copied, err := h.changed[1].take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys = slices.Concat(keys, rewritten, copied)
+	return rewritten, h.withPair(func(p *pair) error {
+		differing, err := p.reconcile(ctx, keys)
+		for _, key := range keys {
+			delete(h.differing, key)
+		}
+		maps.Copy(h.differing, keySet(differing))
+		return err
+	})
+}
+
+// awaitCopies waits until each key that differs now has been copied or written again. A switch that is bound to fail thus pauses no write.
+func (h *handover) awaitCopies(ctx context.Context) error {
+	owed := h.differingKeys()
+	for began := time.Now(); len(owed) > 0; {
+		late := time.Since(began) > copyWait
+		rewritten, err := h.settle(ctx, owed)
+		if err != nil {
+			return err
+		}
+		again := keySet(rewritten)
+		owed = slices.DeleteFunc(owed, func(key schema.Key) bool { return again[key] || !h.differing[key] })
+		if late && len(owed) > 0 {
+			return h.refusal(owed)
+		}
+		if err := wait.Sleep(ctx, changesPause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitLastCopies waits until no key differs. A write that some shards had applied is not paused, and
+// may end during a round. Its copy cannot precede that, so a second clean round leaves no such write out.
+func (h *handover) awaitLastCopies(ctx context.Context) error {
+	for began, clean := time.Now(), 0; clean < 2; {
+		late := time.Since(began) > pausedWait
+		if _, err := h.settle(ctx, h.differingKeys()); err != nil {
+			return err
+		}
+		clean++
+		if len(h.differing) == 0 {
+			continue
+		}
+		if late {
+			return h.refusal(h.differingKeys())
+		}
+		clean = 0
+		if err := wait.Sleep(ctx, catalogPause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *handover) refusal(keys []schema.Key) error {
+	return failure.Invalid.Errorf("the name has not moved, because %[1]q does not have the same rows as %[2]q, which forwards its takedowns there. "+
+		"Copy these keys from %[2]q, or delete them from %[1]q if it alone has them, and switch again. At least %[3]d differ: %[4]s",
+		h.pair.next.Name, h.pair.old.Name, len(keys), schema.NameKeys(sortedKeys(keys)))
+}
+
+// conclude is part of the change that moves the name. It ends the pause, and returns errOvertaken if the comparison no longer holds.
+func (h *handover) conclude(c *catalog.Catalog) error {
+	from, to := c.Get(h.from), c.Get(h.to)
+	if from == nil || to == nil || from.Naming.PausedIn != h.pausedIn || !from.DecodesLike(h.pair.old.Collection) || !to.DecodesLike(h.pair.next.Collection) {
+		return errOvertaken
+	}
+	from.Naming.PausedIn = 0
+	return nil
+}
+
+// finish forwards the takedowns that followed the last comparison, in case one was cut short.
+func (h *handover) finish(ctx context.Context) error {
+	if err := h.g.fenceChanged(ctx, h.from); err != nil {
+		return err
+	}
+	keys, err := h.changed[0].take(ctx)
+	if err != nil {
+		return err
+	}
+	return h.withPair(func(p *pair) error { return p.repeatDeletes(ctx, keys, h.comparedAt) })
+}
