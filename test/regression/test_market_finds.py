@@ -8,7 +8,7 @@ import threading
 import time
 
 import pytest
-from pymilvus import DataType
+from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import milvus_pb2
 
 from conftest import attempt, bug, create, eventually, ids, row
@@ -35,6 +35,16 @@ def begin_change_of_model(client, **properties):
 def copy(client, rows, **options):
     """The guide's copy()."""
     return client.upsert("v2", [dict(each) for each in rows], write_condition=NEWER, **options)
+
+
+def switch_is_refused(client, key):
+    """Tries the guide's switch. It may be refused only for the lack of one key's copy."""
+    try:
+        client.alter_alias("v2", "c")
+    except MilvusException as error:
+        assert error.message.endswith(f"differ: {key}") and client.describe_alias("c")["collection_name"] == "v1", f"the switch failed with {error}"
+        return True
+    return False
 
 
 def after(seconds):
@@ -426,10 +436,13 @@ def test_K1_delete_by_filter_just_after_a_switch(up, sellers, late):
     client.upsert("c", [last])
     if not late:
         copy(client, [last])
-    client.alter_alias("v2", "c")
+    refused = switch_is_refused(client, 1)
     client.delete("c", filter="seller == 9")
     if late:
         copy(client, [last])
+    if refused:
+        assert late, "the switch was refused, though every row had been copied"
+        client.alter_alias("v2", "c")
     wanted = [] if last["seller"] == 9 else [1]
     assert ids(client) == wanted, f"seller {last['seller']} had listing 1 when seller 9's were deleted, and the live keys are {ids(client)}"
 
@@ -444,7 +457,8 @@ def test_K2_renewal_during_a_change_of_model(up, case):
     client.upsert("c", [first]), copy(client, [first])
     assert client.upsert("c", [renewed], partial_update=True)["upsert_count"] == 1, "set-up: the renewal came too late"
     steps = {"copy": lambda: copy(client, [renewed]), "expire": lambda: time.sleep(2.2), "switch": lambda: client.alter_alias("v2", "c")}
-    for step in {"control": "copy expire switch", "spans_the_expiry": "expire copy switch"}.get(case, "expire switch copy").split():
+    steps["try"] = lambda: switch_is_refused(client, 1)
+    for step in {"control": "copy expire switch", "spans_the_expiry": "expire copy switch"}.get(case, "expire try copy switch").split():
         steps[step]()
     assert ids(client) == [1], "a listing whose renewal was acknowledged is gone after the switch"
 

@@ -1,0 +1,127 @@
+"""The old collection decides each key's fate until the switch. See docs/guide/aliases.md."""
+import signal
+import time
+
+import pytest
+from pymilvus import MilvusException
+
+from conftest import bug, eventually, ids, row
+from scenarios import background, rest_call
+from test_market_finds import FORWARD, after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
+
+
+def list_and_copy(client, *rows):
+    client.upsert("c", [dict(each) for each in rows])
+    return copy(client, rows)
+
+
+@bug(329)
+@bug(330)
+def test_a_backfill_that_drops_its_condition(up):
+    """Its plain upserts put back a deleted row, overwrite a newer one, and start every row's time again."""
+    client = up().client()
+    begin_change_of_model(client, **{"collection.ttl.seconds": 15})
+    backfill = [row(key, version=1) for key in (1, 2, 3)]
+    client.insert("c", backfill)
+    ends = time.monotonic() + 15
+    time.sleep(3)
+    client.delete("c", ids=[1]), list_and_copy(client, row(2, version=2))
+    time.sleep(0.5)
+    client.upsert("v2", backfill)
+    assert switch_is_refused(client, 2), "the switch brought back an older version"
+    list_and_copy(client, row(2, version=3))
+    client.alter_alias("v2", "c")
+    assert 1 not in ids(client), "the switch brought back a deleted row"
+    time.sleep(max(ends + 0.2 - time.monotonic(), 0))
+    assert ids(client) == [2], "a copy outlived its original"
+
+
+@bug(442)
+@bug(444)
+@bug(521)
+def test_a_copy_follows_its_original(up):
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    for name in "v1", "v2":
+        client.create_partition(name, "uk")
+    list_and_copy(client, *[row(key, version=1, phone="07700 900123", ends=after(3600)) for key in (1, 2, 3, 4)])
+    ban = k.rest("bans/create", {"collectionName": "c", "id": [1], "reason": "counterfeit"})["data"]["banId"]
+    k.rest("bans/lift", {"collectionName": "c", "id": [1], "banIds": [ban], "reason": "appeal"})
+    client.delete("c", ids=[2])
+    time.sleep(0.5)
+    client.upsert("c", [row(1, version=2), row(2, version=2)])
+    client.upsert("c", [row(3, version=2)], partial_update=True)
+    client.upsert("c", [row(4, version=2)], partition_name="uk")
+    assert copy(client, [row(key, version=2) for key in (1, 2, 3, 4)])["upsert_count"] == 4, "the copy of a key that was listed again was skipped"
+    before = [fields(client, key) for key in (1, 2, 3, 4)]
+    client.alter_alias("v2", "c")
+    assert [fields(client, key) for key in (1, 2, 3, 4)] == before, "the switch changed a row"
+    assert [found["id"] for found in client.query("c", "id > 0", partition_names=["uk"])] == [4], "the switch moved a row"
+
+
+@bug(445)
+def test_the_switch_deletes_only_what_was_taken_down(up):
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    list_and_copy(client, row(1, version=1, seller=9), row(2, version=1))
+    client.insert("v2", [row(3, version=1)])
+    k.failpoint(["gateway-2"], "takedown/forward", "fail")
+    assert rest_call(k, "entities/delete", 1, collectionName="c", filter="seller == 9").get("outcome") == "unknown", "a delete that was not forwarded was acknowledged"
+    assert switch_is_refused(client, 3) and ids(client, "v2") == [2, 3], "a row that only the new collection ever had must be named, and kept"
+
+
+@bug(445)
+@pytest.mark.parametrize("ending", ["resumed", "killed"])
+def test_the_last_step_of_a_switch(up, ending):
+    """Its gateway stops once it has compared the rows. A listing waits, and takedowns do not."""
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    list_and_copy(client, *[row(key, version=1, seller=key) for key in (1, 2, 3)])
+    k.failpoint(["gateway-2"], "alias/compared", "pause")
+    switch = background(lambda: rest_call(k, "aliases/alter", 1, collectionName="v2", aliasName="c"))
+    try:
+        assert eventually(lambda: "stopped" in k.proc("gateway-2", "status")), "set-up: the gateway did not stop"
+        listing = background(lambda: rest_call(k, "entities/upsert", collectionName="c", data=[row(4, version=1)]))
+        client.delete("c", ids=[1])
+        k.failpoint(["gateway-1"], "takedown/forward", "fail")
+        assert eventually(lambda: rest_call(k, "entities/delete", collectionName="c", filter="seller == 2")["code"] == 0), "set-up: the repeat failed"
+        assert not listing.done(), "a listing was written after the comparison"
+    finally:
+        k.kill("gateway-2") if ending == "killed" else k.signal("gateway-2", signal.SIGCONT)
+    assert listing.result()["code"] == 0, "the listing was refused"
+    assert ending == "killed" or switch.result()["code"] == 0, "the switch failed"
+    assert ids(client) == [3, 4], "the switch lost a listing, or undid a takedown"
+
+
+@bug(520)
+def test_a_switch_after_the_successor_was_made_anew(up):
+    client = up().client()
+    begin_change_of_model(client)
+    client.drop_collection("v2"), create_listings(client, "v2")
+    list_and_copy(client, row(1, version=1), row(2, version=1))
+    client.delete("c", ids=[1])
+    with pytest.raises(MilvusException, match="has been dropped"):
+        client.alter_alias("v2", "c")
+    client.alter_collection_properties("v1", {FORWARD: "v2"})
+    client.alter_alias("v2", "c")
+    assert ids(client) == [2], "a row that was deleted while nothing was forwarded shows again"
+
+
+@bug(522)
+def test_a_ban_by_filter_bans_no_spared_row_in_the_successor(up):
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    list_and_copy(client, row(1, version=1, seller=9), row(2, version=1, seller=9))
+    k.failpoint(["gateway-2"], "partition/checked", "pause"), k.failpoint(["gateway-2"], "partition/send", "200ms")
+    ban = background(lambda: rest_call(k, "bans/create", 1, collectionName="c", filter="seller == 9", reason="fraud"))
+    try:
+        assert eventually(lambda: "stopped" in k.proc("gateway-2", "status")), "set-up: the gateway did not stop"
+        list_and_copy(client, row(1, version=2, seller=5))
+    finally:
+        k.signal("gateway-2", signal.SIGCONT)
+    assert eventually(lambda: (k.signal("gateway-2", signal.SIGCONT), ban.done())[1]) and ids(client) == [1], "set-up: the ban did not spare the row"
+    assert ids(client, "v2") == [1] and not k.rest("bans/get", {"collectionName": "v2", "id": [1]})["data"], "a row that the ban spared is banned in the successor"
