@@ -7,7 +7,7 @@ from pymilvus import MilvusException
 
 from conftest import bug, eventually, ids, row
 from scenarios import background, rest_call
-from test_market_finds import FORWARD, after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
+from test_market_finds import after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
 
 
 def list_and_copy(client, *rows):
@@ -100,12 +100,11 @@ def test_the_last_step_of_a_switch(up, ending):
 def test_a_switch_after_the_successor_was_made_anew(up):
     client = up().client()
     begin_change_of_model(client)
-    client.drop_collection("v2"), create_listings(client, "v2")
+    client.drop_collection("v2"), create_listings(client, "v2"), create_listings(client, "other")
     list_and_copy(client, row(1, version=1), row(2, version=1))
     client.delete("c", ids=[1])
     with pytest.raises(MilvusException, match="has been dropped"):
-        client.alter_alias("v2", "c")
-    client.alter_collection_properties("v1", {FORWARD: "v2"})
+        client.alter_alias("other", "c")
     client.alter_alias("v2", "c")
     assert ids(client) == [2], "a row that was deleted while nothing was forwarded shows again"
 
@@ -116,12 +115,12 @@ def test_a_ban_by_filter_bans_no_spared_row_in_the_successor(up):
     client = k.client()
     begin_change_of_model(client)
     list_and_copy(client, row(1, version=1, seller=9), row(2, version=1, seller=9))
-    k.failpoint(["gateway-2"], "partition/checked", "pause"), k.failpoint(["gateway-2"], "partition/send", "200ms")
+    k.failpoint(["gateway-2"], "partition/checked", "pause")
     ban = background(lambda: rest_call(k, "bans/create", 1, collectionName="c", filter="seller == 9", reason="fraud"))
     try:
         assert eventually(lambda: "stopped" in k.proc("gateway-2", "status")), "set-up: the gateway did not stop"
         list_and_copy(client, row(1, version=2, seller=5))
     finally:
         k.signal("gateway-2", signal.SIGCONT)
-    assert eventually(lambda: (k.signal("gateway-2", signal.SIGCONT), ban.done())[1]) and ids(client) == [1], "set-up: the ban did not spare the row"
+    assert ban.result()["code"] == 0 and ids(client) == [1], "set-up: the ban did not spare the row"
     assert ids(client, "v2") == [1] and not k.rest("bans/get", {"collectionName": "v2", "id": [1]})["data"], "a row that the ban spared is banned in the successor"

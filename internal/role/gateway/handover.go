@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -62,6 +63,20 @@ func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, ch
 		return failure.Unknown.Errorf("the name has moved, but a takedown that failed during this call may have reached only %q: %v", from.Name, err)
 	}
 	return nil
+}
+
+// renewSuccessor does nothing unless from's successor has been dropped. If to has been restored or made anew since the
+// successor was created, it becomes the successor, so that the switch compares it. Any other switch is refused.
+func (g *Gateway) renewSuccessor(ctx context.Context, before *catalog.Catalog, from, to *catalog.Collection) error {
+	if !before.HasLostSuccessor(from) {
+		return nil
+	}
+	remade := slices.ContainsFunc(before.DropsOf(to.Name), func(d catalog.Drop) bool { return d.Key != "" && d.Version > uint64(from.Naming.Successor) })
+	if !remade || to.Schema.Key.Type != from.Schema.Key.Type {
+		return failure.Invalid.Errorf("collection %q forwards its takedowns to a collection that has been dropped; "+
+			"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", from.Name)
+	}
+	return cmp.Or(g.forward(ctx, before, from, to, func(n *catalog.Naming) { n.Successor = to.ID }), errOvertaken)
 }
 
 // errNotCompared makes a refusal of any error that came before the name could move.

@@ -184,7 +184,10 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom(), before.CheckSuccessorLives(from)); err != nil {
+		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
+			return err
+		}
+		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
 			return err
 		}
 		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.

@@ -1,10 +1,6 @@
 package catalog
 
-import (
-	"slices"
-
-	"github.com/parcelbright/tidewater/internal/base/failure"
-)
+import "slices"
 
 // In a change of model, an application copies one collection's rows to its successor, and then switches an alias.
 // The original decides each key's fate until then. See journal/api/change-of-model.md.
@@ -39,13 +35,9 @@ func (c *Catalog) OriginalOf(def *Collection) (original *Collection) {
 	return original
 }
 
-// CheckSuccessorLives refuses to switch an alias from a collection whose successor was dropped before its turn came.
-// The caller may believe that a collection which was made anew, or restored, has had the takedowns.
-func (c *Catalog) CheckSuccessorLives(def *Collection) error {
+// HasLostSuccessor reports whether def's successor was dropped before its turn came. That leaves
+// out a collection that def took over from, and forwarded to only in order to be able to switch back.
+func (c *Catalog) HasLostSuccessor(def *Collection) bool {
 	id := def.Naming.Successor
-	if id == 0 || !c.Closed(id) || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) }) {
-		return nil
-	}
-	return failure.Invalid.Errorf("collection %q forwards its takedowns to a collection that has been dropped; "+
-		"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", def.Name)
+	return id != 0 && c.Closed(id) && !slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) })
 }
