@@ -182,7 +182,7 @@ var bugs = []bug{
 	{16, "replicas apply a staged edit as it was sent", edits, in("role/stream/shard/staging.go", "amendment.applyTo(w)", "w")},
 	{16, "a conditional insert ignores old deletes", edits, in("role/stream/shard/edit.go", "remembered || recorded", "remembered && recorded")},
 
-	{6, "forward no takedown to a successor", "aliases", in("role/gateway/routing.go", "[]catalog.ID{def.Naming.Successor}", "[]catalog.ID{}")},
+	{6, "forward no takedown to a successor", "aliases", in("role/gateway/forward.go", "target.ID == def.Naming.Successor || ", "")},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
 	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},

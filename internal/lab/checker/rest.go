@@ -104,8 +104,12 @@ func (r rest) call(ctx context.Context, c *Call) {
 	}
 }
 
-func (r rest) post(ctx context.Context, c *Call) (reply restReply, err error) {
+func (r rest) post(ctx context.Context, c *Call) (restReply, error) {
 	route, body := c.request()
+	return r.postBody(ctx, route, body)
+}
+
+func (r rest) postBody(ctx context.Context, route string, body map[string]any) (reply restReply, err error) {
 	body["collectionName"] = r.collection
 	text, err := json.Marshal(body)
 	if err != nil {

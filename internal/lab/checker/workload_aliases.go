@@ -7,6 +7,8 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 )
 
 // switchAliases keeps the same rows in two collections that forward their takedowns to each other. It switches an alias between them,
@@ -18,6 +20,7 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 	names := [...]string{1: alias + "_blue", 2: alias + "_green"}
 	for _, name := range names[1:] {
 		m.insist(ctx, name, createCollection)
+		m.insist(ctx, name, addRevision)
 	}
 	for number := 1; number <= 2; number++ {
 		m.insist(ctx, names[number], func(g *gateway, ctx context.Context) (*commonpb.Status, error) {
@@ -29,11 +32,19 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 		return g.api.CreateAlias(ctx, &milvuspb.CreateAliasRequest{CollectionName: g.collection, Alias: alias})
 	})
 	defer m.callers.Wait()
+	doubtful := []int64{neverListed}
 	for target := int64(2); sleep(ctx, pace); {
 		keys := e.stock.fresh(4 * len(m.gateways))
+		inBoth := true
 		for number := int64(1); number <= 2; number++ {
-			e.once(ctx, Call{Kind: Insert, Collection: names[number], Gateway: m.anyGateway(), Keys: keys, Version: number})
+			inserted := e.once(ctx, Call{Kind: Insert, Collection: names[number], Gateway: m.anyGateway(), Keys: keys, Version: number})
+			inBoth = inBoth && inserted.Outcome == OK
 		}
+		if !inBoth {
+			doubtful = append(doubtful, keys...)
+		}
+		m.insist(ctx, alias, deleteKeys(doubtful)) // A switch is refused while only one collection has a row.
+		m.insist(ctx, names[target], copyByRevision)
 		for g := range m.gateways {
 			level, other := readLevel(m.rand), m.anyGateway()
 			m.callers.Go(func() {
@@ -46,6 +57,42 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 		if e.switchAlias(ctx, m.anyGateway(), names[target], target).Outcome == OK {
 			target = 3 - target
 		}
+	}
+}
+
+// neverListed is a key that is deleted in both collections, so that no copy of it applies.
+const neverListed = -1
+
+// addRevision adds a field that stays null in every row.
+func addRevision(g *gateway, ctx context.Context) (*commonpb.Status, error) {
+	described, err := g.api.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: g.collection})
+	if err != nil || slices.ContainsFunc(described.GetSchema().GetFields(), func(f *schemapb.FieldSchema) bool { return f.Name == "revision" }) {
+		return described.GetStatus(), err
+	}
+	field, err := proto.Marshal(&schemapb.FieldSchema{Name: "revision", DataType: schemapb.DataType_Int64, Nullable: true})
+	if err != nil {
+		return nil, err
+	}
+	return g.api.AddCollectionField(ctx, &milvuspb.AddCollectionFieldRequest{CollectionName: g.collection, Schema: field})
+}
+
+// copyByRevision has a switch compare that field, and not the versions, which differ on purpose.
+func copyByRevision(g *gateway, ctx context.Context) (*commonpb.Status, error) {
+	api := g.rest
+	api.collection = g.collection
+	reply, err := api.postBody(ctx, "entities/upsert", map[string]any{
+		"data":           []any{map[string]any{"id": neverListed, "version": 0, "revision": 0, "vector": make([]float32, dim)}},
+		"writeCondition": map[string]any{"field": "revision", "op": "gt"},
+	})
+	return &commonpb.Status{Code: reply.Code}, err
+}
+
+func deleteKeys(keys []int64) catalogCall {
+	return func(g *gateway, ctx context.Context) (*commonpb.Status, error) {
+		api := g.rest
+		api.collection = g.collection
+		reply, err := api.post(ctx, &Call{Kind: Delete, Keys: keys})
+		return &commonpb.Status{Code: reply.Code}, err
 	}
 }
 
