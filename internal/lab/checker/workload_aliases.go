@@ -84,7 +84,7 @@ func copyByRevision(g *gateway, ctx context.Context) (*commonpb.Status, error) {
 		"data":           []any{map[string]any{"id": neverListed, "version": 0, "revision": 0, "vector": make([]float32, dim)}},
 		"writeCondition": map[string]any{"field": "revision", "op": "gt"},
 	})
-	return &commonpb.Status{Code: reply.Code}, err
+	return &commonpb.Status{Code: int32(reply.Code)}, err
 }
 
 func deleteKeys(keys []int64) catalogCall {
@@ -92,7 +92,7 @@ func deleteKeys(keys []int64) catalogCall {
 		api := g.rest
 		api.collection = g.collection
 		reply, err := api.post(ctx, &Call{Kind: Delete, Keys: keys})
-		return &commonpb.Status{Code: reply.Code}, err
+		return &commonpb.Status{Code: int32(reply.Code)}, err
 	}
 }
 
