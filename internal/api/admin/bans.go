@@ -86,7 +86,7 @@ func (s *Server) unban(ctx context.Context, r banRequest, out reply) error {
 	if err != nil {
 		return err
 	}
-	bans, err := s.Gateway.Lift(ctx, def, r.Keys, r.IDs, note)
+	bans, err := s.Gateway.Lift(gateway.Decoded(ctx, r.Collection, def), def, r.Keys, r.IDs, note)
 	if err != nil {
 		return err
 	}

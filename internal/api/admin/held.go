@@ -126,13 +126,13 @@ func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error
 	if err != nil {
 		return err
 	}
-	m := gateway.Mutation{Restore: true}
+	var m gateway.Mutation
 	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim || r.UnchangedSince == 0 {
 		return failure.Invalid.Errorf("this is not a release of rows of collection %q", def.Name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	_, skipped, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{UnchangedSince: r.UnchangedSince})
+	_, skipped, err := s.Gateway.WriteRestored(ctx, def.ID, m, protocol.Condition{UnchangedSince: r.UnchangedSince})
 	if err != nil {
 		return err
 	}

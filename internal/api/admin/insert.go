@@ -36,6 +36,7 @@ func (s *Server) insert(ctx context.Context, r insertRequest, _ reply) error {
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
+	ctx = gateway.Decoded(ctx, "", def)
 	var rows schema.Rows
 	if err := codec.Unmarshal(r.Rows, &rows); err != nil || rows.Dim() != def.Schema.Dim || !def.Schema.AutoID {
 		return failure.Invalid.Errorf("these are not new rows of collection %q", def.Name)

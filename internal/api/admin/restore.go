@@ -203,8 +203,8 @@ func (s *Server) deleteRestored(ctx context.Context, target catalog.ID, keys []s
 			return err
 		}
 		n := gateway.ConditionalBatch(restored)
-		m := gateway.Mutation{Deletes: restored[:n], Restore: true}
-		_, skipped, err := s.Gateway.WriteIf(ctx, target, m, protocol.Condition{UnchangedSince: at})
+		m := gateway.Mutation{Deletes: restored[:n]}
+		_, skipped, err := s.Gateway.WriteRestored(ctx, target, m, protocol.Condition{UnchangedSince: at})
 		keys = slices.Concat(skipped, restored[n:])
 		if err != nil || len(keys) == 0 {
 			return err

@@ -133,6 +133,7 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
 	}
+	ctx = gateway.Decoded(ctx, "", def)
 	if r.Deletes != nil {
 		keys := codec.NewReader(r.Deletes)
 		deletes := schema.DecodeKeys(keys)

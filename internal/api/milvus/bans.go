@@ -151,7 +151,7 @@ func (s *server) restUnban(ctx context.Context, r struct {
 	if err != nil {
 		return restReply{}, err
 	}
-	bans, err := s.gateway.Lift(ctx, c.Collection, keys, ids, s.note(ctx, r.Reason))
+	bans, err := s.gateway.Lift(gateway.Decoded(ctx, c.fullName, c.Collection), c.Collection, keys, ids, s.note(ctx, r.Reason))
 	return restReply{Data: describeBans(ctx, keys, bans)}, s.explainDrop(ctx, c, err)
 }
 

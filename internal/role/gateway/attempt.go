@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -39,6 +40,8 @@ const resendWindow = 2 * time.Second
 type attempt struct {
 	name string
 	def  *catalog.Collection
+	// stored says that the writes are in their stored form, which no change of definition affects.
+	stored bool
 	// last is the call's latest write that must not apply twice, and unfinished is one that only some shards may have applied.
 	last, unfinished *writeIdentity
 }
@@ -102,6 +105,9 @@ func nameWrite(retry *shardclient.Retry) {
 // send writes to the logs, under the newest definition that would decode the write as its own did.
 func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
 	a := attemptOf(ctx)
+	if hasKeys(&w) && (a.def == nil || a.def.ID != c.Def().ID) {
+		return 0, nil, failure.Internal.Errorf("a write to collection %q does not say which definition decoded it", c.Def().Name)
+	}
 	nameWrite(&w.Retry)
 	began, partly := time.Now(), false
 	for {
@@ -109,7 +115,7 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 		if a.name != "" && !def.HasName(a.name) {
 			return 0, nil, errNameMoved(partly)
 		}
-		if a.def != nil && !def.Dropping() && !def.DecodesLike(a.def) && hasKeys(&w) {
+		if hasKeys(&w) && !a.stored && !def.Dropping() && !def.DecodesLike(a.def) {
 			return 0, nil, a.interrupt(partly)
 		}
 		if !partly {
@@ -141,8 +147,7 @@ func (g *Gateway) refreshPast(ctx context.Context, c *serving.Collection, def *c
 
 // hasKeys is false for a write that only waits for the gateways, and so has nothing that was decoded.
 func hasKeys(w *shardclient.Write) bool {
-	inserted, deleted := keysOf(w)
-	return len(inserted)+len(deleted) > 0 || w.Edits != nil
+	return w.Edits != nil || w.Bans != nil || slices.ContainsFunc(w.Parts, func(part schema.Write) bool { return part.Rows.Len()+len(part.Deletes) > 0 })
 }
 
 // newestDefinition is never older than the one that a caller has looked up by name, as c's own can be for a moment.

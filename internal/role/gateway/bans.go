@@ -70,7 +70,7 @@ func (g *Gateway) BanGuarded(ctx context.Context, id catalog.ID, keys []schema.K
 }
 
 // Lift lifts those bans of some keys that have one of the IDs. It returns each key's bans as they then stand.
-// It fails, and lifts nothing, if an ID is not that of any of the keys' bans.
+// It fails, and lifts nothing, if an ID is not that of any of the keys' bans. The context must be Decoded, and the lift follows its name.
 func (g *Gateway) Lift(ctx context.Context, def *catalog.Collection, keys []schema.Key, ids []ban.ID, note ban.Note) ([][]ban.Ban, error) {
 	snapshot, err := g.Bans(ctx, def.Name)
 	if err != nil {
@@ -93,14 +93,15 @@ func (g *Gateway) Lift(ctx context.Context, def *catalog.Collection, keys []sche
 			known[b.ID] = true
 			if b.Lift == nil {
 				bans[i].Lift = &note
-				lifts = append(lifts, ban.Record{Key: b.Key, ID: b.ID, Lifted: true, Note: &note})
 			}
+			// An earlier lift is repeated, since its call may have failed before it reached an heir.
+			lifts = append(lifts, ban.Record{Key: b.Key, ID: b.ID, Lifted: true, Note: bans[i].Lift})
 		}
 	}
 	if i := slices.IndexFunc(ids, func(id ban.ID) bool { return !known[id] }); i >= 0 {
 		return nil, failure.Invalid.Errorf("none of these keys has a ban with the ID %v", ids[i])
 	}
-	return found, g.AddBans(ctx, def.ID, lifts)
+	return found, g.sendLifts(ctx, lifts)
 }
 
 // AddBans puts records in a collection's logs, even while it is being restored. It deletes no row.

@@ -58,6 +58,10 @@ func (g *Gateway) List(ctx context.Context) ([]*catalog.Collection, error) {
 // it is known to be out of date. It may be out of date all the same, so a caller whose answer
 // depends on it must compare its epoch with Answer.Epoch.
 func (g *Gateway) Collection(ctx context.Context, name string) (*catalog.Collection, error) {
+	return g.resolve(ctx, name, g.cachedDefinition)
+}
+
+func (g *Gateway) cachedDefinition(ctx context.Context, name string) (*catalog.Collection, error) {
 	def := g.State.Catalog().Resolve(name)
 	if def != nil && g.Superseded(def) {
 		return g.awaitDefinition(ctx, name)
@@ -89,6 +93,10 @@ func (g *Gateway) awaitDefinition(ctx context.Context, name string) (*catalog.Co
 // Describe returns a definition that reflects every change acknowledged before the call. Either
 // the logs or the object store can show that, so it works while one of them is down.
 func (g *Gateway) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
+	return g.resolve(ctx, name, g.currentDefinition)
+}
+
+func (g *Gateway) currentDefinition(ctx context.Context, name string) (*catalog.Collection, error) {
 	def := g.State.Catalog().Resolve(name)
 	var c *serving.Collection
 	if def != nil {

@@ -18,6 +18,7 @@ type Gateway struct {
 
 	logReplicas int
 	versions    versionHistory
+	moves       moveFences
 	challenges  ChallengeTable
 	lodged      lodgedRequests
 }

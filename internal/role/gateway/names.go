@@ -167,7 +167,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err != nil {
 		return failure.Unknown.Errorf("the name %q has moved, but any sync or copy of bans that overlapped this call must be repeated: %v", name, err)
 	}
-	return g.fenceChanged(ctx, def.ID)
+	return g.finishMove(ctx, def.ID)
 }
 
 // AlterAlias switches an alias to another collection. Every call finds one collection or the other under it.
@@ -220,7 +220,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if err != nil {
 			return err
 		}
-		return g.fenceChanged(ctx, from.ID, to.ID)
+		return g.finishMove(ctx, from.ID, to.ID)
 	})
 }
 
@@ -257,7 +257,7 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 		if err != nil {
 			return err
 		}
-		return g.fenceChanged(ctx, def.ID)
+		return g.finishMove(ctx, def.ID)
 	})
 }
 

@@ -128,6 +128,7 @@ func (Purger) Ready() bool { return true }
 func (p Purger) Run(ctx context.Context) error {
 	g := p.Gateway
 	for wait.Sleep(ctx, purgeInterval) == nil {
+		g.finishAbandonedMoves(ctx)
 		for _, def := range g.State.Catalog().Collections {
 			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
 				continue

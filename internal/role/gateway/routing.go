@@ -96,7 +96,7 @@ func (g *Gateway) forwardTakedown(ctx context.Context, c *serving.Collection, de
 			continue
 		}
 		_, keys := keysOf(w)
-		if len(keys) == 0 || w.Retry.DryRun {
+		if len(keys)+len(slices.Concat(w.Bans...)) == 0 || w.Retry.DryRun {
 			return false, nil
 		}
 		if !forwarded {

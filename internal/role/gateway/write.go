@@ -89,6 +89,17 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	return at, skipped, g.Explain(id, err)
 }
 
+// WriteRestored is WriteIf for a backup's keys or rows. They are in their stored form, so they mean the same under every definition.
+func (g *Gateway) WriteRestored(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
+	c, err := g.AwaitOpen(ctx, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	ctx = Decoded(ctx, "", g.newestDefinition(c))
+	attemptOf(ctx).stored, m.Restore = true, true
+	return g.WriteIf(ctx, id, m, condition)
+}
+
 func checkMagnitudes(rows *schema.Rows) error {
 	for i := range rows.Len() {
 		if err := schema.CheckMagnitude(rows.Row(i).Vector); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 )
@@ -49,6 +50,8 @@ type Move struct {
 	Root    GlobalID      `json:"Root"`
 	Version uint64        `json:"Version"` // of the catalog
 	At      hlc.Timestamp `json:"At"`
+	// Unfenced is set until it is known that no gateway can use From under the name. It needs compat.Fenced.
+	Unfenced bool `json:"Unfenced,omitempty"`
 }
 
 // RecordName is the name under which c's bans and last writes are stored, and by which metrics know it. It never changes, and no other live
@@ -154,9 +157,7 @@ type Departure struct {
 
 // RemoveAlias frees one of def's aliases.
 func (c *Catalog) RemoveAlias(def *Collection, alias string, d Departure) {
-	c.RecordDrop(alias, d.Call)
-	c.RecordMove(def, alias, d)
-	c.Reroute(def)
+	c.depart(def, alias, d)
 	def.Naming.Aliases = slices.DeleteFunc(def.Naming.Aliases, func(other string) bool { return other == alias })
 }
 
@@ -165,9 +166,7 @@ func (c *Catalog) Rename(def *Collection, name string, d Departure) error {
 	if err := c.CheckRename(def, name); err != nil {
 		return err
 	}
-	c.RecordDrop(def.Name, d.Call)
-	c.RecordMove(def, def.Name, d)
-	c.Reroute(def)
+	c.depart(def, def.Name, d)
 	def.Naming.FormerNames = appendBounded(def.Naming.FormerNames, def.Name)
 	def.Naming.Records, def.Naming.NamedIn = def.RecordName(), c.Version
 	def.Name = name
@@ -188,7 +187,32 @@ func (c *Catalog) CheckRename(def *Collection, name string) error {
 
 // RecordMove notes that def is giving up a name.
 func (c *Catalog) RecordMove(def *Collection, name string, d Departure) {
-	c.addMove(Move{name, def.ID, def.Root(d.Cluster), c.Version, d.At})
+	c.addMove(Move{Name: name, From: def.ID, Root: def.Root(d.Cluster), Version: c.Version, At: d.At})
+}
+
+// depart takes note that def, which lives on, is giving up a name.
+func (c *Catalog) depart(def *Collection, name string, d Departure) {
+	c.RecordDrop(name, d.Call)
+	c.RecordMove(def, name, d)
+	c.Moves[len(c.Moves)-1].Unfenced = c.Allows(compat.Fenced)
+	c.Reroute(def)
+}
+
+// UnfencedMoves returns the moves that are Unfenced.
+func (c *Catalog) UnfencedMoves() (moves []Move) {
+	for i := range c.Moves {
+		if c.Moves[i].Unfenced {
+			moves = append(moves, c.Moves[i])
+		}
+	}
+	return moves
+}
+
+// MarkFenced takes a move out of UnfencedMoves.
+func (c *Catalog) MarkFenced(move Move) {
+	if i := slices.Index(c.Moves, move); i >= 0 {
+		c.Moves[i].Unfenced = false
+	}
 }
 
 // RecordMoveFromDrop is called before a collection that exists takes a free name. If a drop freed the name, only a
