@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -104,6 +105,12 @@ func (s *server) readable(ctx context.Context, name string) (*collection, error)
 	c, err := s.collection(ctx, name)
 	if err == nil && c.Released {
 		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
+	}
+	for err == nil && c.TTLIsEnding() {
+		err = s.gateway.AwaitTTL(ctx, c.ID)
+		if err == nil {
+			c, err = s.collection(ctx, name)
+		}
 	}
 	if err == nil && c.Released {
 		return nil, c.errNotLoaded()
@@ -246,7 +253,8 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		c.Epoch++
 		c.dateRemovals()
 		metric, before := c.Metric, c.Schema
-		if err := edit(c); err != nil {
+		// 9c5d3a5 would take a collection with these notes for another than the one that it exported.
+		if err := edit(c); err != nil || !s.gateway.Allows(compat.Fenced) {
 			return err
 		}
 		now := hlc.At(failpoint.Wall())

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
@@ -62,6 +63,8 @@ func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protoco
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
+func (g *stub) AwaitTTL(context.Context, catalog.ID) error              { return nil }
+func (g *stub) Allows(compat.Version) bool                              { return true }
 func (g *stub) Purge(context.Context, catalog.ID) error                 { return nil }
 func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }
 func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }

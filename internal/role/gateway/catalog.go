@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -188,7 +189,7 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
-		def.Naming, def.FormerKeys = naming, nil
+		def.Naming, def.FormerKeys, def.EndingTTL = naming, nil, catalog.TTL{}
 		c.Inherit(&def, def.Name)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
@@ -239,7 +240,12 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 			return failure.NotFound.Errorf("collection %q is being dropped", name)
 		}
 		before = def.Epoch
+		ttl := def.Properties.TTL
 		err = edit(def)
+		// If one is ending already, no read has used the TTL that followed it.
+		if def.Properties.TTL.Relaxes(ttl) && !def.TTLIsEnding() && c.Allows(compat.Fenced) {
+			def.EndingTTL = ttl
+		}
 		if def.Epoch != before {
 			def.ChangedIn = c.Version
 		}
@@ -250,6 +256,9 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 	}
 	if err := g.Fence(ctx, def); err != nil {
 		return failure.Unknown.Errorf("the change is in the catalog, but some gateways may not have it yet: %v", err)
+	}
+	if err := g.finishTTLChange(ctx, def.ID); err != nil {
+		return failure.Unknown.Errorf("the change of the time to live has begun, and will finish by itself: %v", err)
 	}
 	return nil
 }

@@ -126,6 +126,9 @@ func (g *Gateway) readForEdit(ctx context.Context, def *catalog.Collection, e *E
 	if err == nil && answer.Epoch > def.Epoch {
 		err = g.Refresh(ctx)
 	}
+	if err == nil {
+		err = g.AwaitTTL(ctx, def.ID)
+	}
 	if err != nil && failure.CodeOf(err) == failure.Internal {
 		err = failure.Unavailable.Errorf("cannot read the rows to edit: %v", err) // Nothing has been sent, so this is a refusal.
 	}

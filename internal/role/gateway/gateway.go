@@ -6,8 +6,12 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 )
@@ -18,7 +22,8 @@ type Gateway struct {
 
 	logReplicas int
 	versions    versionHistory
-	moves       moveFences
+	fencedMoves sync.Map           // has each catalog.Move that is fenced, though the catalog may not say so yet
+	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
 	lodged      lodgedRequests
 }
@@ -43,4 +48,25 @@ func New(host *serving.Host, logReplicas int) *Gateway {
 	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.serveChallenge)
 	g.State.Subscribe(func(context.Context) { g.versions.note(g.State.Catalog().Version, time.Now()) })
 	return g
+}
+
+// Allows reports whether the cluster's version has reached v.
+func (g *Gateway) Allows(v compat.Version) bool { return g.State.Catalog().Allows(v) }
+
+// sharedWorkTimeout outlasts a fence and a change of the catalog.
+const sharedWorkTimeout = 2 * protocol.FenceTimeout
+
+// shareWork runs work once for all the calls that ask for the same key meanwhile. It goes on if they give up.
+func (g *Gateway) shareWork(ctx context.Context, key string, work func(context.Context) error) error {
+	done := g.shared.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), sharedWorkTimeout)
+		defer cancel()
+		return nil, work(ctx)
+	})
+	select {
+	case result := <-done:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

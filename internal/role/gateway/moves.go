@@ -3,9 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"sync"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -14,12 +11,6 @@ import (
 
 // This file makes a name's move take effect at one moment: no gateway uses the name's next holder while another can still use
 // the last. Whoever needs the name fences that holder, so nothing depends on the mover. See journal/cluster/one-moment.md.
-
-// moveFences has the calls that wait for one move share a fence. The zero value is ready to use.
-type moveFences struct {
-	running singleflight.Group
-	done    sync.Map // the set of each catalog.Move that is fenced, though the catalog may not say so yet
-}
 
 // resolve looks up a name, and returns once none of its earlier holders answers to it.
 func (g *Gateway) resolve(ctx context.Context, name string, lookUp func(context.Context, string) (*catalog.Collection, error)) (*catalog.Collection, error) {
@@ -36,22 +27,16 @@ func (g *Gateway) resolve(ctx context.Context, name string, lookUp func(context.
 }
 
 func (g *Gateway) fenceMove(ctx context.Context, move catalog.Move) error {
-	if _, done := g.moves.done.Load(move); done {
+	if _, done := g.fencedMoves.Load(move); done {
 		return nil
 	}
-	fenced := g.moves.running.DoChan(fmt.Sprint(move), func() (any, error) {
-		err := g.fenceChanged(context.WithoutCancel(ctx), move.From) // A fence has a timeout of its own.
+	return g.shareWork(ctx, fmt.Sprint(move), func(ctx context.Context) error {
+		err := g.fenceChanged(ctx, move.From)
 		if err == nil {
-			g.moves.done.Store(move, true)
+			g.fencedMoves.Store(move, true)
 		}
-		return nil, err
+		return err
 	})
-	select {
-	case result := <-fenced:
-		return result.Err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // finishMove ends a call that has taken a name from a collection, and may have given it to another.
@@ -75,7 +60,7 @@ func (g *Gateway) finishMove(ctx context.Context, from catalog.ID, to ...catalog
 func (g *Gateway) finishAbandonedMoves(ctx context.Context) {
 	moves := g.State.Catalog().UnfencedMoves()
 	if len(moves) == 0 {
-		g.moves.done.Clear()
+		g.fencedMoves.Clear()
 	}
 	for _, move := range moves {
 		if g.purges(move.From) && g.fenceMove(ctx, move) == nil {

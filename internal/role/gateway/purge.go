@@ -29,6 +29,9 @@ const (
 // partitions. They go as a client's deletes do, so restores and retries leave them down, and compaction erases them.
 func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 	for {
+		if err := g.AwaitTTL(ctx, id); err != nil {
+			return err
+		}
 		def := g.State.Catalog().Get(id)
 		if def == nil || !def.HidesRows() {
 			return nil

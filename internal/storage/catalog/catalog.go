@@ -99,6 +99,8 @@ type Collection struct {
 	DroppedPartitions []int64 `json:"DroppedPartitions,omitempty"`
 	// Expired has the cutoff that each earlier TTL had reached, by its field, until its rows have been purged.
 	Expired map[string]int64 `json:"Expired,omitempty"`
+	// EndingTTL is the last TTL, until Expired has its final cutoff. Reads wait meanwhile. It needs compat.Fenced.
+	EndingTTL TTL `json:"EndingTTL,omitzero"`
 	// LastRemovals has the last call of each kind that took effect.
 	LastRemovals map[Removal]Drop `json:"LastRemovals,omitempty"`
 	Shards       []Shard          `json:"Shards"`

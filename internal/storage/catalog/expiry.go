@@ -45,15 +45,34 @@ func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	if i := c.Schema.Attr(ttl.Field); ttl.Field != "" && (i < 0 || c.Schema.Attrs[i].Type != schema.Timestamp || c.Schema.Attrs[i].Hidden()) {
 		return failure.Invalid.Errorf("the ttl_field %.80q is not a Timestamptz field of the collection", ttl.Field)
 	}
-	// An idle log is up to a second behind.
-	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(time.Second).UnixMicro()))
-	if field, through := c.Properties.TTL.cutoff(ended); field != "" {
-		c.Expired = maps.Collect(maps.All(c.Expired))
-		c.Expired[field] = max(c.Expired[field], through)
-	}
+	c.keepExpired(c.Properties.TTL, now, logTime)
 	c.Properties.TTL = ttl
 	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, max(now.UnixMicro(), logTime.UnixMicro()))
 	return nil
+}
+
+// keepExpired hides for good the rows that a TTL has expired by now.
+func (c *Collection) keepExpired(ttl TTL, now, logTime time.Time) {
+	// An idle log is up to a second behind.
+	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(time.Second).UnixMicro()))
+	if field, through := ttl.cutoff(ended); field != "" {
+		c.Expired = maps.Collect(maps.All(c.Expired))
+		c.Expired[field] = max(c.Expired[field], through)
+	}
+}
+
+// Relaxes reports whether some row may live longer under t than under an earlier TTL.
+func (t TTL) Relaxes(earlier TTL) bool {
+	return t != earlier && earlier != TTL{} && (t.Seconds == 0 || t.Seconds > earlier.Seconds)
+}
+
+// TTLIsEnding reports whether c has an EndingTTL that reads must wait for.
+func (c *Collection) TTLIsEnding() bool { return c.EndingTTL != TTL{} && !c.Dropping() }
+
+// EndTTL is called once no gateway hides rows by c's EndingTTL. It takes the times as SetTTL does.
+func (c *Collection) EndTTL(now, logTime time.Time) {
+	c.keepExpired(c.EndingTTL, now, logTime)
+	c.EndingTTL = TTL{}
 }
 
 // HidesRows reports whether some stored rows may be hidden from clients.
