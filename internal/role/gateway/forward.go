@@ -110,6 +110,14 @@ func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, ke
 	return g.Explain(target.ID, err)
 }
 
+// repeatBans follows a switch. A ban by filter may have been cut short since the bans were copied, and its repeat found no row to forward.
+func (g *Gateway) repeatBans(ctx context.Context, from, to *catalog.Collection) error {
+	if err := g.copyBans(ctx, g.BanSource(from.Name), to); err != nil {
+		return failure.Unknown.Errorf("the name has moved, but a ban that failed during this call may have reached only %q: %v", from.Name, err)
+	}
+	return nil
+}
+
 // mendSuccessor deletes those of some keys that def has taken down, and of which its successor still has copies.
 func (g *Gateway) mendSuccessor(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)

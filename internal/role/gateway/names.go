@@ -223,7 +223,10 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if err != nil {
 			return err
 		}
-		return g.finishMove(ctx, from.ID, to.ID)
+		if err := g.finishMove(ctx, from.ID, to.ID); err != nil {
+			return err
+		}
+		return g.repeatBans(ctx, from, to)
 	})
 }
 
