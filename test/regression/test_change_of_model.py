@@ -1,9 +1,10 @@
 """The old collection decides each key's fate until the switch. See docs/guide/aliases.md."""
 import signal
 import time
+from pathlib import Path
 
 import pytest
-from pymilvus import MilvusException
+from pymilvus import CollectionSchema, MilvusException
 
 from conftest import bug, eventually, ids, row
 from scenarios import background, rest_call
@@ -124,3 +125,22 @@ def test_a_ban_by_filter_bans_no_spared_row_in_the_successor(up):
         k.signal("gateway-2", signal.SIGCONT)
     assert ban.result()["code"] == 0 and ids(client) == [1], "set-up: the ban did not spare the row"
     assert ids(client, "v2") == [1] and not k.rest("bans/get", {"collectionName": "v2", "id": [1]})["data"], "a row that the ban spared is banned in the successor"
+
+
+@bug(443)
+def test_the_example_in_the_guide(up):
+    client, properties = up().client(), {"ttl_field": "ends"}
+    create_listings(client, "listings_v1", **properties)
+    client.create_alias("listings_v1", "listings"), client.create_partition("listings", "uk")
+    client.insert("listings", [row(key, version=1, ends=after(3600), price=key) for key in range(20_000)], partition_name="uk")
+    before, schema = fields(client, 7, "listings"), CollectionSchema.construct_from_dict(client.describe_collection("listings"))
+
+    def embed(listing):
+        if listing["id"] == 0:
+            client.delete("listings", ids=[1])
+        return [1, 2, 3, 4]
+    guide = (Path(__file__).parents[2] / "docs/guide/aliases.md").read_text()
+    exec(guide.split("```python")[1].split("```")[0], {"client": client, "new_schema": schema, "properties": properties, "embed": embed})  # noqa: S102
+    count = client.query("listings", "", ["count(*)"], partition_names=["uk"], consistency_level="Strong")[0]["count(*)"]
+    assert client.describe_alias("listings")["collection_name"] == "listings_v2", "the alias was not switched"
+    assert (count, fields(client, 1, "listings"), fields(client, 7, "listings")) == (19_999, None, before), "the switch changed the rows"
