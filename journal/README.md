@@ -25,6 +25,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where the growing rows are searched](log/growing-rows.md)
 - [The layout of a gateway's growing rows](log/growing-layout.md)
 - [Aliases and rename](api/aliases-and-rename.md), databases and truncate
+- [A change of model: the old collection decides](api/change-of-model.md)
 - [The edit record](log/edit-record.md): partial updates
 
 ## From growing to sealed

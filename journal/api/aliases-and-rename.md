@@ -44,6 +44,7 @@ Carrying them by default is wrong: a key that was deleted in one collection may 
 
 The successor is written first. My first plan wrote it second, so as to forward only the keys that were really deleted. But if a delete by filter failed in between,
 its retry would find no rows, and be acknowledged with the successor untouched. The price is that a row which stops matching in mid-call is lost from the successor.
+That order has [since been reversed](change-of-model.md).
 
 ## Retries
 

@@ -372,11 +372,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 | # | IDs | What happens | State |
 |---|---|---|---|
-| [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | open |
-| [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | open |
-| [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | open |
+| [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | fixed |
+| [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | fixed |
+| [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
 | [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | open |
-| [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | open |
+| [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
 | [341](bug-341-skipped-cells-inflate-searches.md) |  | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
@@ -427,11 +427,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [438](bug-438-damage-found-by-a-new-owner.md) | S1 | Damage that a new owner found was never reported | fixed |
 | [439](bug-439-file-that-the-store-cannot-read.md) | S3 | A file that the store could not read was never mended | fixed |
 | [440](bug-440-move-counted-before-the-owner-can-serve.md) | S2 | A move counted before the new owner could serve | fixed |
-| [441](bug-441-row-stops-matching-during-forwarded.md) | K4 | A row that stops matching during a forwarded delete by filter is lost at the switch | open |
-| [442](bug-442-copy-cannot-remove-field-so.md) | M2 | A copy cannot remove a field, so its old value returns at the switch | open |
-| [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | open |
-| [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | open |
-| [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | open |
+| [441](bug-441-row-stops-matching-during-forwarded.md) | K4 | A row that stops matching during a forwarded delete by filter is lost at the switch | fixed |
+| [442](bug-442-copy-cannot-remove-field-so.md) | M2 | A copy cannot remove a field, so its old value returns at the switch | fixed |
+| [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | fixed |
+| [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | fixed |
+| [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | fixed |
 | [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | open |
 | [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | open |
 | [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | open |
@@ -485,6 +485,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
+| [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
+| [522](bug-522-ban-by-filter-bans-spared-rows.md) |  | A ban by filter bans, in the successor, rows that it spared | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 
 ### Known items with no number

@@ -10,7 +10,9 @@ Switching an alias deletes the new collection's rows whose keys the old one bann
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+None. Promise P128 says that a name's next holder gets its bans and loses those rows, with or without forwarding, and `TestNamesThatMove` requires that.
+Nothing tells an unrelated row from a copy of the banned one, whose original is gone. Keeping the row would show a banned key under the name.
+Refusing the switch would close this, but would also refuse every rebuilt collection that holds a row which was banned meanwhile. That is a choice between two promises.
 
 ## Tests
 
