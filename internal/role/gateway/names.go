@@ -152,7 +152,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err != nil {
 		return errBansNotCopied(name, err)
 	}
-	err = g.change(ctx, func(c *catalog.Catalog) error {
+	err = g.passName(ctx, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err != nil {
 		return failure.Unknown.Errorf("the name %q has moved, but any sync or copy of bans that overlapped this call must be repeated: %v", name, err)
 	}
-	return g.fenceChanged(ctx, def.ID)
+	return g.finishMove(ctx, def.ID)
 }
 
 // AlterAlias switches an alias to another collection. Every call finds one collection or the other under it.
@@ -189,6 +189,9 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
 		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
+			return err
+		}
+		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
 			return err
 		}
 		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
@@ -210,7 +213,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 			_ = g.editNaming(ctx, from.ID, stopForwarding) // If this fails too, bans go to both until either is dropped.
 			return errBansNotCopied(alias, err)
 		}
-		err = g.change(ctx, func(c *catalog.Catalog) error {
+		err = g.passName(ctx, from, to, func(c *catalog.Catalog) error {
 			if err := checkUnchanged(before, c, alias, collection); err != nil {
 				return err
 			}
@@ -224,7 +227,10 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if err != nil {
 			return err
 		}
-		return g.fenceChanged(ctx, from.ID, to.ID)
+		if err := g.finishMove(ctx, from.ID, to.ID); err != nil {
+			return err
+		}
+		return g.repeatBans(ctx, from, to)
 	})
 }
 
@@ -259,6 +265,9 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 			return nil
 		})
 		if err != nil {
+			return err
+		}
+		if err := g.finishMove(ctx, def.ID); err != nil {
 			return err
 		}
 		return g.finishLeaving(ctx, def.ID, alias)

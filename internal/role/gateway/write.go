@@ -31,6 +31,8 @@ type Mutation struct {
 	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
+	// dated says that the rows already have their times of writing.
+	dated bool
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -56,7 +58,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			return 0, nil, err
 		}
 	}
-	if !m.Restore {
+	if !m.Restore && !m.dated {
 		g.stamp(g.newestDefinition(c), &m.Rows)
 	}
 	// A plain ban may be repeated. The other writes choose their keys anew each time that their call is decoded.
@@ -87,6 +89,17 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
 	})
 	return at, skipped, g.Explain(id, err)
+}
+
+// WriteRestored is WriteIf for a backup's keys or rows. They are in their stored form, so they mean the same under every definition.
+func (g *Gateway) WriteRestored(ctx context.Context, id catalog.ID, m Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
+	c, err := g.AwaitOpen(ctx, id)
+	if err != nil {
+		return 0, nil, err
+	}
+	ctx = Decoded(ctx, "", g.newestDefinition(c))
+	attemptOf(ctx).stored, m.Restore = true, true
+	return g.WriteIf(ctx, id, m, condition)
 }
 
 func checkMagnitudes(rows *schema.Rows) error {
