@@ -1,0 +1,17 @@
+# Bug 550: Java's first write after a change of schema fails if it relists a key or repeats an earlier write
+
+State: open
+
+Found by: an independent test of the clients.
+
+## How it showed
+
+After a field was added, a new Java call that listed a deleted key again, put a price back, or repeated an insert with auto IDs ended as `outcome unknown` and wrote nothing. There was no fault. The fix of bug 408 caused it.
+
+## Likely cause
+
+The call passes a challenge in `askToRestart`, and is then told of the mismatch. Its restart is challenged again, probably within the same retry loop, whose longer sleep makes it look like a retry.
+
+## Tests
+
+`test_java_repeats_a_write_after_a_field_is_added`.

@@ -1,0 +1,21 @@
+# Bug 555: a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone
+
+State: open
+
+Found by: an independent test of the clients.
+
+## How it showed
+
+Where deletes are bans, a delete applied, its reply was lost, and the ban was lifted.
+
+- pymilvus's retry banned the key again.
+- Java's retry of the filter `id in [1]` erased a later listing.
+- If the key had been listed and deleted again, the retry ended as `outcome unknown` in Node, pymilvus and the Go client. The fix of bug 464 caused this one.
+
+## Likely cause
+
+Each attempt without an ID makes a new ban, and the guard does not count a lift as a change. `pastedByJava` skips the guard. `banGuarded` lacks the plain delete's `noneMatch` step, and drops the retry ID.
+
+## Tests
+
+`test_resent_delete_that_is_a_ban`.

@@ -1,0 +1,17 @@
+# Bug 559: a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields
+
+State: open
+
+Found by: an independent test of the clients.
+
+## How it showed
+
+`upsert(..., partial_update=True)` with keys and vectors brought back a deleted row, and removed a live row's dynamic field.
+
+## Likely cause
+
+Those releases accept the argument and never send it, so the call arrives as a plain upsert. Compare bugs 329 and 463.
+
+## Tests
+
+`test_partial_update_by_an_older_pymilvus`.
