@@ -485,6 +485,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | open |
+| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | open |
+| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | open |
+| [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | open |
+| [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | open |
+| [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | open |
+| [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
+| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | open |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 
 ### Known items with no number

@@ -1,0 +1,19 @@
+# Bug 542: a new REST append with missing keys applies, but is reported as stopped
+
+State: open
+
+Found by: an independent test of the core.
+
+## How it showed
+
+An append named one recently written row, and missing keys on other shards. It was its connection's first request. It applied, and ended with "outcome unknown" and the advice to call again, which would append twice. 9c5d3a5 gives the same error.
+
+Promises broken: P121, P209.
+
+## Likely cause
+
+Such a request may be late, so the row's shard stops its first step. `SpansShards` counts only parts with rows, so there is no dry run, and the other shards record the call with their empty parts. In the third step they take it for a repeat.
+
+## Tests
+
+`test_an_append_skips_missing_keys_on_other_shards`.
