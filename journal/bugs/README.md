@@ -491,9 +491,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | open |
 | [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | open |
 | [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | open |
-| [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | open |
-| [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | open |
-| [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | open |
+| [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | fixed |
+| [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | fixed |
+| [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | fixed |
 | [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
 | [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | open |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |

@@ -1,6 +1,6 @@
 # Bug 545: damage that an export or a backup finds is neither mended nor reported
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,10 +10,18 @@ One bit of a base file was flipped. Every export and backup failed for the 15 s 
 
 Promises broken: P69.
 
-## Likely cause
+## Cause
 
 Those readers do not call `ReportDamage`. The entry of bug 438 says so, but that bug is marked as fixed.
+
+## Fix
+
+The gateway reports the files that it could not read. That export or backup still fails, and the next one succeeds once the file is mended.
 
 ## Tests
 
 `test_damage_that_an_export_or_a_backup_finds_is_mended`.
+
+## Cost
+
+None.

@@ -76,7 +76,9 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if def.Partitions != nil { // A partition whose drop has finished since v's frontier is no longer hidden.
 		visible = visible.And(def.InPartitions(def.Partitions))
 	}
-	return s.sendRows(ctx, v, visible, h, out)
+	err = s.sendRows(ctx, v, visible, h, out)
+	s.ReportDamage(ctx, def.ID, segment.DamagedFiles(err))
+	return err
 }
 
 // viewThrough returns the newest view, which must have reached a time that is known to be sealed.

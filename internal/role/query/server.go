@@ -210,7 +210,7 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	}
 	return protocol.Prepared{
 		Failure: why, Images: f.imaged(),
-		Regions: f.views.states(v.Stamp), Damaged: f.unmended(s.node.State.View(v.Collection)), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+		Regions: f.views.states(v.Stamp), Damaged: append(f.unmended(s.node.State.View(v.Collection)), f.unmended(&v)...), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
 	}, nil
 }
 

@@ -120,6 +120,12 @@ func (b *Bound) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	data, err := b.store.Get(ctx, name)
+	if isReadFailure(ctx, err) {
+		err = b.readAgain(ctx, err, func() (err error) {
+			data, err = b.store.Get(ctx, name)
+			return err
+		})
+	}
 	if errors.Is(err, ErrNotFound) {
 		return nil, b.confirm(ctx, err)
 	}
@@ -133,7 +139,7 @@ func (b *Bound) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 	}
 	err := b.store.ReadAt(ctx, name, p, offset)
 	if isReadFailure(ctx, err) {
-		err = b.readAgain(ctx, name, p, offset, err)
+		err = b.readAgain(ctx, err, func() error { return b.store.ReadAt(ctx, name, p, offset) })
 	}
 	if errors.Is(err, ErrNotFound) {
 		return b.confirm(ctx, err)

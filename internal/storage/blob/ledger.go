@@ -148,7 +148,7 @@ func (l *Ledger) gallop(ctx context.Context, low uint64) (uint64, error) {
 
 // taken reports whether record n is there, or has been pruned.
 func (l *Ledger) taken(ctx context.Context, n uint64) (bool, error) {
-	found, err := l.exists(ctx, l.record(n))
+	found, err := l.hasRecord(ctx, n)
 	if err != nil || found {
 		return found, err
 	}
@@ -168,7 +168,7 @@ func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
 	if err == nil {
 		data, err = unframe(n, framed)
 	}
-	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnreadable) {
 		data, err = l.readSpare(ctx, n, err)
 	}
 	if err != nil {

@@ -50,7 +50,10 @@ func (l *Ledger) verifyEnd(ctx context.Context, last uint64) (uint64, error) {
 		})
 	}
 	if last > 0 {
-		probe(&hasLast, l.record(last))
+		probes.Go(func() (err error) {
+			hasLast, err = l.hasRecord(ctx, last)
+			return err
+		})
 	}
 	probe(&hasNextSpare, l.spare(last+1))
 	probe(&hasLater, l.record(last+2))
@@ -82,6 +85,18 @@ func (l *Ledger) Verify(ctx context.Context, n uint64) error {
 	l.mu.Unlock()
 	_, err := l.verifyEnd(ctx, n)
 	return err
+}
+
+// hasRecord is exists for record n. A store may also fail to read a name that it
+// does not have, so an unreadable record counts only if it has a spare.
+func (l *Ledger) hasRecord(ctx context.Context, n uint64) (bool, error) {
+	found, err := l.exists(ctx, l.record(n))
+	if errors.Is(err, ErrUnreadable) {
+		if spared, _ := l.exists(ctx, l.spare(n)); spared {
+			return true, nil
+		}
+	}
+	return found, err
 }
 
 // exists reports whether an object is there, even a damaged one. Only a later call

@@ -11,11 +11,11 @@ var ErrUnreadable = errors.New("the object store works, but cannot read the obje
 
 // readAgain follows a failed read, and tells an unreadable object from an outage. It blames the
 // object only if the read fails once more, and the store gives its ID both before and after that.
-func (b *Bound) readAgain(ctx context.Context, name string, p []byte, offset int64, failed error) error {
+func (b *Bound) readAgain(ctx context.Context, failed error, read func() error) error {
 	if b.Check(ctx) != nil {
 		return failed
 	}
-	err := b.store.ReadAt(ctx, name, p, offset)
+	err := read()
 	if isReadFailure(ctx, err) && b.Check(ctx) == nil {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}

@@ -24,6 +24,8 @@ type damageReports struct {
 	*env
 	stats  *regionStats
 	byFile map[string]damageReport
+	// spoilt is the last draft in which a query node found a new file damaged.
+	spoilt *view.View
 }
 
 // damageReport says when a file was first and last reported as damaged.
@@ -100,7 +102,11 @@ func (d *damageReports) noteFailedLoads(share *view.View, prepared protocol.Prep
 	d.report(prepared.Damaged)
 	var through hlc.Timestamp
 	for _, file := range prepared.Damaged {
-		through = max(through, d.byFile[file].through)
+		report, published := d.byFile[file]
+		through = max(through, report.through)
+		if !published && d.draft != nil && d.draft.Files()[file] {
+			d.spoilt = d.draft
+		}
 	}
 	for _, r := range share.Regions {
 		if r.Base < through && !slices.ContainsFunc(prepared.Regions, func(s protocol.RegionState) bool { return s.ID == r.ID }) {

@@ -137,7 +137,12 @@ func (p *publisher) publish() {
 func (p *publisher) finalise() bool {
 	next := p.draft
 	if r := p.nodes.unservable(next); r != nil {
-		p.withdraw(*r)
+		p.withdrawUnserved(*r)
+		return false
+	}
+	if p.nodes.damage.spoilt == next {
+		p.log.Warn("a query node found a new file damaged, so it will be made again", "view", next.Number)
+		p.withdraw(errors.New("a new file is damaged"))
 		return false
 	}
 	covered, waiting := p.nodes.coverage(next)
@@ -168,8 +173,8 @@ func (p *publisher) finalise() bool {
 	return true
 }
 
-// withdraw gives up a draft that no owner of r can serve.
-func (p *publisher) withdraw(r view.Region) {
+// withdrawUnserved gives up a draft that no owner of r can serve.
+func (p *publisher) withdrawUnserved(r view.Region) {
 	var err error
 	for _, owner := range r.Owners {
 		if h := p.nodes.byAddr[owner]; h != nil {
@@ -177,6 +182,10 @@ func (p *publisher) withdraw(r view.Region) {
 		}
 	}
 	p.log.Warn("no owner could load a region", "view", p.draft.Number, "file", r.File, "owners", r.Owners, "error", err)
+	p.withdraw(err)
+}
+
+func (p *publisher) withdraw(err error) {
 	for _, e := range p.editors {
 		e.editWithdrawn(err)
 	}
