@@ -75,7 +75,7 @@ def test_a_delete_by_filter_counts_its_rows_across_a_change_of_definition(up, ca
     k.failpoint(["gateway-1"], f"link/to/{k.nodes[k.replicas()[0]]['addr']}", "sleep 30ms")
     with new_partitions(k, case != "control"):
         workers = [background(work, n * 10**6) for n in range(4)]
-        assert all([worker.result() for worker in workers]), "set-up: a call failed"
+        assert all(worker.result() for worker in workers), "set-up: a call failed"
     assert not wrong, f"a delete that removed 40 rows counted {wrong}"
 
 
