@@ -15,3 +15,9 @@ The call passes a challenge in `askToRestart`, and is then told of the mismatch.
 ## Tests
 
 `test_java_repeats_a_write_after_a_field_is_added`.
+
+## The Go SDK
+
+Bug 408 itself still shows in Go SDK 2.6.2. Once it has used a collection without dynamic fields, its inserts and upserts of structs are acknowledged and lose any field that was added since.
+With dynamic fields they keep being refused, as in bug 409.
+It builds rows by its cached schema. Its row-based requests have no `SchemaTimestamp`, so it is never told of a mismatch. See `test_go_sdk_writes_a_field_that_was_added`.

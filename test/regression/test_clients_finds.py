@@ -86,7 +86,7 @@ class Program:
     def reply(self, op, name="c", **more):
         """Either {"result": ...} or {"error": ...}."""
         print(json.dumps({"op": op, "name": name, **more}), file=self.process.stdin, flush=True)
-        return json.loads(self.process.stdout.readline())
+        return json.loads(next(line for line in self.process.stdout if line.startswith("{")))  # The Go SDK logs there too.
 
     def __call__(self, op, name="c", **more):
         reply = self.reply(op, name, **more)

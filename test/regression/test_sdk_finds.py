@@ -217,3 +217,16 @@ def test_partial_update_by_an_older_pymilvus(up, version):
     run_in(k, version, f"attempt(lambda: c.upsert('c', {[row(1), row(2)]}, partial_update=True))")
     left = ids(admin), stored(admin, 1).get("title")
     assert left == ([1], "lamp"), f"after an edit of the vectors of row 1 and the deleted row 2, the live keys and row 1's title are {left}"
+
+
+@pytest.mark.parametrize("case", ["insert", "upsert", "control"])
+@bug(550)
+def test_go_sdk_writes_a_field_that_was_added(up, case):
+    """The Go SDK has read a collection, which then gains a field. A struct's value for it is stored. The control has not read before."""
+    admin, program = (k := up(gateways=1)).client(), Program(k, "gosdk")
+    create_from(admin, bare_schema(admin, 4))
+    if case != "control":
+        program("query", fields=["id"])
+    add_field(admin, "stock")
+    program("upsert" if case == "upsert" else "insert", row=row(1, stock=5))
+    assert stored(admin, 1)["stock"] == 5, f"a write with stock 5 was acknowledged, and stored {stored(admin, 1)['stock']}"
