@@ -128,12 +128,13 @@ func (s *server) aggregate(ctx context.Context, c *collection, q gateway.Query, 
 	if err != nil {
 		return nil, err
 	}
-	if err := reserveRows(ctx, rows); err != nil {
+	builder := &replyBuilder{schema: &c.Schema}
+	if err := builder.charge(ctx, int64(len(rows)*len(outputs))*filter.ValueBytes); err != nil {
 		return nil, err
 	}
 	reply := &milvuspb.QueryResults{Status: answered(answer.Token), CollectionName: c.Name, SessionTs: uint64(answer.Snapshot), OutputFields: outputs}
 	for i, column := range a.table.Columns {
-		data, err := c.computedColumn(ctx, outputs[i], column.Type(&a.facets), convert(rows, func(row []schema.Value) schema.Value { return row[i] }))
+		data, err := computedColumn(ctx, builder, outputs[i], column.Type(&a.facets), convert(rows, func(row []schema.Value) schema.Value { return row[i] }))
 		if err != nil {
 			return nil, err
 		}
@@ -142,31 +143,19 @@ func (s *server) aggregate(ctx context.Context, c *collection, q gateway.Query, 
 	return reply, nil
 }
 
-// reserveRows accounts for a reply, in which many columns may repeat one long value.
-func reserveRows(ctx context.Context, rows [][]schema.Value) error {
-	var size int64
-	for _, row := range rows {
-		for _, v := range row {
-			size += int64(filter.ValueBytes + len(v.Bytes))
+// computedColumn returns a column of values that are not simply a field's.
+func computedColumn(ctx context.Context, reply *replyBuilder, name string, t schema.Type, values []schema.Value) (*schemapb.FieldData, error) {
+	data, err := reply.scalars(ctx, &schema.Field{Type: t}, len(values), func(i int) (schema.Value, error) {
+		if t == schema.JSON {
+			return scalarAsJSON(values[i])
 		}
+		return values[i], nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	if size > read.MaxBytes {
-		return read.ErrTooLarge
-	}
-	return callOf(ctx).reserveResult(size)
-}
-
-// computedColumn returns a column of values that are not simply a field's. It may change them.
-func (c *collection) computedColumn(ctx context.Context, name string, t schema.Type, values []schema.Value) (_ *schemapb.FieldData, err error) {
-	data := &schemapb.FieldData{FieldName: name, Type: schemapb.DataType(schemapb.DataType_value[t.String()])}
-	if slices.ContainsFunc(values, schema.Value.Null) {
-		data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
-	}
-	for i := 0; t == schema.JSON && i < len(values) && err == nil; i++ {
-		values[i], err = scalarAsJSON(values[i])
-	}
-	data.Field = &schemapb.FieldData_Scalars{Scalars: c.replyColumn(ctx, &field{Field: schema.Field{Type: t}}, values)}
-	return data, err
+	data.FieldName, data.Type = name, schemapb.DataType(schemapb.DataType_value[t.String()])
+	return data, nil
 }
 
 // scalarAsJSON turns what was found at a path back into JSON.

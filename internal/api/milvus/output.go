@@ -7,7 +7,6 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -89,68 +88,55 @@ func (out *output) size(hits int64) int64 {
 }
 
 // data returns the columns, which an empty result must have too.
-func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.FieldData, error) {
+func (out *output) data(ctx context.Context, reply *replyBuilder, hits []read.Hit) ([]*schemapb.FieldData, error) {
 	columns := make([]*schemapb.FieldData, len(out.columns))
 	for i, f := range out.columns {
-		data := &schemapb.FieldData{Type: f.dataType, FieldName: f.Name, FieldId: int64(f.ID), IsDynamic: f.dynamic()}
-		columns[i] = data
-		if f == out.vector {
-			data.Field = &schemapb.FieldData_Vectors{Vectors: out.vectorsOf(hits)}
-			continue
-		}
-		values, err := out.values(ctx, f, hits)
+		data, err := out.column(ctx, reply, f, hits)
 		if err != nil {
 			return nil, err
 		}
-		if f.Nullable && !f.dynamic() {
-			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
-		}
-		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(ctx, f, values)}
+		data.Type, data.FieldName, data.FieldId, data.IsDynamic = f.dataType, f.Name, int64(f.ID), f.dynamic()
+		columns[i] = data
 	}
 	return columns, nil
 }
 
-// rowsPerCheck is how many rows of a column are read between two checks that the caller is still there.
-const rowsPerCheck = 64
-
-// values returns a field's value in each hit.
-func (out *output) values(ctx context.Context, f *field, hits []read.Hit) ([]schema.Value, error) {
-	var wanted map[string]bool
-	if f.dynamic() && out.members != nil {
-		wanted = make(map[string]bool, len(out.members))
-		for _, name := range out.members {
-			wanted[name] = true
-		}
+func (out *output) column(ctx context.Context, reply *replyBuilder, f *field, hits []read.Hit) (*schemapb.FieldData, error) {
+	switch {
+	case f == out.vector:
+		return reply.vectors(ctx, hits)
+	case f.dynamic():
+		return out.dynamicColumn(ctx, reply, f, hits)
 	}
-	values := make([]schema.Value, len(hits))
-	for i := range hits {
-		if i%rowsPerCheck == 0 {
-			if err := checkStillWanted(ctx); err != nil {
-				return nil, err
-			}
-		}
-		values[i] = out.value(f, hits[i].Row)
-		if wanted != nil && !values[i].Null() {
-			values[i].Bytes = filter.SelectMembers(values[i].Bytes, wanted)
-		}
-	}
-	return values, nil
+	return reply.scalars(ctx, &f.Field, len(hits), func(i int) (schema.Value, error) { return out.value(f, hits[i].Row), nil })
 }
 
-// checkStillWanted fails once the caller of a read has left, so that its reply is built no further.
-func checkStillWanted(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
-		return failure.Unavailable.Errorf("the call ended before its reply had been built: %v", err)
+// dynamicColumn returns the wanted dynamic fields of each hit. It leaves out those that were written before
+// fields of their names were added, which an SDK would show in place of the fields' own values.
+func (out *output) dynamicColumn(ctx context.Context, reply *replyBuilder, f *field, hits []read.Hit) (*schemapb.FieldData, error) {
+	wanted, declared := map[string]bool{}, map[string]bool{}
+	for _, name := range out.members {
+		wanted[name] = true
 	}
-	return nil
-}
-
-func (out *output) vectorsOf(hits []read.Hit) *schemapb.VectorField {
-	floats := make([]float32, 0, len(hits)*out.Schema.Dim)
-	for i := range hits {
-		floats = append(floats, hits[i].Vector...)
+	for _, added := range out.Schema.Attrs[f.attr+1:] {
+		if !added.Hidden() {
+			declared[added.Name] = true
+		}
 	}
-	return packedColumn(out.Schema.Dim, floats, out.Schema.Precision)
+	none := jsonValue([]byte("{}"))
+	return reply.scalars(ctx, &schema.Field{Type: schema.JSON}, len(hits), func(i int) (schema.Value, error) {
+		v := out.value(f, hits[i].Row)
+		if v.Null() {
+			return none, nil
+		}
+		if len(wanted) > 0 {
+			v.Bytes = filter.SelectMembers(v.Bytes, wanted)
+		}
+		if len(declared) > 0 {
+			v.Bytes = filter.DropMembers(v.Bytes, declared)
+		}
+		return v, nil
+	})
 }
 
 func (out *output) value(f *field, row schema.Row) schema.Value {

@@ -161,7 +161,7 @@ var jsonTypes = map[string]schema.Type{
 }
 
 // groupColumn returns the value of each hit's group.
-func (c *collection) groupColumn(ctx context.Context, by *read.Grouping, hits []read.Hit, o *options) (*schemapb.FieldData, error) {
+func (c *collection) groupColumn(ctx context.Context, reply *replyBuilder, by *read.Grouping, hits []read.Hit, o *options) (*schemapb.FieldData, error) {
 	t := by.Field.Type
 	values := convert(hits, func(hit read.Hit) schema.Value { return by.Field.Value(hit.Key, hit.Attrs) })
 	if t == schema.JSON && o.jsonType != "" {
@@ -170,9 +170,12 @@ func (c *collection) groupColumn(ctx context.Context, by *read.Grouping, hits []
 			return nil, unsupported("casting a group's value to the json_type %.40q; without it, each value keeps its own type", o.jsonType)
 		}
 	}
-	data, err := c.computedColumn(ctx, o.groupBy[0], t, values)
+	data, err := computedColumn(ctx, reply, o.groupBy[0], t, values)
+	if err != nil {
+		return nil, err
+	}
 	if f := c.field(o.groupBy[0]); f != nil {
 		data.FieldId = int64(f.ID)
 	}
-	return data, err
+	return data, nil
 }

@@ -120,7 +120,7 @@ func firstLimit(which *filter.Expr) (limit int, whole bool) {
 }
 
 func (out *output) rowsReply(ctx context.Context, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
-	columns, err := out.data(ctx, skip(answer.Results[0].Hits, offset))
+	columns, err := out.data(ctx, &replyBuilder{schema: &out.Schema}, skip(answer.Results[0].Hits, offset))
 	if err != nil {
 		return nil, err
 	}

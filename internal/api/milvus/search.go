@@ -196,9 +196,10 @@ func (out *output) searchResult(ctx context.Context, results []read.Result, page
 	data.Ids = idsOf(out.key.Type, all, keyOf)
 	truncated := o.decimals != unset && sdkretry.Has(ctx, sdkretry.TruncatesScores)
 	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals, truncated) })
-	data.FieldsData, err = out.data(ctx, all)
+	reply := &replyBuilder{schema: &out.Schema}
+	data.FieldsData, err = out.data(ctx, reply, all)
 	if err == nil && page != nil && page.Group != nil {
-		data.GroupByFieldValue, err = out.groupColumn(ctx, page.Group, all, o)
+		data.GroupByFieldValue, err = out.groupColumn(ctx, reply, page.Group, all, o)
 	}
 	return data, err
 }

@@ -1,14 +1,11 @@
 package milvus
 
 import (
-	"context"
 	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
-	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -155,49 +152,6 @@ func shown(v schema.Value, t schema.Type, s *schema.Schema) schema.Value {
 		return schema.Value{Type: schema.String, Bytes: geo.Format(v.Bytes)}
 	}
 	return v
-}
-
-// replyColumn returns a field's values as a reply carries them.
-func (c *collection) replyColumn(ctx context.Context, f *field, values []schema.Value) *schemapb.ScalarField {
-	if f.Type == schema.Timestamp && sdkretry.Has(ctx, sdkretry.IntegerTimestamps) {
-		micros := convert(values, func(v schema.Value) int64 { return v.Int })
-		return &schemapb.ScalarField{Data: &schemapb.ScalarField_TimestamptzData{TimestamptzData: &schemapb.TimestamptzArray{Data: micros}}}
-	}
-	if f.Type == schema.JSON && !f.dynamic() && sdkretry.Has(ctx, sdkretry.IgnoresJSONValidity) {
-		values = convert(values, func(v schema.Value) schema.Value {
-			if v.Null() {
-				return jsonValue([]byte("null"))
-			}
-			return v
-		})
-	}
-	if f.Type == schema.Timestamp || f.Type == schema.Geometry {
-		values = convert(values, func(v schema.Value) schema.Value { return shown(v, f.Type, &c.Schema) })
-	}
-	if f.dynamic() && f.attr < len(c.Schema.Attrs)-1 {
-		values = withoutMembers(values, c.Schema.Attrs[f.attr+1:])
-	}
-	return fieldColumn(values, &f.Field)
-}
-
-// withoutMembers leaves out the dynamic fields that were written before fields of their names were added.
-// An SDK would show those in place of the fields' own values.
-func withoutMembers(objects []schema.Value, added []schema.Field) []schema.Value {
-	names := map[string]bool{}
-	for _, f := range added {
-		if !f.Hidden() {
-			names[f.Name] = true
-		}
-	}
-	if len(names) == 0 {
-		return objects
-	}
-	return convert(objects, func(v schema.Value) schema.Value {
-		if !v.Null() {
-			v.Bytes = filter.DropMembers(v.Bytes, names)
-		}
-		return v
-	})
 }
 
 // idsOf lists keys of type t, taking one from each item.
