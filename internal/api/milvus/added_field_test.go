@@ -29,7 +29,7 @@ func TestAFieldAfterTheDynamicField(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows, err := c.rows(columns, 1, true)
+	rows, err := c.rows(t.Context(), columns, 1, true)
 	if err != nil {
 		t.Fatal(err)
 	}

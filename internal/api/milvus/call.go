@@ -133,11 +133,15 @@ func (c *call) reserve(bytes int64) error {
 	if c == nil {
 		return nil
 	}
-	if err := c.Err(); err != nil {
-		return failure.Unavailable.Errorf("the call ended before it had been parsed: %v", err)
+	if c.Err() != nil {
+		return errEndedInParsing(c)
 	}
 	c.charged = max(c.charged, admission.CallBytes) + bytes
 	return c.request.Grow(c.charged)
+}
+
+func errEndedInParsing(ctx context.Context) error {
+	return failure.Unavailable.Errorf("the call ended before it had been parsed: %v", ctx.Err())
 }
 
 // reserveScratch charges the call, beside its request, for memory that one of its steps takes and

@@ -54,7 +54,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		return nil, err
 	}
 	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
-	edit, err := c.editOf(r, condition)
+	edit, err := c.editOf(ctx, r, condition)
 	switch {
 	case err == nil:
 		err = checkSameFields(ctx, r)
@@ -65,7 +65,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	case call.SDK == sdkretry.Node && (len(r.FieldOps) == 0 || !call.MayRestart()):
 		// Only its keys are needed to judge the call.
 		keys := slices.DeleteFunc(slices.Clone(r.FieldsData), func(d *schemapb.FieldData) bool { return d.FieldName != c.key.Name })
-		edit.Patches, err = c.decodeRows(keys, int(r.NumRows), true, true)
+		edit.Patches, err = c.decodeRows(ctx, keys, int(r.NumRows), true, true)
 	case !call.MayRestart():
 		err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
 	}
@@ -74,7 +74,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	}
 	if c.hasPredecessors() {
 		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, func(holder *collection) (uint64, error) {
-			edit, err := holder.editOf(r, condition)
+			edit, err := holder.editOf(ctx, r, condition)
 			return hashEdit(holder, &edit), err
 		})
 	}
@@ -131,7 +131,7 @@ func (c *collection) editResult(edit *schema.Edit, skipped []schema.Key) *milvus
 }
 
 // editOf checks a partial update, and decodes it.
-func (c *collection) editOf(r *milvuspb.UpsertRequest, condition *writeCondition) (edit schema.Edit, err error) {
+func (c *collection) editOf(ctx context.Context, r *milvuspb.UpsertRequest, condition *writeCondition) (edit schema.Edit, err error) {
 	given := make([]*schemapb.FieldData, len(c.fields))
 	if err := c.sortColumns(given, r.FieldsData); err != nil {
 		return edit, err
@@ -150,7 +150,7 @@ func (c *collection) editOf(r *milvuspb.UpsertRequest, condition *writeCondition
 	if edit.OnMissing == schema.InsertMissing && (c.Schema.AutoID || !c.makeWholeRows(given)) {
 		edit.OnMissing = schema.FailMissing
 	}
-	edit.Patches, err = c.decodeRows(r.FieldsData, int(r.NumRows), true, edit.OnMissing != schema.InsertMissing)
+	edit.Patches, err = c.decodeRows(ctx, r.FieldsData, int(r.NumRows), true, edit.OnMissing != schema.InsertMissing)
 	if err == nil && condition != nil {
 		edit.Version, err = condition.versionTest(c, &edit)
 	}

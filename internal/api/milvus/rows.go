@@ -36,12 +36,12 @@ func (c *collection) reserveRows(ctx context.Context, n int) error {
 
 // rows checks a client's columns and turns them into n rows. Without keyed, the
 // keys must be absent and are left zero.
-func (c *collection) rows(data []*schemapb.FieldData, n int, keyed bool) (schema.Rows, error) {
-	return c.decodeRows(data, n, keyed, false)
+func (c *collection) rows(ctx context.Context, data []*schemapb.FieldData, n int, keyed bool) (schema.Rows, error) {
+	return c.decodeRows(ctx, data, n, keyed, false)
 }
 
 // decodeRows can also decode partial rows. Any field but the key may then be left out, and gets no default.
-func (c *collection) decodeRows(data []*schemapb.FieldData, n int, keyed, partial bool) (rows schema.Rows, err error) {
+func (c *collection) decodeRows(ctx context.Context, data []*schemapb.FieldData, n int, keyed, partial bool) (rows schema.Rows, err error) {
 	if n < 1 || n > maxBatch {
 		return rows, invalid("the batch has %d rows (num_rows); it must have 1 to %d", n, maxBatch)
 	}
@@ -66,7 +66,7 @@ func (c *collection) decodeRows(data []*schemapb.FieldData, n int, keyed, partia
 			return rows, err
 		}
 	}
-	rows.Attrs, err = c.attrs(attrs, n)
+	rows.Attrs, err = c.attrs(ctx, attrs, n)
 	return rows, err
 }
 
@@ -111,7 +111,7 @@ func (c *collection) keys(data *schemapb.FieldData, n int, keyed bool) ([]schema
 	return keys, nil
 }
 
-func (c *collection) attrs(columns []column, n int) ([][]byte, error) {
+func (c *collection) attrs(ctx context.Context, columns []column, n int) ([][]byte, error) {
 	attrs := make([][]byte, n)
 	values, dynamic := make([]schema.Value, len(c.Schema.Attrs)), c.Schema.DynamicAttr()
 	var all []byte // rows share it, so that there is no allocation for each
@@ -121,6 +121,9 @@ func (c *collection) attrs(columns []column, n int) ([][]byte, error) {
 	for i := 0; i < n && len(values) > 0; i++ {
 		var err error
 		for j := 0; j < len(columns) && err == nil; j++ {
+			if ctx.Err() != nil { // One shape can take a second to validate.
+				return nil, errEndedInParsing(ctx)
+			}
 			values[columns[j].attr], err = columns[j].next(i)
 		}
 		if err == nil && dynamic >= 0 {
@@ -169,6 +172,8 @@ type column struct {
 	valid  []bool                 // empty if every row has a value
 	padded bool                   // rows without a value take a place too
 	taken  int
+
+	defaultChecked bool
 }
 
 func (c *column) open(data *schemapb.FieldData, n int) error {
@@ -198,7 +203,8 @@ func (c *column) open(data *schemapb.FieldData, n int) error {
 
 func (c *column) next(row int) (schema.Value, error) {
 	v := c.fallback
-	if c.value != nil && (len(c.valid) == 0 || c.valid[row]) {
+	given := c.value != nil && (len(c.valid) == 0 || c.valid[row])
+	if given {
 		v = c.value(c.taken)
 		c.taken++
 	} else if c.padded {
@@ -208,9 +214,10 @@ func (c *column) next(row int) (schema.Value, error) {
 		return schema.Value{}, nil
 	}
 	v, err := stored(v, c.Type, c.schema)
-	if err == nil {
+	if err == nil && (given || !c.defaultChecked) {
 		err = c.CheckNew(v)
 	}
+	c.defaultChecked = c.defaultChecked || !given
 	if err != nil {
 		return v, invalid("field %q, row %d: %v", c.Name, row, err)
 	}

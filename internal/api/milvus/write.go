@@ -58,7 +58,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+	rows, err := c.rows(ctx, r.GetFieldsData(), int(r.GetNumRows()), keyed)
 	if err == nil && !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
@@ -86,7 +86,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	}
 	if c.hasPredecessors() {
 		ctx = s.rehashing(ctx, c, call.Age, kind, func(holder *collection) (uint64, error) {
-			rows, err := holder.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+			rows, err := holder.rows(ctx, r.GetFieldsData(), int(r.GetNumRows()), keyed)
 			return hashRows(holder, &rows), err
 		})
 	}

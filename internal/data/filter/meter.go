@@ -37,7 +37,7 @@ const (
 
 // ErrTooCostly refuses a read whose filter has used up its allowance of work.
 var ErrTooCostly = failure.Invalid.Errorf("the filter is too costly for so many rows; " +
-	"use fewer like and JSON terms, or use in with a list")
+	"use fewer like and JSON terms or simpler shapes, or use in with a list")
 
 // Meter counts the work that a filter does for one read, and lets the owner of the
 // read interrupt it, even in the middle of a row. It is for one goroutine.

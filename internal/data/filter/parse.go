@@ -71,6 +71,7 @@ type parser struct {
 
 	nesting, operands, values int
 	templateBytes, unreserved int
+	shapeWork                 int
 
 	used                    map[string]bool // templates
 	firstBytes, repeatBytes int             // of their first uses and their others, when encoded

@@ -34,7 +34,7 @@ func (p *parser) spatialCall(function string, relation geo.Relation) term {
 		return term{}
 	}
 	t := p.apply(opSpatial, schema.Bool, field)
-	shape, err := schema.ParseGeometry(string(written.Bytes))
+	shape, err := p.shape(string(written.Bytes))
 	if err == nil {
 		t.values = []schema.Value{integer(int64(relation)), shape, double(asFloat(metres))}
 		err = t.prepareSpatial()
@@ -43,6 +43,19 @@ func (p *parser) spatialCall(function string, relation geo.Relation) term {
 		p.fail("%s: %v", function, err)
 	}
 	return t
+}
+
+// shape reads and validates a shape. All those of one filter may take as much work as a read may.
+func (p *parser) shape(text string) (schema.Value, error) {
+	shape, err := schema.ParseGeometry(text)
+	if err != nil {
+		return shape, err
+	}
+	p.shapeWork += geo.CheckWork(shape.Bytes)
+	if p.shapeWork > baseWork {
+		return shape, errors.New("the filter's shapes would take too long to validate; use fewer or simpler ones")
+	}
+	return shape, geo.Check(shape.Bytes)
 }
 
 // shapeBytes is about the most memory that a byte of WKT takes once it is prepared.
@@ -58,11 +71,8 @@ func (n *node) prepareSpatial() (err error) {
 }
 
 func (r *row) relates(v schema.Value, q *geo.Query) bool {
-	if !r.meter.spend(q.Cost(v.Bytes)) {
-		return false
-	}
-	related, err := q.Match(v.Bytes)
-	if err != nil && r.meter != nil {
+	related, err := q.Match(v.Bytes, r.meter.spend)
+	if err != nil && r.meter != nil && r.meter.err == nil {
 		r.meter.err = failure.Invalid.Errorf("the filter cannot be applied to a row: %v", err)
 	}
 	return related

@@ -26,15 +26,15 @@ const (
 
 var errTooLarge = fmt.Errorf("the geometry takes over %d bytes, at 16 for each vertex", MaxBytes)
 
-// Parse turns WKT into WKB. It refuses an invalid shape, such as a polygon that crosses itself.
-func Parse(text string) ([]byte, error) {
+// Encode turns WKT into WKB, in time proportional to its length. The result has yet to pass Check.
+func Encode(text string) ([]byte, error) {
 	if len(text) > maxText {
 		return nil, fmt.Errorf("the geometry's text is %d bytes, over the limit of %d", len(text), maxText)
 	}
 	if strings.Count(strings.ToUpper(text), "GEOMETRYCOLLECTION") > maxCollections {
 		return nil, errTooManyCollections
 	}
-	g, err := geom.UnmarshalWKT(text)
+	g, err := geom.UnmarshalWKT(text, geom.NoValidate{})
 	if err != nil {
 		return nil, fmt.Errorf("%.60q is not a valid geometry in WKT, such as POINT (-0.12 51.5): %.200v", text, err)
 	}
@@ -42,8 +42,10 @@ func Parse(text string) ([]byte, error) {
 	return wkb, checkLimits(g, len(wkb))
 }
 
-// Check says why some bytes cannot be stored as a geometry.
-func Check(wkb []byte) error {
+// Check says why some bytes cannot be stored as a geometry. It refuses an invalid shape, such as a polygon
+// that crosses itself. That can take a second (see CheckWork), so it is done once, where a shape enters the cluster.
+func Check(wkb []byte) (err error) {
+	defer catchAssertion(&err)
 	if x, y, ok := Point(wkb); ok && !math.IsInf(x, 0) && !math.IsInf(y, 0) {
 		return nil
 	}
@@ -53,11 +55,24 @@ func Check(wkb []byte) error {
 	if err := checkLayout(wkb); err != nil {
 		return err
 	}
-	g, err := geom.UnmarshalWKB(wkb)
+	g, err := geom.UnmarshalWKB(wkb, geom.NoValidate{})
 	if err != nil {
 		return fmt.Errorf("the value is not a valid geometry in WKB: %.200v", err)
 	}
-	return checkLimits(g, len(wkb))
+	if err := checkLimits(g, len(wkb)); err != nil {
+		return err
+	}
+	if err := g.Validate(); err != nil {
+		return fmt.Errorf("%.60q is not a valid geometry in WKT or WKB: %.200v", format(g), err)
+	}
+	return nil
+}
+
+// catchAssertion turns a panic into an error. The library asserts invariants that rounding can break, and the shapes are a client's.
+func catchAssertion(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the edges of a shape could not be compared: %v", cause)
+	}
 }
 
 func checkLimits(g geom.Geometry, size int) error {

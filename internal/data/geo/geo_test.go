@@ -10,14 +10,16 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 )
 
-func parse(t *testing.T, text string) []byte {
+func parse(t testing.TB, text string) []byte {
 	t.Helper()
-	wkb, err := Parse(text)
+	wkb, err := Encode(text)
 	if err := errors.Join(err, Check(wkb)); err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}
 	return wkb
 }
+
+func unlimited(int) bool { return true }
 
 func match(t *testing.T, row string, relation Relation, shape string, metres float64) bool {
 	t.Helper()
@@ -25,7 +27,7 @@ func match(t *testing.T, row string, relation Relation, shape string, metres flo
 	if err != nil {
 		t.Fatal(err)
 	}
-	related, err := q.Match(parse(t, row))
+	related, err := q.Match(parse(t, row), unlimited)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +57,11 @@ func TestBadTextIsRefused(t *testing.T) {
 		"LINESTRING (0 0" + strings.Repeat(", 1e300 1e300", 999) + ")": "in full",
 		strings.Repeat("GEOMETRYCOLLECTION (", 99):                     "collections",
 	} {
-		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
+		wkb, err := Encode(text)
+		if err == nil {
+			err = Check(wkb)
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40s: got %v, want %q", text, err, want)
 		}
 	}
@@ -137,7 +143,49 @@ func TestLargeShapesAreNotOverlaid(t *testing.T) {
 	}
 	wkb := parse(t, zigzag+")")
 	q, _ := NewQuery(Crosses, wkb, 0)
-	if _, err := q.Match(wkb); !errors.Is(err, ErrTooComplex) {
+	if _, err := q.Match(wkb, unlimited); !errors.Is(err, ErrTooComplex) {
 		t.Fatal(err)
+	}
+}
+
+func TestACollectionIsTheUnionOfItsParts(t *testing.T) {
+	const square = "POLYGON ((0 0, 4 0, 4 4, 0 4, 0 0))"
+	for _, c := range []struct {
+		other, shape string
+		contains     bool // or else touches
+	}{
+		{"LINESTRING (2 2, 6 2)", "POINT (2 2)", true},
+		{"LINESTRING (2 2, 6 2)", "POINT (6 2)", false},
+		{"LINESTRING (4 2, 6 2)", "POINT (4 2)", false},
+		{"GEOMETRYCOLLECTION (LINESTRING (1 1, 2 2))", "MULTIPOINT ((1 1), (2 2))", true},
+		{"POLYGON ((2 2, 6 2, 6 6, 2 2))", "POINT (2 2)", true},
+		{"POLYGON ((4 0, 8 0, 8 4, 4 4, 4 0))", "POINT (4 2)", true},
+		{"POLYGON ((-1 -1, 5 -1, 5 5, -1 5, -1 -1), (1 1, 3 1, 3 3, 1 3, 1 1))", "POINT (2 2)", true},
+	} {
+		all := fmt.Sprintf("GEOMETRYCOLLECTION (%s, %s)", square, c.other)
+		if match(t, all, Contains, c.shape, 0) != c.contains || match(t, c.shape, Within, all, 0) != c.contains ||
+			match(t, all, Touches, c.shape, 0) == c.contains || match(t, c.shape, Touches, all, 0) == c.contains {
+			t.Errorf("%s and %s: want contains to be %v, and touches the opposite", all, c.shape, c.contains)
+		}
+	}
+}
+
+func TestTheInsideOfAShapeOnTheGlobe(t *testing.T) {
+	for shape, points := range map[string]struct{ near, far string }{
+		"POLYGON ((179 -18, -179 -18, -179 -16, 179 -16, 179 -18))":         {"179.9 -17,180 -17,-180 -17,-179.5 -17", "-65 -17,0 -17,180 -19,180 0,179 -40"},
+		"POLYGON ((179 -18, 181 -18, 181 -16, 179 -16, 179 -18))":           {"179.9 -17,-179.5 -17", "-65 -17"},
+		"LINESTRING (179 0, -179 0)":                                        {"180 0", "-65 0"},
+		"POLYGON ((0 70, 120 80, -120 80, 0 70))":                           {"0 90,180 85,0 75", "180 75,0 0,0 -90"},
+		"POLYGON ((0 -70, 120 -80, -120 -80, 0 -70))":                       {"0 -90,180 -85", "0 0,0 90"},
+		"POLYGON ((-180 -10, 180 -10, 180 10, -180 10, -180 -10))":          {"0 0,180 0,-180 0,90 10", "0 20,0 -20"},
+		"POLYGON ((-180 -90, 180 -90, 180 -70, 0 -60, -180 -70, -180 -90))": {"0 -65,100 -80", "0 0,170 -65"},
+	} {
+		for want, list := range map[bool]string{true: points.near, false: points.far} {
+			for point := range strings.SplitSeq(list, ",") {
+				if match(t, shape, Near, "POINT ("+point+")", 0) != want {
+					t.Errorf("%s in %s: want %v", point, shape, want)
+				}
+			}
+		}
 	}
 }

@@ -42,12 +42,21 @@ const (
 
 // ErrTooComplex refuses a comparison that could take too much memory.
 var ErrTooComplex = fmt.Errorf("two shapes with over %d vertices between them can be compared only by st_intersects, "+
-	"unless one is a row's point and the other a polygon", maxOverlayVertices)
+	"unless one is a point and the other a polygon", maxOverlayVertices)
 
 // Box is a rectangle that includes its edges.
 type Box struct{ MinX, MinY, MaxX, MaxY float64 }
 
 func (b Box) has(x, y float64) bool { return b.MinX <= x && x <= b.MaxX && b.MinY <= y && y <= b.MaxY }
+
+func (b Box) meets(c Box) bool {
+	return b.MinX <= c.MaxX && c.MinX <= b.MaxX && b.MinY <= c.MaxY && c.MinY <= b.MaxY
+}
+
+func boxOf(g geom.Geometry) Box {
+	low, high, _ := g.Envelope().MinMaxXYs()
+	return Box{low.X, low.Y, high.X, high.Y}
+}
 
 var globe = Box{-180, -90, 180, 90}
 
@@ -58,20 +67,24 @@ type Query struct {
 
 	relation        Relation
 	shape, boundary geom.Geometry
+	parts           []part
 	vertices        int
 	centre          geom.XY // these two are for Near
 	metres          float64
 }
 
-// NewQuery returns the test of a relation to a geometry. Only Near uses metres.
+// NewQuery returns the test of a relation to a geometry that has passed Check. Only Near uses metres.
+// It takes time in proportion to the geometry's size, since nodes call it as they decode a message.
 func NewQuery(relation Relation, wkb []byte, metres float64) (*Query, error) {
-	if err := Check(wkb); err != nil {
+	if err := checkLayout(wkb); err != nil {
 		return nil, err
 	}
 	q := &Query{relation: relation, shape: unmarshal(wkb), vertices: len(wkb) / vertexBytes, metres: metres}
 	if relation < Near {
-		low, high, _ := q.shape.Envelope().MinMaxXYs()
-		q.Bounds, q.boundary = Box{low.X, low.Y, high.X, high.Y}, q.shape.Boundary()
+		q.Bounds, q.parts = boxOf(q.shape), partsOf(q.shape)
+		if isArea(q.shape) {
+			q.boundary = q.shape.Boundary()
+		}
 		return q, nil
 	}
 	x, y, isPoint := Point(wkb)
@@ -102,68 +115,50 @@ func circleBounds(x, y, metres float64) Box {
 	return box
 }
 
-// Cost returns very roughly how many nanoseconds Match takes on a geometry.
-func (q *Query) Cost(wkb []byte) int {
+func isArea(g geom.Geometry) bool { return g.IsPolygon() || g.IsMultiPolygon() }
+
+// Match tests a geometry that has passed Check. If spend has refused any step, the answer means nothing.
+func (q *Query) Match(wkb []byte, spend Spend) (bool, error) {
 	x, y, isPoint := Point(wkb)
 	switch {
-	case isPoint && (q.relation == Near || !q.Bounds.has(x, y)):
-		return 100
-	case isPoint && q.isPolygon():
-		return 500 + 40*q.vertices
-	}
-	return 4000 * (q.vertices + len(wkb)/vertexBytes)
-}
-
-func (q *Query) isPolygon() bool { return q.shape.IsPolygon() || q.shape.IsMultiPolygon() }
-
-// Match tests a geometry that has passed Check.
-func (q *Query) Match(wkb []byte) (bool, error) {
-	x, y, isPoint := Point(wkb)
-	if isPoint && !q.Bounds.has(x, y) {
+	case !spend(byteWork*len(wkb)) || isPoint && !q.Bounds.has(x, y):
 		return false, nil
-	}
-	if isPoint && q.relation == Near {
+	case isPoint && q.relation == Near:
 		return distance(q.centre, geom.XY{X: x, Y: y}) <= q.metres, nil
 	}
-	g := unmarshal(wkb)
-	intersects := geom.Intersects(g, q.shape)
+	return q.matchShape(unmarshal(wkb), len(wkb)/vertexBytes, spend)
+}
+
+func (q *Query) matchShape(g geom.Geometry, vertices int, spend Spend) (related bool, err error) {
+	defer catchAssertion(&err)
 	switch {
 	case q.relation == Near:
-		return intersects || q.edgeIsNear(g), nil
+		return spend(arcWork*vertices) && slices.ContainsFunc(partsOf(g), q.isNear), nil
 	case g.IsEmpty():
 		return q.relation == Equals && q.shape.IsEmpty(), nil
-	case q.relation == Intersects || !intersects:
-		return intersects, nil
-	case isPoint && q.isPolygon():
-		onEdge := geom.Intersects(g, q.boundary)
-		return q.relation == Within && !onEdge || q.relation == Touches && onEdge, nil
-	case q.vertices+len(wkb)/vertexBytes > maxOverlayVertices:
+	case !boxOf(g).meets(q.Bounds):
+		return false, nil
+	case g.IsPoint() && isArea(q.shape):
+		return spend(locateWork*q.vertices) && q.matchPoint(g, q.shape, q.boundary, Within), nil
+	case q.shape.IsPoint() && isArea(g):
+		return spend(locateWork*vertices) && q.matchPoint(q.shape, g, g.Boundary(), Contains), nil
+	case !intersects(partsOf(g), q.parts, spend):
+		return false, nil
+	case q.relation == Intersects:
+		return true, nil
+	case q.vertices+vertices > maxOverlayVertices:
 		return false, ErrTooComplex
 	}
-	return q.overlay(g)
+	return q.overlay(g, spend)
 }
 
-func (q *Query) overlay(g geom.Geometry) (related bool, err error) {
-	defer func() { // The library asserts invariants that rounding can break, and the shapes are a client's.
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the shapes could not be compared: %v", cause)
-		}
-	}()
-	return overlays[q.relation](g, q.shape)
-}
-
-// edgeIsNear reports whether any of a shape's vertices or edges is within reach.
-func (q *Query) edgeIsNear(g geom.Geometry) bool {
-	return slices.ContainsFunc(g.Dump(), func(part geom.Geometry) bool {
-		if part.IsPolygon() {
-			return q.edgeIsNear(part.Boundary())
-		}
-		vertices := part.DumpCoordinates()
-		for i := range vertices.Length() {
-			if distanceToEdge(q.centre, vertices.GetXY(max(i-1, 0)), vertices.GetXY(i)) <= q.metres {
-				return true
-			}
-		}
-		return false
-	})
+// matchPoint relates a point and an area, which needs no overlay. ifInside is the relation that holds if the point is inside.
+func (q *Query) matchPoint(point, area, boundary geom.Geometry, ifInside Relation) bool {
+	switch q.relation {
+	case Intersects:
+		return geom.Intersects(point, area)
+	case ifInside:
+		return geom.Intersects(point, area) && !geom.Intersects(point, boundary)
+	}
+	return q.relation == Touches && geom.Intersects(point, boundary)
 }

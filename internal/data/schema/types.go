@@ -110,9 +110,9 @@ func checkGeometry(_ *Field, v Value) error {
 	return nil
 }
 
-// ParseGeometry reads well-known text, such as POINT (-0.12 51.5).
+// ParseGeometry reads well-known text, such as POINT (-0.12 51.5). Field.Check says whether the shape is valid.
 func ParseGeometry(text string) (Value, error) {
-	wkb, err := geo.Parse(text)
+	wkb, err := geo.Encode(text)
 	if err != nil {
 		return Value{}, invalid("%v", err)
 	}
