@@ -290,6 +290,24 @@ def test_O11_ban_in_a_renamed_collection_spares_the_rows_under_its_old_name(up, 
     assert ids(client, "listings") == keys, f"bans that were made only in v1, after it had lost the name, left listings with the rows {ids(client, 'listings')}"
 
 
+@bug(414)
+def test_O11_free_name_keeps_the_bans_that_it_had_when_it_was_freed(up):
+    k = up()
+    client = k.client()
+    for name in "listings", "v2":
+        create(client, name)
+        client.insert(name, [row(key) for key in range(3)])
+    client.create_alias("listings", "live")
+    k.cli("ban", "listings", "1", "--reason", "counterfeit")
+    client.drop_alias("live")
+    client.rename_collection("listings", "evidence")
+    k.cli("unban", "evidence", "1", "--reason", "for the investigators")
+    k.cli("ban", "evidence", "2", "--reason", "a test")
+    client.rename_collection("v2", "listings")
+    client.create_alias("listings", "live")
+    assert ids(client, "live") == [0, 2], "a ban or a lift that was made in evidence reached the next holder of its old names"
+
+
 @pytest.mark.parametrize("case", ["renamed", "control"])
 @bug(414)
 def test_O11_sync_of_a_free_name_deletes_no_row_of_another_collection(up, second, tmp_path, case):
@@ -515,7 +533,9 @@ def test_O19_import_fills_a_field_that_was_added_before_the_row_is_written(up, t
         add()
         assert not ids(client, among=[n - 1]), "set-up: the import was too quick"
         command.send_signal(signal.SIGCONT)
-    status = command.wait(60)  # to stop with an error would be right too
+    status = command.wait(60)
+    if added != "before_an_export_is_imported":
+        assert (status, count(client)) == (0, n), "the import did not go on after the change"
     stock = [r["stock"] for r in client.get("c", [n - 1], ["stock"], consistency_level="Strong")]
     assert stock == [7] or status != 0 and not stock, f"the import exited with {status}, and a row written after the field was added has the stock {stock}, not 7"
 
