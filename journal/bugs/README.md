@@ -445,8 +445,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | open |
 | [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | open |
 | [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | open |
-| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | open |
-| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | open |
+| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | fixed |
+| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | fixed |
 | [461](bug-461-sticky-retry-id.md) | C11 | pymilvus 2.4 reused a retry ID, and later writes were dropped | fixed |
 | [462](bug-462-node-edit-wipes-fields.md) | C13 | A Node edit whose rows named different fields wiped the others | fixed |
 | [463](bug-463-insert-pymilvus-up-2-6.md) | C17 | `insert` in pymilvus up to 2.6.2 drops `if_unchanged_since` | open |
@@ -461,10 +461,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [472](bug-472-own-client-counts-one-group.md) | C18 | The Go client's Count and Query were wrong with a Group | fixed |
 | [473](bug-473-older-async-client-cannot-relist.md) | C16 | An older AsyncMilvusClient could not list a deleted key again | fixed |
 | [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | open |
-| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | open |
-| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | open |
-| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | open |
-| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | open |
+| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | fixed |
+| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | fixed |
+| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
+| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | fixed |
 | [479](bug-479-web-page-evicts-an-etcd-member.md) | G1 | A web page of another site could evict an etcd member | fixed |
 | [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
 | [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
@@ -486,6 +486,18 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
+| [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
+| [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | open |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | open |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | open |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | open |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | open |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | open |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | open |
+| [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | open |
+| [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
+| [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | open |
 
 ### Known items with no number
 

@@ -1,10 +1,10 @@
 # Bug 475: One small search can take a gateway past 5 GB
 
-State: open
+State: fixed
 
 Found by: an independent test of costly calls (X1); an independent test of costly calls (X2); an independent test of costly calls (X3).
 
-## How it showed, and its likely cause
+## How it showed, and its cause
 
 ### X1
 
@@ -12,7 +12,6 @@ Found by: an independent test of costly calls (X1); an independent test of costl
 - **Promises:** P71, P74 (results: 1,056 MiB, times two or three), P76 (a result of about 512 MiB).
 - **Repeats:** 4 of 4. Control (the same text stored in the rows; refused as over 512 MiB) passed 2 of 2. It failed once before the search was made Strong, probably by reading the rows from before their upsert.
 - **Cause:** internal/api/milvus/output.go: `output.size` guesses 256 bytes a hit, and `Query.Reserve` counts only stored bytes. `output.value` then fills in the default (`f.Filled`), and `columnOf` (values.go) copies it with `string(v.Bytes)` for each hit. Queries use the same code. Inserts have this check (`reserveRows`); reads do not.
-- **Fix:** in `output.data`, add up each column's real size as it is built, call `reserveResult`, and refuse past `read.MaxBytes`, as aggregate.go's `reserveRows` does.
 
 ### X2
 
@@ -20,7 +19,6 @@ Found by: an independent test of costly calls (X1); an independent test of costl
 - **Promises:** P71, P74, P76.
 - **Repeats:** 2 of 2. Control (one output field) passed 1 of 1.
 - **Cause:** `output.size` charges 256 bytes a hit however many columns there are. `fieldColumn` (values.go) allocates a ScalarField, its wrapper and a list for each cell, null or not; `output.values` adds a `schema.Value` each.
-- **Fix:** charge hits x columns x (cost of a cell of that type) in `output.size`, and share one empty ScalarField among nulls.
 
 ### X3
 
@@ -28,12 +26,16 @@ Found by: an independent test of costly calls (X1); an independent test of costl
 - **Promises:** P71, P74, P76.
 - **Repeats:** 2 of 2. Control (plain coordinates) passed 1 of 1.
 - **Cause:** `replyColumn` -> `shown` -> `geo.Format` (values.go) runs after the result was charged by its WKB, and never checks the context.
-- **Fix:** as X1, charging the text; or write exponents.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+One [builder](../../internal/api/milvus/reply.go) makes every column of a search, query, group or aggregate, over gRPC and REST. It charges each value as the client will see it, nulls included,
+and stops at 512 MiB, when the gateway's budget is full, or when the caller leaves. It replaces the aggregates' own check.
 
 ## Tests
 
-`test_X1_search_that_returns_an_added_fields_default`, `test_X2_search_that_returns_many_null_fields`, `test_X3_search_that_returns_shapes_with_long_text`, expected to fail.
+`test_X1_search_that_returns_an_added_fields_default`, `test_X2_search_that_returns_many_null_fields`, `test_X3_search_that_returns_shapes_with_long_text`, and `TestAReplyIsChargedForWhatItShows`.
+
+## Cost
+
+A reply whose columns take over 512 MiB is refused even if its rows are small as stored: about three million arrays, for example.

@@ -5,8 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -98,7 +97,7 @@ func (s *Server) askEach(ctx context.Context, role string, ask func(context.Cont
 func askAll(ctx context.Context, nodes []transport.Addr, ask func(context.Context, transport.Addr) error) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var calls errgroup.Group
+	var calls panics.Group
 	for _, node := range nodes {
 		calls.Go(func() error { return ask(ctx, node) })
 	}

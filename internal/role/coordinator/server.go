@@ -111,14 +111,18 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 	defer s.follow(ctx, &catalog.Catalog{}, policy, resign, &running)
 	repair, sweep := wait.NewSignal(), wait.NewSignal()
 	surveys := make(chan map[transport.Addr]protocol.Standings)
-	running.Go(func() { s.surveyDisks(ctx, surveys) })
-	running.Go(func() { s.pruneCatalog(ctx) })
-	running.Go(func() { s.repairReplicas(ctx, repair, surveys) })
-	running.Go(func() { s.spreadLeaders(ctx) })
-	running.Go(func() { s.watchFitness(ctx, resign) })
-	running.Go(func() { s.sweepDropped(ctx, sweep) })
-	running.Go(func() { s.expireRecords(ctx) })
-	running.Go(func() { s.mergeTakedowns(ctx) })
+	for work, chore := range map[string]func(context.Context){
+		"the survey of disks":         func(ctx context.Context) { s.surveyDisks(ctx, surveys) },
+		"the pruning of the catalog":  s.pruneCatalog,
+		"the repair of replicas":      func(ctx context.Context) { s.repairReplicas(ctx, repair, surveys) },
+		"the spreading of leaders":    s.spreadLeaders,
+		"the coordinator's self-test": func(ctx context.Context) { s.watchFitness(ctx, resign) },
+		"the sweep of dropped files":  func(ctx context.Context) { s.sweepDropped(ctx, sweep) },
+		"the expiry of records":       s.expireRecords,
+		"the merging of takedowns":    s.mergeTakedowns,
+	} {
+		running.Go(func() { s.runChore(ctx, "", work, chore) })
+	}
 	for version := uint64(0); ; {
 		failpoint.Panic("meta/run", "")
 		c := s.node.State.Catalog()
@@ -133,6 +137,15 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 			return
 		}
 	}
+}
+
+// runChore starts a chore afresh whenever it panics. Every coordinator reads the same records, so
+// a bad one would otherwise end each in turn, with all the other roles of its node.
+func (s *Server) runChore(ctx context.Context, collection, work string, chore func(context.Context)) {
+	s.node.Panics.Supervise(ctx, collection, work, func() {
+		failpoint.Panic("meta/chore", collection)
+		chore(ctx)
+	})
 }
 
 // follow starts and stops drivers to match a catalog, and has the rest look for news.
@@ -153,7 +166,9 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 		}
 		if d := s.drivers[collection.ID]; collection.Dropping() && !d.dropping {
 			d.dropping = true
-			running.Go(func() { s.finishDrop(d.ctx, collection.ID) })
+			running.Go(func() {
+				s.runChore(d.ctx, collection.Name, "the drop", func(ctx context.Context) { s.finishDrop(ctx, collection.ID) })
+			})
 		}
 	}
 }

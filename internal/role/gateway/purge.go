@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -21,7 +23,9 @@ import (
 const (
 	// purgeInterval separates two looks for expired rows.
 	purgeInterval = 5 * time.Second
-	// purgeTurn is how long one collection may keep the others waiting. What it has deleted by then stays deleted.
+	// purgeSpread is the most that the collections of one round wait for each other in all.
+	purgeSpread = 2 * time.Second
+	// purgeTurn is the deadline of one purge. What it has deleted by then stays deleted.
 	purgeTurn = time.Minute
 )
 
@@ -126,20 +130,55 @@ func (Purger) Ready() bool { return true }
 
 // Run returns when ctx ends.
 func (p Purger) Run(ctx context.Context) error {
-	g := p.Gateway
+	purgeInRounds(ctx, p.due, p.takeTurn)
+	return nil
+}
+
+// purgeInRounds purges the collections that are due one after another, so that their scans do not come in a burst.
+// A slow one is left to run beside the rest, and is passed over until it has ended.
+func purgeInRounds(ctx context.Context, due func() []*catalog.Collection, purge func(context.Context, *catalog.Collection)) {
+	var running sync.WaitGroup
+	defer panics.WaitOrExit(&running)
+	var busy sync.Map // of catalog.IDs
 	for wait.Sleep(ctx, purgeInterval) == nil {
-		for _, def := range g.State.Catalog().Collections {
-			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
+		defs := due()
+		for _, def := range defs {
+			if _, already := busy.LoadOrStore(def.ID, true); already {
 				continue
 			}
-			turn, cancel := context.WithTimeout(ctx, purgeTurn)
-			if err := g.Purge(turn, def.ID); err != nil && ctx.Err() == nil {
-				g.Log.Warn("some expired or dropped rows are hidden, but not yet deleted", "collection", def.Name, "error", err)
+			done := make(chan struct{})
+			running.Go(func() {
+				defer close(done)
+				defer busy.Delete(def.ID)
+				purge(ctx, def)
+			})
+			select {
+			case <-done:
+			case <-time.After(purgeSpread / time.Duration(len(defs))):
 			}
-			cancel()
 		}
 	}
-	return nil
+}
+
+// due returns the collections that this gateway should purge.
+func (p Purger) due() (defs []*catalog.Collection) {
+	for _, def := range p.Gateway.State.Catalog().Collections {
+		if def.HidesRows() && !def.Dropping() && !def.Restoring() && p.Gateway.purges(def.ID) {
+			defs = append(defs, def)
+		}
+	}
+	return defs
+}
+
+func (p Purger) takeTurn(ctx context.Context, def *catalog.Collection) {
+	g := p.Gateway
+	turn, cancel := context.WithTimeout(ctx, purgeTurn)
+	defer cancel()
+	_ = g.Panics.Catch(def.Name, "the purge", func() { // The monitor reports it, and the next round tries again.
+		if err := g.Purge(turn, def.ID); err != nil && ctx.Err() == nil {
+			g.Log.Warn("some expired or dropped rows are hidden, but not yet deleted", "collection", def.Name, "error", err)
+		}
+	})
 }
 
 // purges reports whether a collection falls to this gateway, by rendezvous hashing. Two that purge at once only waste work.

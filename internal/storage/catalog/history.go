@@ -6,9 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
@@ -80,7 +79,7 @@ func (h *History) advance(ctx context.Context, ledger *Ledger, version uint64, s
 	}
 	for some := range slices.Chunk(wanted, versionsAtOnce) {
 		catalogs, failed := make([]*Catalog, len(some)), make([]bool, len(some))
-		var reads errgroup.Group
+		var reads panics.Group
 		for i, n := range some {
 			reads.Go(func() (err error) {
 				catalogs[i], err = ledger.recall(ctx, n)

@@ -10,9 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
@@ -115,7 +114,7 @@ func (r Record) merge(ctx context.Context, run []file) error {
 	if data, err := r.store.Get(ctx, merged.object); err != nil || merged.sum(data) != merged.checksum {
 		return errors.Join(fmt.Errorf("%s cannot be read back", merged.object), err)
 	}
-	var deletes errgroup.Group
+	var deletes panics.Group
 	deletes.SetLimit(requestsAtOnce)
 	for _, f := range run {
 		if f.object != merged.object { // An earlier merge may have stopped part of the way through its deletes.

@@ -4,9 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 )
 
 // Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
@@ -100,7 +99,7 @@ func (r Record) readInBatches(ctx context.Context, files []file, visit func(inta
 			entries += files[n].count
 		}
 		contents, good := make([][]Entry, n), make([]bool, n)
-		var reads errgroup.Group
+		var reads panics.Group
 		for i, f := range files[:n] {
 			reads.Go(func() (err error) {
 				contents[i], good[i], err = r.read(ctx, f)
