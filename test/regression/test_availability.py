@@ -898,3 +898,23 @@ def test_query_node_gives_up_vectors_on_a_disk_that_fills_at_once(up):
     assert eventually(lacking, 15), "15 s after its disk filled, the node still has every vector"
     assert eventually(lambda: shutil.disk_usage(disk).free > 100 << 20, 15), "the node has given up vectors, but freed no space"
     assert len(k.client().get("c", list(range(0, 40_000, 400)))) == 100, "rows were lost with the vectors' space"
+
+
+@bug(531)
+def test_chores_that_panic_end_no_coordinator(up):
+    """The next coordinator's chores all panic. It stays up and seals, and once they stop panicking they sweep a dropped collection."""
+    up.__self__.env["TIDEWATER_EXIT_ON_PANIC"] = "0"
+    k = up(meta=3)
+    create(client := k.client())
+    first = coordinator(k)
+    others = {"meta-1", "meta-2", "meta-3"} - {first}
+    k.failpoint(others, "meta/chore", "panic")
+    k.kill(first)
+    assert eventually(lambda: any(metric(k, node, "tidewater_panics_total") >= 16 for node in others), 30), "no coordinator outlived its chores"
+    client.insert("c", [row(9)])
+    client.flush("c", timeout=30)
+    k.failpoint(others, "meta/chore", "")
+    files = lambda: [path for path in k.dir.glob("*/collections/**/*") if path.is_file()]
+    assert files(), "set-up: the collection has no files"
+    client.drop_collection("c")
+    assert eventually(lambda: not files(), 45), "the chores did not start again"

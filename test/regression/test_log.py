@@ -672,26 +672,6 @@ def test_drop_of_a_collection_whose_replicas_always_panic(up):
     assert eventually(lambda: not client.has_collection("c"), 5), f"the collection is still there after force-recover and a drop: {reply}"
 
 
-@bug(531)
-def test_chores_that_panic_end_no_coordinator(up):
-    """The next coordinator's chores all panic. It stays up and seals, and once they stop panicking they sweep a dropped collection."""
-    up.__self__.env["TIDEWATER_EXIT_ON_PANIC"] = "0"
-    k = up(meta=3)
-    client, _ = one_sealed_row(k)
-    first = k.coordinator()
-    others = {"meta-1", "meta-2", "meta-3"} - {first}
-    k.failpoint(others, "meta/chore", "panic")
-    k.kill(first)
-    assert eventually(lambda: any(metric(k, node, "tidewater_panics_total") >= 16 for node in others), 30), "no coordinator outlived its chores"
-    client.insert("c", [row(9)])
-    client.flush("c", timeout=30)
-    k.failpoint(others, "meta/chore", "")
-    files = lambda: [path for path in (k.store / "collections").rglob("*") if path.is_file()]
-    assert files(), "set-up: the collection has no files"
-    client.drop_collection("c")
-    assert eventually(lambda: not files(), 45), "the chores did not start again"
-
-
 def take_role_away(k, node):
     k.kill(node)
     set_flag(k, node, "--roles", "index")
