@@ -142,16 +142,16 @@ func (s *server) describedProperties(ctx context.Context, c *collection) []*comm
 }
 
 // writeTarget is what a write's request says about where it goes.
-type writeTarget struct{ name, namespace, partition string }
+type writeTarget struct {
+	name, namespace, partition string
+	rows                       *sentRows // nil for a delete
+}
 
 // writeTo runs a write against the collection that has a name. If the name passes to another collection
 // meanwhile, or the definition changes, it decodes and runs the write again, as an attempt of the same age.
 func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
-	if err != nil {
-		return nil, err
-	}
 	forgetAttempt, partly := callOf(ctx).checkpoint(), false
 	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult
@@ -164,7 +164,8 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 		if moved {
 			moves++
 		}
-		if moved || errors.Is(err, gateway.ErrDecodeAgain) && ctx.Err() == nil {
+		stale := errors.Is(err, gateway.ErrDecodeAgain) || isUnfit(err) && s.isOutdated(ctx, c)
+		if moved || stale && ctx.Err() == nil {
 			if errors.Is(err, failure.Unknown) {
 				ctx, partly = gateway.Resumed(ctx), true
 			}
@@ -175,5 +176,11 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
 		err = failure.Unknown.Errorf("some of the write may have applied before %q was altered or passed to another collection, and then: %v", to.name, err)
 	}
-	return nil, err
+	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
+}
+
+// isOutdated reports whether c is known to have been replaced. It is for a refusal, which never reaches the logs.
+func (s *server) isOutdated(ctx context.Context, c *collection) bool {
+	current, err := s.described(ctx, c.Name)
+	return err == nil && (current.ID != c.ID || current.Epoch != c.Epoch)
 }

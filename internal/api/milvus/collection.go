@@ -37,8 +37,9 @@ type collection struct {
 	key, vector *field
 
 	// These are set only in one call's own copy. See scope.go.
-	scope  *filter.Expr        // the rows that a read may see, or nil for all
-	target []catalog.Partition // the one that a write names, or nil
+	scope   *filter.Expr        // the rows that a read may see, or nil for all
+	target  []catalog.Partition // the one that a write names, or nil
+	lenient bool                // rows are decoded only to be hashed, so no value is checked
 }
 
 // field says where one of a client's fields is in a row.

@@ -37,13 +37,29 @@ func isEdit(r *milvuspb.UpsertRequest, condition *writeCondition) bool {
 
 // edit serves a partial update. Its reply lists only the rows that were written.
 func (s *server) edit(ctx context.Context, r *milvuspb.UpsertRequest, condition *writeCondition) (*milvuspb.MutationResult, error) {
-	to := writeTarget{r.CollectionName, r.GetNamespace(), r.PartitionName}
+	sent := &sentRows{
+		kind: func(*collection) sdkretry.WriteKind { return sdkretry.Keyed },
+		hash: func(c *collection) (uint64, error) {
+			edit, err := c.decodeEdit(ctx, r, condition)
+			return hashEdit(c, &edit), err
+		},
+	}
+	to := writeTarget{r.CollectionName, r.GetNamespace(), r.PartitionName, sent}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		return s.editIn(ctx, c, call, r, condition)
+		return s.editIn(ctx, c, call, r, condition, sent.hash)
 	})
 }
 
-func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.UpsertRequest, condition *writeCondition) (*milvuspb.MutationResult, error) {
+// decodeEdit is editOf for a call whose rows may be in JSON.
+func (c *collection) decodeEdit(ctx context.Context, r *milvuspb.UpsertRequest, condition *writeCondition) (edit schema.Edit, err error) {
+	data, err := columnsFor(ctx, c, r.FieldsData)
+	if err == nil {
+		edit, err = c.editOf(&milvuspb.UpsertRequest{FieldsData: data, FieldOps: r.FieldOps, NumRows: r.NumRows, PartialUpdate: r.PartialUpdate}, condition)
+	}
+	return edit, markUnfit(err)
+}
+
+func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.UpsertRequest, condition *writeCondition, hashIn hasher) (*milvuspb.MutationResult, error) {
 	if since, err := conditionOf(ctx); since != 0 || err != nil {
 		return nil, unsupported("%s with a partial update, which can use write_condition instead,", conditionKey)
 	}
@@ -54,7 +70,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		return nil, err
 	}
 	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
-	edit, err := c.editOf(r, condition)
+	edit, err := c.decodeEdit(ctx, r, condition)
 	switch {
 	case err == nil:
 		err = checkSameFields(ctx, r)
@@ -67,18 +83,18 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		keys := slices.DeleteFunc(slices.Clone(r.FieldsData), func(d *schemapb.FieldData) bool { return d.FieldName != c.key.Name })
 		edit.Patches, err = c.decodeRows(keys, int(r.NumRows), true, true)
 	case !call.MayRestart():
-		err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
+		edit, err = s.neutral(c).decodeEdit(ctx, r, condition) // An earlier attempt may have applied while the rows fitted.
+		if err != nil {
+			err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	if c.hasPredecessors() {
-		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, func(holder *collection) (uint64, error) {
-			edit, err := holder.editOf(r, condition)
-			return hashEdit(holder, &edit), err
-		})
+		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, hashIn)
 	}
-	call.Identify(sdkretry.Keyed, hashEdit(c, &edit))
+	call.Identify(sdkretry.Keyed, s.hashAsSent(ctx, c, hashEdit(c, &edit), mismatch != nil, hashIn))
 	if mismatch != nil {
 		return nil, s.askToRestart(ctx, c, &call, edit.Patches.Keys, !edit.Idempotent(), mismatch)
 	}

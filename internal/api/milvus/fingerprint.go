@@ -27,12 +27,17 @@ func hashKeys(c *collection, keys []schema.Key) uint64 {
 	return hash
 }
 
+// hashTarget adds the name of the partition that a write names to its hash.
+func hashTarget(c *collection, hash uint64) uint64 {
+	if c.target == nil || c.target[0].ID == 0 {
+		return hash
+	}
+	return codec.Mix(hash + xxhash.Sum64String(c.target[0].Name))
+}
+
 // hashRows hashes the rows of an insert into a collection.
 func hashRows(c *collection, rows *schema.Rows) uint64 {
-	hash := codec.Mix(hashKeys(c, rows.Keys) + xxhash.Sum64(codec.FloatBytes(rows.Vectors)))
-	if c.target != nil && c.target[0].ID != 0 {
-		hash = codec.Mix(hash + xxhash.Sum64String(c.target[0].Name))
-	}
+	hash := hashTarget(c, codec.Mix(hashKeys(c, rows.Keys)+xxhash.Sum64(codec.FloatBytes(rows.Vectors))))
 	extended := slices.ContainsFunc(c.Schema.Attrs, func(f schema.Field) bool { return f.Backfill != nil })
 	var values []schema.Value
 	var scratch []byte
@@ -70,21 +75,17 @@ func hashEdit(c *collection, edit *schema.Edit) uint64 {
 
 // rehashing returns a context in which an earlier holder of c's name can be asked about a call, which has not been identified
 // yet. That holder may have another schema, so hashIn must decode the request for it. If that fails, the call never applied there.
-func (s *server) rehashing(ctx context.Context, c *collection, age sdkretry.Age, kind sdkretry.WriteKind, hashIn func(*collection) (uint64, error)) context.Context {
+func (s *server) rehashing(ctx context.Context, c *collection, age sdkretry.Age, kind sdkretry.WriteKind, hashIn hasher) context.Context {
 	return gateway.Rehashing(ctx, func(def *catalog.Collection, retry *shardclient.Retry) {
-		cached, err := s.collections.get(def, newCollection)
+		var partition string
+		if c.target != nil {
+			partition = c.target[0].Name
+		}
+		holder, err := s.holderOf(def, c.fullName, partition)
 		if err != nil {
 			return
 		}
-		holder := new(*cached)
-		holder.fullName = c.fullName
-		if c.target != nil {
-			holder, err = holder.writing(c.target[0].Name)
-			if err != nil {
-				return
-			}
-		}
-		if hash, err := hashIn(holder); err == nil {
+		if hash, err := s.hashNeutrally(ctx, holder, hashIn); err == nil {
 			there := age
 			there.Identify(kind, hash)
 			retry.ID, retry.Fingerprint = there.ID, there.Fingerprint

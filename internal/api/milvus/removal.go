@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -84,7 +85,17 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 		// A send time older than any retry shows a slow clock.
 		age = max(age, min(r.Arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
 	}
+	if r.onlyWaitedForStall(r.Arrived.Add(-age)) {
+		return false
+	}
 	return age > sdkretry.TransitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.Arrived.Add(-age))
+}
+
+// onlyWaitedForStall reports whether nothing but this gateway's stall has held up a call that is no retry, and whose caller is still
+// waiting. The gateway cannot tell which changes of that time came first. But the call overlaps any that did not, so it may follow them all.
+func (r removal) onlyWaitedForStall(sent time.Time) bool {
+	first := r.Marked || r.idempotencyKey() == 0 // No challenge tests a call that has an ID.
+	return r.retry.New && first && !r.StalledSince.IsZero() && !sent.Before(r.StalledSince.Add(-sdkretry.TransitJitter))
 }
 
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.

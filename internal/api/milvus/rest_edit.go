@@ -54,15 +54,8 @@ func (s *server) restUpsert(ctx context.Context, r restUpsertRequest) (restReply
 	if !isEdit(request, condition) {
 		return s.restWrite(ctx, r.restPut, "upsert")
 	}
-	c, err := s.restTarget(ctx, r.restPut)
-	if err != nil {
-		return restReply{}, err
-	}
 	request.NumRows = uint32(len(r.Data.list))
-	request.FieldsData, err = c.givenColumns(r.Data.list)
-	if err != nil {
-		return restReply{}, err
-	}
+	ctx = withJSONRows(ctx, func(c *collection) ([]*schemapb.FieldData, error) { return c.givenColumns(r.Data.list) })
 	result, err := s.edit(r.addTo(ctx), request, condition)
 	data := record{"upsertCount": result.GetUpsertCnt(), "upsertIds": spellerOf(ctx).keys(result.GetIDs())}
 	if condition != nil {

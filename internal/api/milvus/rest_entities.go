@@ -30,18 +30,9 @@ func (s *server) restInsert(ctx context.Context, r restPut) (restReply, error) {
 }
 
 func (s *server) restWrite(ctx context.Context, r restPut, verb string) (restReply, error) {
-	c, err := s.restTarget(ctx, r)
-	if err != nil {
-		return restReply{}, err
-	}
-	columns, err := c.columnsOf(r.Data.list)
-	if err != nil {
-		return restReply{}, err
-	}
-	result, err := s.put(r.addTo(ctx), &milvuspb.InsertRequest{
-		CollectionName: c.Name, PartitionName: r.PartitionName, SchemaTimestamp: uint64(c.schemaTime()),
-		FieldsData: columns, NumRows: uint32(len(r.Data.list)),
-	}, verb == "upsert")
+	ctx = withJSONRows(ctx, func(c *collection) ([]*schemapb.FieldData, error) { return c.columnsOf(r.Data.list) })
+	request := &milvuspb.InsertRequest{CollectionName: r.CollectionName, PartitionName: r.PartitionName, NumRows: uint32(len(r.Data.list))}
+	result, err := s.put(r.addTo(ctx), request, verb == "upsert")
 	return restReply{Data: record{verb + "Count": result.GetInsertCnt(), verb + "Ids": spellerOf(ctx).keys(result.GetIDs())}}, err
 }
 

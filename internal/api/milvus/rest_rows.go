@@ -13,20 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// restTarget returns the definition by which a REST write's rows are read. If it has dynamic fields it
-// must be current, or the value of a field that has just been added would be stored as a dynamic one.
-func (s *server) restTarget(ctx context.Context, r restPut) (*collection, error) {
-	c, _, err := s.writable(ctx, r.CollectionName, "", r.PartitionName)
-	if err != nil || !c.Schema.Dynamic {
-		return c, err
-	}
-	current, err := s.described(ctx, r.CollectionName)
-	if err == nil && current.ID != c.ID {
-		return c, nil // The write will find that its collection has been replaced.
-	}
-	return current, err
-}
-
 // columnsOf turns JSON rows into the columns that gRPC clients send.
 func (c *collection) columnsOf(rows []json.RawMessage) ([]*schemapb.FieldData, error) {
 	builders := make([]columnBuilder, len(c.fields))

@@ -59,7 +59,7 @@ func (c *collection) decodeRows(data []*schemapb.FieldData, n int, keyed, partia
 		case f == c.key:
 			rows.Keys, err = c.keys(given[i], n, keyed)
 		default:
-			attrs = append(attrs, column{field: f, schema: &c.Schema})
+			attrs = append(attrs, column{field: f, schema: &c.Schema, lenient: c.lenient})
 			err = attrs[len(attrs)-1].open(given[i], n)
 		}
 		if err != nil {
@@ -151,7 +151,7 @@ func (c *collection) dynamicValue(v schema.Value, row int) (schema.Value, error)
 		return v, invalid("field %q, row %d: the dynamic fields must be a JSON object", schema.DynamicField, row)
 	}
 	for i := range c.fields {
-		if name := c.fields[i].Name; members[name] != nil {
+		if name := c.fields[i].Name; members[name] != nil && !c.lenient {
 			return v, invalid("row %d has a dynamic field with the name of field %q", row, name)
 		}
 	}
@@ -164,11 +164,12 @@ func (c *collection) dynamicValue(v schema.Value, row int) (schema.Value, error)
 // column reads one scalar field of a request, row by row.
 type column struct {
 	*field
-	schema *schema.Schema         // for its timezone
-	value  func(int) schema.Value // nil if the field was left out
-	valid  []bool                 // empty if every row has a value
-	padded bool                   // rows without a value take a place too
-	taken  int
+	schema  *schema.Schema         // for its timezone
+	value   func(int) schema.Value // nil if the field was left out
+	valid   []bool                 // empty if every row has a value
+	padded  bool                   // rows without a value take a place too
+	lenient bool                   // as in collection
+	taken   int
 }
 
 func (c *column) open(data *schemapb.FieldData, n int) error {
@@ -208,7 +209,7 @@ func (c *column) next(row int) (schema.Value, error) {
 		return schema.Value{}, nil
 	}
 	v, err := stored(v, c.Type, c.schema)
-	if err == nil {
+	if err == nil && !c.lenient {
 		err = c.CheckNew(v)
 	}
 	if err != nil {

@@ -7,12 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -39,34 +37,59 @@ func (s *server) insert(ctx context.Context, r *milvuspb.InsertRequest) (*milvus
 // put writes rows, each replacing any with its key. An upsert differs only in
 // bringing its own keys to a collection with auto IDs.
 func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
-	to := writeTarget{r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName()}
+	sent := &sentRows{
+		kind: func(c *collection) sdkretry.WriteKind {
+			if _, keyed, _ := c.rowsOf(ctx, r, upsert); keyed {
+				return sdkretry.Keyed
+			}
+			return sdkretry.Unkeyed
+		},
+		hash: func(c *collection) (uint64, error) {
+			rows, _, err := c.rowsOf(ctx, r, upsert)
+			return hashRows(c, &rows), err
+		},
+	}
+	to := writeTarget{r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName(), sent}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		return s.putIn(ctx, c, call, r, upsert)
+		return s.putIn(ctx, c, call, r, upsert, sent.hash)
 	})
 }
 
-func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
+// rowsOf decodes an insert or an upsert, and reports whether it brings its own keys.
+func (c *collection) rowsOf(ctx context.Context, r putRequest, upsert bool) (rows schema.Rows, keyed bool, err error) {
+	data, err := columnsFor(ctx, c, r.GetFieldsData())
+	keyed = upsert || !c.Schema.AutoID || c.takesGivenKeys(data)
+	if err == nil {
+		rows, err = c.rows(data, int(r.GetNumRows()), keyed)
+	}
+	return rows, keyed, markUnfit(err)
+}
+
+func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool, hashIn hasher) (*milvuspb.MutationResult, error) {
 	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
-	keyed := upsert || !c.Schema.AutoID || c.takesGivenKeys(r.GetFieldsData())
 	since, err := conditionOf(ctx)
-	if err == nil && since != 0 && !keyed {
-		err = invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
-	}
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
+	rows, keyed, err := c.rowsOf(ctx, r, upsert)
+	if since != 0 && !keyed {
+		return nil, invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
+	}
 	if err == nil && !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
 	}
-	if mismatch != nil && err != nil {
-		if !call.MayRestart() && call.SDK != sdkretry.Node {
+	if mismatch != nil && err != nil && !call.MayRestart() && call.SDK != sdkretry.Node {
+		// An earlier attempt may have applied while the rows fitted, and the restart will encode them otherwise.
+		rows, _, err = s.neutral(c).rowsOf(ctx, r, upsert)
+		if err != nil {
 			return nil, mismatch
 		}
+	}
+	if mismatch != nil && err != nil {
 		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
 		i := slices.IndexFunc(r.GetFieldsData(), func(d *schemapb.FieldData) bool { return d.FieldName == c.key.Name })
 		if n := int(r.GetNumRows()); i >= 0 && keyed && n > 0 && n <= maxBatch {
@@ -85,12 +108,10 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		kind = sdkretry.Unkeyed
 	}
 	if c.hasPredecessors() {
-		ctx = s.rehashing(ctx, c, call.Age, kind, func(holder *collection) (uint64, error) {
-			rows, err := holder.rows(r.GetFieldsData(), int(r.GetNumRows()), keyed)
-			return hashRows(holder, &rows), err
-		})
+		ctx = s.rehashing(ctx, c, call.Age, kind, hashIn)
 	}
-	call.Identify(kind, hashRows(c, &rows))
+	hash := s.hashAsSent(ctx, c, hashRows(c, &rows), mismatch != nil, hashIn)
+	call.Identify(kind, hash)
 	var free hlc.Timestamp
 	if !keyed {
 		free, err = gateway.ChooseKeys(ctx, s.gateway, c.Collection, rows.Keys, call.Retry)
@@ -114,7 +135,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		if err := s.pace(ctx, &rows); err != nil {
 			return nil, err
 		}
-		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hashRows(c, &rows), since)
+		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hash, since)
 		result.Timestamp = uint64(at)
 		return result, err
 	}
@@ -144,7 +165,7 @@ func (s *server) checkSchemaTime(c *collection, call *writeCall, schemaTime uint
 		return nil
 	}
 	call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
-	return coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}
+	return unfit{coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}}
 }
 
 // pace waits until the limiter lets some rows in.
@@ -188,7 +209,7 @@ func (s *server) target(ctx context.Context, name, partition string) (*collectio
 func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
 	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
 	if err != nil {
-		return nil, err
+		return nil, markUnfit(err)
 	}
 	if which == nil {
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
@@ -196,6 +217,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
 		return nil, s.explainDrop(ctx, c, err)
 	}
+	anywhere := which
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
 	keys, _, sufficient := which.Keys()
@@ -215,7 +237,11 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if sufficient {
 		call.Identify(sdkretry.Keyed, hashKeys(c, keys))
 	} else {
-		call.Identify(sdkretry.Unkeyed, hashKeys(c, nil)^xxhash.Sum64(codec.Marshal(which))^options.hash())
+		hash, err := s.hashFilterDelete(ctx, c, r, anywhere, options)
+		if err != nil {
+			return nil, err
+		}
+		call.Identify(sdkretry.Unkeyed, hash)
 	}
 	var start *firstSnapshot
 	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {

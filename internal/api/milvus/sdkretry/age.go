@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
 const (
@@ -40,6 +41,10 @@ type Age struct {
 	// UndatedBy is the SDK of a call that has a retry ID, if nothing says when its first attempt was sent.
 	UndatedBy SDK
 	IDAge     time.Duration // how old a pymilvus call's retry ID was when this attempt was sent, if it says
+
+	// StalledSince, unless zero, says that the gateway has just stalled, and since when.
+	StalledSince time.Time
+	Marked       bool // its client says that no earlier attempt can have applied
 
 	// lateSince, unless zero, says that this attempt may have been held up, and since when.
 	lateSince time.Time
@@ -78,6 +83,7 @@ func (t *Tracker) Date(ctx context.Context, serverTimeout time.Duration) (call A
 	if client.PossibleDelay > 0 {
 		call.lateSince = call.Arrived.Add(-client.PossibleDelay)
 	}
+	call.Marked = header(ctx, firstattempt.Header) == "true"
 	t.allowForPause(ctx, &call)
 	deadline, hasDeadline := ctx.Deadline()
 	call.TimedOut = hasDeadline && client.delay > 0 && client.delay >= deadline.Sub(call.Arrived)
@@ -171,6 +177,7 @@ func (t *Tracker) allowForPause(ctx context.Context, call *Age) {
 	if began.IsZero() {
 		return
 	}
+	call.StalledSince = began
 	if !call.Client.ClockMeasured || suspendedBetween(began, ended) { // A client's clock is measured against the monotonic one.
 		// Only a REST connection shows that a request is more recent than the pause.
 		call.Earliest = earlier(call.Earliest, later(began, request.notBefore))

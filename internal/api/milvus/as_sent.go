@@ -1,0 +1,198 @@
+package milvus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// This file recognises a retry by what was sent, however its collection has been altered since the first attempt. It hashes the request
+// as a neutral definition decodes it. For most collections that is their own, so their calls keep the hashes that earlier releases gave them.
+
+// hasher decodes a request under some definition, and hashes it.
+type hasher func(*collection) (uint64, error)
+
+// neutral returns c without its time zone and its limits.
+func (s *server) neutral(c *collection) *collection {
+	n, def := *c, *c.Collection
+	n.Collection, n.lenient = &def, true
+	if s.gateway.Allows(compat.Fenced) {
+		def.Schema.Timezone = ""
+	}
+	return &n
+}
+
+func (c *collection) wasDynamic(f field) bool { return f.attr >= 0 && c.RedefinedAt(f.Name) != 0 }
+
+// undeclared returns c as if no field had taken over a dynamic field's name.
+func (c *collection) undeclared() *collection {
+	u, def := *c, *c.Collection
+	u.Collection, def.Schema.Attrs = &def, slices.Clone(def.Schema.Attrs)
+	for _, f := range c.fields {
+		if c.wasDynamic(f) {
+			def.Schema.Attrs[f.attr].Name = " " // which no request can name
+		}
+	}
+	u.fields = slices.DeleteFunc(slices.Clone(c.fields), c.wasDynamic)
+	u.key, u.vector = u.field(c.key.Name), u.field(c.vector.Name)
+	return &u
+}
+
+// hashNeutrally hashes the rows of a call.
+func (s *server) hashNeutrally(ctx context.Context, c *collection, hashIn hasher) (uint64, error) {
+	n := s.neutral(c)
+	if hasJSONRows(ctx) { // Unlike columns, those do not say which of their fields are dynamic.
+		if hash, err := hashIn(n.undeclared()); err == nil {
+			return hash, nil
+		}
+	}
+	return hashIn(n)
+}
+
+// hashAsSent is hashNeutrally for rows whose hash under c itself is known. It decodes them again only if that may matter.
+func (s *server) hashAsSent(ctx context.Context, c *collection, own uint64, mismatch bool, hashIn hasher) uint64 {
+	inJSON := hasJSONRows(ctx)
+	matters := func(f field) bool {
+		return f.Type == schema.Timestamp && c.Schema.Timezone != "" || inJSON && c.wasDynamic(f)
+	}
+	if mismatch || slices.ContainsFunc(c.fields, matters) {
+		if hash, err := s.hashNeutrally(ctx, c, hashIn); err == nil {
+			return hash
+		}
+	}
+	return own
+}
+
+// hashFilterDelete hashes a delete that needs a scan. Which is its filter under c, without its partition.
+func (s *server) hashFilterDelete(ctx context.Context, c *collection, r *milvuspb.DeleteRequest, which *filter.Expr, options deleteOptions) (uint64, error) {
+	hashOf := func(text []byte) uint64 { return hashKeys(c, nil) ^ xxhash.Sum64(text) ^ options.hash() }
+	if !s.gateway.Allows(compat.Fenced) {
+		return hashOf(codec.Marshal(c.inTarget(which))), nil
+	}
+	if options.banImplied {
+		options = deleteOptions{unchangedSince: options.unchangedSince}
+	}
+	if keys, _, sufficient := which.Keys(); sufficient && options == (deleteOptions{}) {
+		return hashTarget(c, hashKeys(c, keys)), nil // It needed no scan while the default partition was the only one.
+	}
+	var err error
+	if c.Schema.Timezone != "" || slices.ContainsFunc(c.fields, c.wasDynamic) {
+		which, err = s.neutral(c).undeclared().filter(ctx, r.Expr, r.ExprTemplateValues)
+	}
+	if errors.Is(err, failure.Invalid) || errors.Is(err, failure.Unsupported) { // No dynamic field can be used like that.
+		text, err := proto.MarshalOptions{Deterministic: true}.Marshal(&milvuspb.DeleteRequest{Expr: r.Expr, ExprTemplateValues: r.ExprTemplateValues})
+		return hashTarget(c, hashOf(text)), err
+	}
+	if err != nil {
+		return 0, err
+	}
+	return hashTarget(c, hashOf(codec.Marshal(which))), nil
+}
+
+// sentRows is what identifies the rows of a call in any collection.
+type sentRows struct {
+	kind func(*collection) sdkretry.WriteKind
+	hash hasher
+}
+
+// askTimeout bounds the wait of a call that will fail anyway.
+const askTimeout = time.Second
+
+// refuseUnlessApplied is given the refusal of rows that do not fit their collection, or that have none.
+// It returns an unknown outcome if an attempt at the same call may have applied while they did.
+func (s *server) refuseUnlessApplied(ctx context.Context, to writeTarget, age sdkretry.Age, refusal error) error {
+	mayBeRetry := age.SDK != sdkretry.None && (age.SDK != sdkretry.Go || age.Retries > 0) || age.Expiry != 0 || !age.ResentSince.IsZero()
+	if to.rows == nil || !mayBeRetry || !dependsOnDefinition(refusal) {
+		return refusal
+	}
+	name := fullName(ctx, to.name)
+	holders := alteredHolders(s.gateway.Catalog(ctx), name)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, def := range holders {
+		holder, err := s.holderOf(def, name, to.partition)
+		if err != nil {
+			continue
+		}
+		hash, err := s.hashNeutrally(ctx, holder, to.rows.hash)
+		if err != nil {
+			continue // The rows never fitted it.
+		}
+		there := age
+		there.Identify(to.rows.kind(holder), hash)
+		ask := shardclient.Retry{Fingerprint: there.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
+		if _, err := s.gateway.Write(gateway.Decoded(ctx, "", def), def.ID, gateway.Mutation{Confirm: true, Retry: ask}); err != nil {
+			return errResent(refusal.Error())
+		}
+	}
+	return refusal
+}
+
+// unfit is the refusal of a write that a definition cannot decode.
+type unfit struct{ error }
+
+func (e unfit) Unwrap() error { return e.error }
+
+func markUnfit(err error) error {
+	if failure.CodeOf(err) == failure.Invalid {
+		return unfit{err}
+	}
+	return err
+}
+
+func isUnfit(err error) bool {
+	_, is := errors.AsType[unfit](err)
+	return is
+}
+
+func dependsOnDefinition(refusal error) bool {
+	special, _ := errors.AsType[coded](refusal)
+	if special.milvusCode == schemaMismatch { // The SDK goes on with the call.
+		return false
+	}
+	return isUnfit(refusal) || special.milvusCode == partitionNotFound || failure.CodeOf(refusal) == failure.NotFound
+}
+
+// alteredHolders returns the collection that has a name, if it has ever been altered, and the last one to give the name up.
+func alteredHolders(c *catalog.Catalog, name string) []*catalog.Collection {
+	holders := []*catalog.Collection{c.Resolve(name)}
+	if moves := c.MovesOf(name); len(moves) > 0 {
+		holders = append(holders, c.Get(moves[len(moves)-1].From))
+	}
+	return slices.DeleteFunc(holders, func(def *catalog.Collection) bool { return def == nil || def.Epoch == 0 || def.Dropping() })
+}
+
+// holderOf returns def as it would hash a call that was sent to a name and a partition, though it may now have neither.
+func (s *server) holderOf(def *catalog.Collection, name, partition string) (*collection, error) {
+	cached, err := s.collections.get(def, newCollection)
+	if err != nil {
+		return nil, err
+	}
+	holder := new(*cached)
+	holder.fullName = name
+	if partition == "" {
+		return holder, nil
+	}
+	narrowed, err := holder.writing(partition)
+	if err == nil || holder.Schema.Attr(schema.PartitionField) < 0 {
+		return narrowed, err
+	}
+	holder.target = []catalog.Partition{{ID: -1, Name: partition}} // Only its name is hashed.
+	return holder, nil
+}
