@@ -7,8 +7,10 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -72,7 +74,7 @@ func TestBadValuesAndChangesAreRefusedWhole(t *testing.T) {
 	}
 }
 
-// unleased is a gateway that has not heard of a change, until it is asked for the current definition.
+// unleased is a gateway that has not heard of a change, until it is asked for the current definition or the logs refuse its write.
 type unleased struct {
 	*stub
 	old *catalog.Collection
@@ -88,6 +90,14 @@ func (g *unleased) Collection(ctx context.Context, name string) (*catalog.Collec
 func (g *unleased) Describe(ctx context.Context, name string) (*catalog.Collection, error) {
 	g.old = nil
 	return g.stub.Describe(ctx, name)
+}
+
+func (g *unleased) Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error) {
+	if g.old != nil {
+		g.old = nil
+		return 0, gateway.DecodeAgainError(false)
+	}
+	return g.stub.Write(ctx, id, m)
 }
 
 func TestAnAddedFieldIsNotConfusedWithADynamicOne(t *testing.T) {

@@ -116,7 +116,11 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 			return 0, nil, errNameMoved(partly)
 		}
 		if hasKeys(&w) && !a.stored && !def.Dropping() && !def.DecodesLike(a.def) {
-			return 0, nil, a.interrupt(partly)
+			if !partly || !isScanStep(&w) {
+				return 0, nil, a.interrupt(partly)
+			}
+			// Its keys matched while their definition was current, and only finishing it tells how many it took. The filter is out of date.
+			w.Condition.OrMatches = nil
 		}
 		if !partly {
 			began = time.Now()
@@ -143,6 +147,11 @@ func (g *Gateway) refreshPast(ctx context.Context, c *serving.Collection, def *c
 		err = wait.Sleep(ctx, catalogPause)
 	}
 	return err
+}
+
+// isScanStep reports whether a write deletes keys that a scan found, unless they have changed since.
+func isScanStep(w *shardclient.Write) bool {
+	return w.Condition.Set() && !w.Condition.FromClient && !slices.ContainsFunc(w.Parts, func(part schema.Write) bool { return part.Rows.Len() > 0 })
 }
 
 // hasKeys is false for a write that only waits for the gateways, and so has nothing that was decoded.
