@@ -156,12 +156,8 @@ func changeModel(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 func passBansOn(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 	ctx := t.Context()
 	row := func(key string) client.Row[string] { return client.Row[string]{Key: key, Vector: []float32{1, 1}} }
-	create := func(name string) (c *client.Collection[string]) {
-		insist(t, func(ctx context.Context) (err error) {
-			c, err = client.Create[string](ctx, admin, client.Spec{Name: name, Dim: 2})
-			return err
-		})
-		return c
+	create := func(name string) *client.Collection[string] {
+		return open[string](t, nodes, client.Spec{Name: name, Dim: 2})
 	}
 	stocked := func(name string) string {
 		_, err := create(name).Insert(ctx, row("0"), row("kept"))
@@ -178,12 +174,10 @@ func passBansOn(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 		func() { rename("shop", "second"); rename(stocked("third"), "shop") },
 		func() {
 			drop("shop")
-			stocked("fourth")
-			insist(t, func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", "fourth") })
+			insist(t, func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", stocked("fourth")) })
 		},
 		func() {
-			stocked("fifth")
-			insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", "fifth") })
+			insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", stocked("fifth")) })
 		},
 		func() {
 			insist(t, func(ctx context.Context) error { return admin.DropAlias(ctx, "shop") })

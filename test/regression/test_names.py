@@ -30,7 +30,7 @@ def test_takedowns_outlast_a_switch(up, tmp_path):
 
     def switch_back():
         assert eventually(lambda: client.describe_alias("c")["collection_name"] == "v1"), "set-up: the first attempt did not apply"
-        assert eventually(lambda: client.alter_alias("v2", "c") or True)  # It is challenged, and fails if the machine stalls then.
+        client.alter_alias("v2", "c")
         time.sleep(0.5)
     now = int(time.time() * 1000)
     relay.lose_reply(lambda: seller.alter_alias("v1", "c", timeout=30, client_request_id=f"tidewater-retry:{now:032x}:{now + 60_000}:{now}"), switch_back)

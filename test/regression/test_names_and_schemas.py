@@ -22,11 +22,6 @@ def create_with(client, name, *fields, **options):
     client.create_collection(name, schema=schema, num_shards=1, consistency_level="Strong", **options)
 
 
-def insist(change, *args):
-    """Repeats a change that a stall of the machine has made look like a retry."""
-    assert eventually(lambda: change(*args) or True), "set-up: the change was not made"
-
-
 def resend(k, name, call, applied, *meanwhile):
     """Makes a call whose reply is lost, and has the SDK resend it after some steps."""
     relay = Relay(k.gateways[0])
@@ -48,7 +43,7 @@ def test_a_retry_after_a_drop_and_a_rename(up):
     def replace(name, take):
         create(client, name), create(client, name + "_v2")
         resend(k, name, lambda seller: seller.insert(name, [row(9)], timeout=60), lambda: ids(client, name, [9]),
-               lambda: client.delete(name, ids=[9]), lambda: client.drop_collection(name), lambda: insist(take, name + "_v2", name))
+               lambda: client.delete(name, ids=[9]), lambda: client.drop_collection(name), lambda: take(name + "_v2", name))
         assert ids(client, name) == [], f"a resent insert brought a row that was taken down to the {name} collection"
     replace("renamed", client.rename_collection)
     replace("aliased", client.create_alias)
@@ -87,7 +82,7 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     assert ids(client, "v2") == [2, 3, 4, 5], "the drop of a partition was not forwarded"
     k.cli("ban", "other", "5", "--reason", "counterfeit"), k.cli("bans", "copy", "other", "v1")
     assert ids(client, "v2") == [2, 3, 4], "an imported ban was not forwarded"
-    insist(client.drop_collection_properties, "v1", ["tidewater.forward_takedowns_to"])
+    client.drop_collection_properties("v1", ["tidewater.forward_takedowns_to"])
 
     def import_ban_during(route, name, **request):
         k.failpoint(["gateway-2"], "alias/copied", "pause")
@@ -110,7 +105,7 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     assert ids(client, "copy") == [4], "a restore brought back a row that is banned in the alias's next collection"
     assert "c: sent 3 " in k.cli("bans", "sync", tmp_path / "sync").stdout, "the bans of an alias were not synced under its name"
 
-    create(client, "v3"), client.insert("v3", [row(4), row(6)]), insist(client.drop_alias, "c")
+    create(client, "v3"), client.insert("v3", [row(4), row(6)]), client.drop_alias("c")
     k.cli("ban", "other", "4", "--reason", "counterfeit")
     import_ban_during("collections/rename", "c", collectionName="v3", newCollectionName="c")
     assert ids(client) == [6], "a ban that was imported during a rename was left behind"
