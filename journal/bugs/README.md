@@ -388,9 +388,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [359](bug-359-retry-id-across-a-restart.md) |  | A write with a retry ID can be stopped after the whole cluster restarts | open |
 | [360](bug-360-no-loan-of-a-damaged-region.md) |  | A query node did not borrow a region whose file was damaged | fixed |
 | [401](bug-401-write-under-an-old-definition.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | fixed |
-| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
-| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
-| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
+| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | fixed |
+| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | fixed |
+| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | fixed |
 | [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | fixed |
 | [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | fixed |
 | [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
@@ -398,8 +398,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
 | [410](bug-410-own-client-with-an-outdated-key-name.md) | C3 | The Go client confirmed a takedown that deleted nothing | fixed |
 | [411](bug-411-iterator-across-a-change.md) | C4, A10 | Iterators ended silently when their name, metric or fields changed | fixed |
-| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
-| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
+| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | fixed |
+| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | fixed |
 | [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | open |
 | [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
@@ -460,7 +460,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [471](bug-471-node-truncates-scores.md) | C8 | Node's round_decimal lowered scores by a step | fixed |
 | [472](bug-472-own-client-counts-one-group.md) | C18 | The Go client's Count and Query were wrong with a Group | fixed |
 | [473](bug-473-older-async-client-cannot-relist.md) | C16 | An older AsyncMilvusClient could not list a deleted key again | fixed |
-| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | open |
+| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | fixed |
 | [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | open |
 | [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | open |
 | [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | open |

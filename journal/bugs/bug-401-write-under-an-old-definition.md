@@ -19,7 +19,7 @@ Writes carried only the routing part of the epoch, and the check before forwardi
 ## Tests
 
 The cases L3, L4 and L9 in `test/regression/test_log_finds.py`, and M4, M8 and M15 in `test/regression/test_market_finds.py`.
-No test yet shows that a write which only some shards took applies once.
+`test/regression/test_definitions.py` crosses seven writes with ten changes. Its steady writers show that a write which only some shards took applies once, and is counted.
 
 ## Cost
 

@@ -1,21 +1,25 @@
 # Bug 403: A lift that is acknowledged during an alias switch is lost
 
-State: open
+State: fixed
 
 Found by: an independent test of a marketplace's work (M12).
 
-## How it showed, and its likely cause
+## How it showed
 
-- What: keys lifted by the alias are banned again after the switch.
-- Promises: P106, P128. Trigger: no fault; a store whose requests take 30 ms.
-- Repeats: 5 of 5. Control 5 of 5.
-- Cause: role/gateway/bans.go Lift writes by collection ID, to no heir and with no BeforeEpoch. AlterAlias has already run copyBans.
-- Fix: send lifts by name, to BanHeirs and the successor too.
+Keys whose bans were lifted by the alias during a switch were banned again after it.
+
+## Cause
+
+A lift went to one collection by its ID, with no name and no epoch, after the switch had copied the bans.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+A lift is sent as any other write is. It also goes to the collection's heirs and successor, and it follows its name if that moves.
 
 ## Tests
 
-`test_M12_lift_during_a_switch`, expected to fail.
+`test_M12_lift_during_a_switch`.
+
+## Cost
+
+A lift takes two more round trips while its collection forwards bans. Repeating a lift writes its record again.

@@ -1,21 +1,25 @@
 # Bug 404: Raising or ending a TTL revives rows that had just expired
 
-State: open
+State: fixed
 
 Found by: an independent test of a marketplace's work (M14).
 
-## How it showed, and its likely cause
+## How it showed
 
-- What: about 25 auctions (a quarter of a second's worth) vanish from Strong counts, and then are live again.
-- Promise: P225. Trigger: no fault; a store whose requests take 30 ms.
-- Repeats: 5 of 5. Control 5 of 5.
-- Cause: storage/catalog/expiry.go SetTTL records the cutoff before the catalog is written, but gateways hide by the old rule until they learn the new one.
-- Fix: keep the old rule in force through the fence, and record its cutoff in a second step.
+Auctions vanished from strong counts while expiry was being turned off, and then were live again.
+
+## Cause
+
+The old rule's last cutoff was chosen before the catalog was written, but gateways hid rows by that rule until they were fenced.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+[A change takes effect at one moment](../cluster/one-moment.md). The cutoff is chosen after the fence, and reads wait for it. This holds once the cluster's version is 34.
 
 ## Tests
 
-`test_M14_rows_that_expire_while_expiry_is_turned_off`, expected to fail.
+`test_M14_rows_that_expire_while_expiry_is_turned_off` and `test_change_of_ttl_whose_caller_fails_half_way`.
+
+## Cost
+
+Raising or ending a TTL writes the catalog twice, and the collection's reads and edits wait in between. If the store fails just then, they are refused until it returns. Inserts and deletes go on.

@@ -1,22 +1,30 @@
 # Bug 412: A retry undoes a later write if the collection was altered in between
 
-State: open
+State: fixed
 
 Found by: an independent test of the clients (C10).
 
-## How it showed, and its likely cause
+## How it showed
 
-- What: a call applies, its reply is lost, the collection is altered, another client writes the key, and the SDK's own retry erases or overwrites that row. Four triggers:
-  a delete by a dynamic field that is then declared; a delete naming `_default`, then the first partition is made; a delete naming a partition that is dropped and made again;
-  an upsert of a time with no offset, then the timezone changes. By hand also: an upsert whose dynamic field is then declared. Node was not affected where I tried it (all but the first partition).
-- Promise: P44, P209. K9 is different: no reply is held and nothing is created anew.
-- Cause: the fingerprint is of the call as decoded under the current definition: write.go `deleteRows` (`codec.Marshal(which)`, or keyed turning unkeyed), fingerprint.go `hashRows`.
-- Server can fix: yes. Hash what was sent: the filter's text and templates, the partition's name, and a time's text.
+A call applied, its reply was lost, the collection was altered, and another client wrote the key. The SDK's retry then undid that write.
+
+## Cause
+
+A call's fingerprint was a hash of what it meant under the current definition.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+The request is hashed as a neutral definition decodes it (`as_sent.go`). That has no time zone and no limits, takes a field that was once dynamic as dynamic, and knows a partition by its name.
+Rows that no longer fit pass the guard before the SDK is told to encode them again.
+
+Hashing the request's bytes would be simpler. But it would change every call's hash, so any retry that spanned the upgrade would apply twice.
+This way only a few hashes change, at the moment when the cluster's version becomes 34: those of times with no offset in a collection with a time zone,
+and those of deletes that need a scan and either name a partition or are bans by a property.
 
 ## Tests
 
-`test_C10_retry_after_the_collection_is_altered`, expected to fail.
+`test_C10_retry_after_the_collection_is_altered` and `test_resent_write_of_a_field_that_has_since_been_declared`.
+
+## Cost
+
+Rows are decoded twice if their collection has a time zone and a Timestamptz field. So are REST rows, if a dynamic field has been declared. Neither was measured.

@@ -14,10 +14,11 @@ Only the last was built. The others were ruled out by reading.
 
 `gateway.Decoded` gives a call's writes their name and definition, and `send` gives every write the whole epoch.
 After a refusal, it resends if the new definition `DecodesLike` the old. Otherwise `writeTo` decodes the call again.
-A delete by filter starts again when a scan shows a newer epoch, and keeps its count.
+A delete by filter starts again when a scan shows a newer epoch, and keeps its count. A page that some shards have applied is finished first: an earlier build started again, and counted 1 of 4 rows.
+REST rows become columns anew at each decoding. A request that does not decode is refused only by a definition that is known to be current.
 
 ## Limits
 
 - A partly applied write that cannot be finished within 2 s ends as unknown, because shards remember its name only briefly.
-- The definition travels in the context, so the compiler does not demand it. Imports and releases give none yet, and lifts bypass `send`.
+- The definition travels in the context, so the compiler does not demand it. `send` fails a write that has none. Copies of bans bypass it, since they mean the same under every definition.
 - A delete by filter starts again at every change, so changes that come faster than one scan would starve it.

@@ -90,7 +90,7 @@ def test_every_write_after_every_change(up, layout, fault):
             late = {pair: pool.submit(send, *pair, 1) for pair in pairs}
             time.sleep(0.1)
         finally:
-            k.signal("gateway-2", signal.SIGCONT) if fault == "paused" else cut(k, "gateway-2", others, "off")
+            k.signal("gateway-2", signal.SIGCONT) if fault == "paused" else cut(k, "gateway-2", others, "")
             time.sleep(0.3)  # It decodes the writes before it can read the catalog.
             (k.dir / "mount-gateway-2").symlink_to(k.dir / "store")
     wrong = {}

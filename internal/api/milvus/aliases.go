@@ -160,12 +160,14 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 		if err == nil {
 			return result, nil
 		}
+		if isUnfit(err) {
+			err = cmp.Or(s.checkCurrent(ctx, c), err)
+		}
 		moved := errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves
 		if moved {
 			moves++
 		}
-		stale := errors.Is(err, gateway.ErrDecodeAgain) || isUnfit(err) && s.isOutdated(ctx, c)
-		if moved || stale && ctx.Err() == nil {
+		if moved || errors.Is(err, gateway.ErrDecodeAgain) && ctx.Err() == nil {
 			if errors.Is(err, failure.Unknown) {
 				ctx, partly = gateway.Resumed(ctx), true
 			}
@@ -179,8 +181,11 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
 }
 
-// isOutdated reports whether c is known to have been replaced. It is for a refusal, which never reaches the logs.
-func (s *server) isOutdated(ctx context.Context, c *collection) bool {
+// checkCurrent returns errRedefined if c has been replaced. It is for a refusal, which never reaches the logs.
+func (s *server) checkCurrent(ctx context.Context, c *collection) error {
 	current, err := s.described(ctx, c.Name)
-	return err == nil && (current.ID != c.ID || current.Epoch != c.Epoch)
+	if err == nil && (current.ID != c.ID || current.Epoch != c.Epoch) {
+		return errRedefined
+	}
+	return err
 }
