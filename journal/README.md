@@ -89,6 +89,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## The cluster
 
 - [A write carries the epoch that decoded it](cluster/writes-carry-their-epoch.md)
+- [A change takes effect at one moment](cluster/one-moment.md)
 - [The read replica's call](cluster/read-replica-call.md)
 - [Stateless gateways](cluster/stateless-gateways.md)
 - [The object store, and ledgers in it](cluster/object-store.md)

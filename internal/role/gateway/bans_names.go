@@ -146,7 +146,7 @@ func (g *Gateway) detachBans(ctx context.Context, name string) error {
 
 // finishLeaving returns once a collection that has given up a name takes no more writes under it, and has no more say in its bans.
 func (g *Gateway) finishLeaving(ctx context.Context, id catalog.ID, name string) error {
-	if err := g.fenceChanged(ctx, id); err != nil || id == 0 {
+	if err := g.finishMove(ctx, id); err != nil || id == 0 {
 		return err
 	}
 	if err := g.detachBans(ctx, name); err != nil {
