@@ -122,6 +122,12 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 			// Its keys matched while their definition was current, and only finishing it tells how many it took. The filter is out of date.
 			w.Condition.OrMatches = nil
 		}
+		if !partly && isPaused(def, &w) {
+			if err := g.awaitResume(ctx, def); err != nil {
+				return 0, nil, err
+			}
+			continue
+		}
 		if !partly {
 			began = time.Now()
 		}
