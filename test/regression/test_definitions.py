@@ -193,3 +193,14 @@ def test_resent_write_of_a_field_that_has_since_been_declared(up, partial):
         time.sleep(0.5)
     relay.lose_reply(lambda: caller.upsert("c", [row(1, stock=2)], partial_update=partial), meanwhile)
     assert stock() == 9, "the resent call undid a later, acknowledged upsert"
+
+
+@pytest.mark.parametrize("case", ["relisting", "repeat"])
+def test_new_write_of_a_field_that_has_since_been_declared(up, case):
+    k = up()
+    admin, caller = k.client(1), k.client(0)
+    create_listings(admin, "c")
+    caller.upsert("c", [row(1, stock=1)])
+    admin.delete("c", ids=[1]), add_field(admin, "c")
+    time.sleep(0.5)
+    assert attempt(caller.upsert, "c", [row(1, stock=1 if case == "repeat" else 2)]) and ids(admin) == [1], "a new call was taken for a retry"

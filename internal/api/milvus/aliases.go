@@ -152,6 +152,7 @@ type writeTarget struct {
 func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
+	defer call.leave()
 	forgetAttempt, partly := callOf(ctx).checkpoint(), false
 	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult

@@ -122,26 +122,37 @@ func (s *server) refuseUnlessApplied(ctx context.Context, to writeTarget, age sd
 		return refusal
 	}
 	name := fullName(ctx, to.name)
-	holders := alteredHolders(s.gateway.Catalog(ctx), name)
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	for _, def := range holders {
+	for _, def := range alteredHolders(s.gateway.Catalog(ctx), name) {
 		holder, err := s.holderOf(def, name, to.partition)
-		if err != nil {
-			continue
-		}
-		hash, err := s.hashNeutrally(ctx, holder, to.rows.hash)
-		if err != nil {
-			continue // The rows never fitted it.
-		}
-		there := age
-		there.Identify(to.rows.kind(holder), hash)
-		ask := shardclient.Retry{Fingerprint: there.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
-		if _, err := s.gateway.Write(gateway.Decoded(ctx, "", def), def.ID, gateway.Mutation{Confirm: true, Retry: ask}); err != nil {
+		if err == nil && s.mayHaveApplied(ctx, holder, age, to.rows) {
 			return errResent(refusal.Error())
 		}
 	}
 	return refusal
+}
+
+// mayHaveApplied reports whether c's logs have a record of a call that has yet to be identified, or cannot say.
+func (s *server) mayHaveApplied(ctx context.Context, c *collection, age sdkretry.Age, sent *sentRows) bool {
+	hash, err := s.hashNeutrally(ctx, c, sent.hash)
+	if err != nil {
+		return false // The rows never fitted it.
+	}
+	age.Identify(sent.kind(c), hash)
+	ctx, cancel := context.WithTimeout(gateway.Decoded(ctx, "", c.Collection), askTimeout)
+	defer cancel()
+	ask := shardclient.Retry{Fingerprint: age.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
+	_, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ask})
+	return err != nil
+}
+
+// mayBeReencoded is for rows that were made for an earlier schema, and no longer fit. It reports whether they may have applied
+// while they did. Their restart would have another hash, so they must pass the guard first. With a retry ID, they are stopped.
+func (s *server) mayBeReencoded(ctx context.Context, c *collection, call *writeCall, sent *sentRows) (bool, error) {
+	applied := s.mayHaveApplied(ctx, c, call.Age, sent)
+	if applied && call.Expiry != 0 {
+		return true, errResent("its rows no longer fit the collection's schema")
+	}
+	return applied, nil
 }
 
 // unfit is the refusal of a write that a definition cannot decode.

@@ -29,7 +29,7 @@ func (*stub) Bans(_ context.Context, name string) (ban.Snapshot, error) {
 }
 
 func TestABanThatStopsAPartlyAppliedCallListsItsKeys(t *testing.T) {
-	var call writeCall
+	call := writeCall{progress: &progress{}}
 	call.challenge.Partial = true
 	refusal := failure.Invalid.Errorf("%w", &shardclient.BannedError{Keys: []schema.Key{{Int: 7}}})
 	info := statusOf(call.report(t.Context(), refusal), true).ExtraInfo

@@ -87,7 +87,8 @@ func (c *writeCall) takeRecord(ctx context.Context) {
 
 // leave ends the attempt, so that identical calls do not wait for it.
 func (c *writeCall) leave() {
-	if c.ended != nil {
+	if c.ended != nil && !c.left {
+		c.left = true
 		close(c.ended)
 	}
 }

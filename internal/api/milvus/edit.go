@@ -46,7 +46,7 @@ func (s *server) edit(ctx context.Context, r *milvuspb.UpsertRequest, condition 
 	}
 	to := writeTarget{r.CollectionName, r.GetNamespace(), r.PartitionName, sent}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		return s.editIn(ctx, c, call, r, condition, sent.hash)
+		return s.editIn(ctx, c, call, r, condition, sent)
 	})
 }
 
@@ -59,7 +59,7 @@ func (c *collection) decodeEdit(ctx context.Context, r *milvuspb.UpsertRequest, 
 	return edit, markUnfit(err)
 }
 
-func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.UpsertRequest, condition *writeCondition, hashIn hasher) (*milvuspb.MutationResult, error) {
+func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *milvuspb.UpsertRequest, condition *writeCondition, sent *sentRows) (*milvuspb.MutationResult, error) {
 	if since, err := conditionOf(ctx); since != 0 || err != nil {
 		return nil, unsupported("%s with a partial update, which can use write_condition instead,", conditionKey)
 	}
@@ -71,7 +71,17 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	}
 	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
 	edit, err := c.decodeEdit(ctx, r, condition)
+	var applied bool
+	if mismatch != nil && err != nil {
+		var stop error
+		applied, stop = s.mayBeReencoded(ctx, c, &call, sent)
+		if stop != nil {
+			return nil, stop
+		}
+	}
 	switch {
+	case applied:
+		edit, err = s.neutral(c).decodeEdit(ctx, r, condition)
 	case err == nil:
 		err = checkSameFields(ctx, r)
 		if !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
@@ -83,18 +93,15 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		keys := slices.DeleteFunc(slices.Clone(r.FieldsData), func(d *schemapb.FieldData) bool { return d.FieldName != c.key.Name })
 		edit.Patches, err = c.decodeRows(keys, int(r.NumRows), true, true)
 	case !call.MayRestart():
-		edit, err = s.neutral(c).decodeEdit(ctx, r, condition) // An earlier attempt may have applied while the rows fitted.
-		if err != nil {
-			err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
-		}
+		err = mismatch // The SDK then makes a new call, which would hide the age of one that was late or resent.
 	}
 	if err != nil {
 		return nil, err
 	}
 	if c.hasPredecessors() {
-		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, hashIn)
+		ctx = s.rehashing(ctx, c, call.Age, sdkretry.Keyed, sent.hash)
 	}
-	call.Identify(sdkretry.Keyed, s.hashAsSent(ctx, c, hashEdit(c, &edit), mismatch != nil, hashIn))
+	call.Identify(sdkretry.Keyed, s.hashAsSent(ctx, c, hashEdit(c, &edit), mismatch != nil, sent.hash))
 	if mismatch != nil {
 		return nil, s.askToRestart(ctx, c, &call, edit.Patches.Keys, !edit.Idempotent(), mismatch)
 	}

@@ -136,7 +136,7 @@ func (s *server) alterCollectionField(ctx context.Context, r *milvuspb.AlterColl
 			if err := c.alterField(r); err != nil || proto.Equal(before, c.declaredField(r.FieldName)) {
 				return err
 			}
-			return attempt.recordOf(c, catalog.FieldChange, max(uint64(c.ID), c.LastRemovals[catalog.FieldChange].Version))
+			return attempt.record(c, catalog.FieldChange)
 		})
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -159,8 +160,8 @@ func (c *collection) takesGivenKeys(data []*schemapb.FieldData) bool {
 	})
 }
 
-// alterCollection sets or drops properties. A late retry that changed the TTL, or dropped banProperty, would do lasting
-// harm. So those are guarded against retries as a release is, and setting banProperty as a load is.
+// alterCollection sets or drops properties. A late retry would undo a later change, so
+// the call is guarded against retries as a release is, or as a load is if it sets banProperty.
 func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
 	if _, set := propertyIn(r.Properties, successorProperty); set || slices.Contains(r.DeleteKeys, successorProperty) {
 		return success, s.alterSuccessor(ctx, r)
@@ -169,6 +170,7 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		return nil, err
 	}
 	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
+	request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
 	logTime := failpoint.Wall()
 	change := func(check func(*collection, catalog.Removal) error) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, logTime, check) })
@@ -184,12 +186,11 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 			return nil, err
 		}
 		logTime = newest.Time()
-		request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
 		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 	case isOn(r.Properties, banProperty):
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
-	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
+	return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 }
 
 func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime time.Time, check func(*collection, catalog.Removal) error) error {
@@ -197,7 +198,7 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
-	before := c.Properties
+	before, declared := c.Properties, proto.CloneOf(c.declared)
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
 	err := applyProperties(c.Collection, c.declared, logTime)
 	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
@@ -206,10 +207,22 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime
 	if err == nil && c.Properties.TTL != before.TTL {
 		err = check(c, catalog.TTLChange)
 	}
+	if err == nil && !sameProperties(c.declared, declared) {
+		err = check(c, catalog.PropertyChange)
+	}
 	if err != nil {
 		return err
 	}
 	return c.saveDeclared()
+}
+
+// sameProperties leaves out banProperty, which only the definition records.
+func sameProperties(a, b *schemapb.CollectionSchema) bool {
+	return a.Description == b.Description && !slices.ContainsFunc(slices.Concat(a.Properties, b.Properties), func(p *commonpb.KeyValuePair) bool {
+		inA, _ := propertyIn(a.Properties, p.Key)
+		inB, _ := propertyIn(b.Properties, p.Key)
+		return inA != inB && !isBanProperty(p)
+	})
 }
 
 func (s *server) restAlterProperties(ctx context.Context, r struct {

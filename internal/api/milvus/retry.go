@@ -38,23 +38,34 @@ type writeCall struct {
 	server *server
 	opened time.Time // when it began to arrive, and so had ended any sleep
 
-	attempt   uint64                       // see protocol.AskChallenge
-	record    chan protocol.ChallengeFound // see takeRecord
-	ended     chan struct{}                // see leave
-	recalled  bool                         // challenge has been looked up
-	awaited   bool                         // a ruling has been asked for
-	challenge protocol.Challenge
-	absence   time.Duration // from the last answer until arrived
-	// deleted counts the rows that a delete by filter has removed, under every definition that has decoded it.
-	deleted *int64
+	attempt uint64 // see protocol.AskChallenge
+	*progress
 	// stopped says that the call was ended as a retry that conflicts with something newer.
 	stopped bool
+}
+
+// progress is how far an attempt has got. It goes on from there if a change of definition has it decoded again.
+type progress struct {
+	record    chan protocol.ChallengeFound // see takeRecord
+	ended     chan struct{}                // see leave
+	left      bool
+	recalled  bool // challenge has been looked up
+	awaited   bool // a ruling has been asked for
+	passed    bool // it is through the second step
+	challenge protocol.Challenge
+	absence   time.Duration // from the last answer until arrived
+	deleted   int64         // the rows that a delete by filter has removed
+}
+
+// decodesAgain reports whether an attempt goes on under another definition after an error.
+func decodesAgain(err error) bool {
+	return errors.Is(err, gateway.ErrNameMoved) || errors.Is(err, gateway.ErrDecodeAgain)
 }
 
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	age, err := s.callers.Date(ctx, maxCallTime)
-	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), deleted: new(int64)}
+	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{}}
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened
 	}
@@ -72,10 +83,20 @@ func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
 
 // submit takes a write through the three steps, and returns the error to report. It calls write with each guard.
 func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) error) error {
-	defer c.leave()
+	err := c.takeSteps(ctx, write)
+	if !decodesAgain(err) {
+		c.leave()
+	}
+	return err
+}
+
+func (c *writeCall) takeSteps(ctx context.Context, write func(shardclient.Retry) error) error {
+	if c.passed {
+		return c.writeVerified(ctx, write)
+	}
 	if c.SDK.AnswersChallenges() && c.server.challenged.has(c.Client.Key, c.Request) {
 		c.recall(ctx)
-	} else if !c.MayBeResentSince.IsZero() {
+	} else if !c.MayBeResentSince.IsZero() && c.record == nil {
 		c.takeRecord(ctx) // even if the write applies, or a later call would inherit the record
 	}
 	if c.challenge.Reason == "" {
@@ -97,6 +118,12 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 	if err := c.verify(ctx); err != nil {
 		return judged{err}
 	}
+	c.passed = true
+	return c.writeVerified(ctx, write)
+}
+
+// writeVerified is the third step.
+func (c *writeCall) writeVerified(ctx context.Context, write func(shardclient.Retry) error) error {
 	if c.StickyID != 0 {
 		// The SDK did not resend it, but its caller may have, under an ID that promises one effect.
 		c.ResentSince, c.RepeatsOnly = c.Arrived, true
@@ -182,8 +209,8 @@ func dependsOnTiming(err error) bool {
 
 // report returns the error for an attempt that ended with err. It is a refusal only if no attempt at the call can have applied.
 func (c *writeCall) report(ctx context.Context, err error) error {
-	if errors.Is(err, gateway.ErrNameMoved) || errors.Is(err, gateway.ErrDecodeAgain) {
-		return err // The attempt goes on under another definition.
+	if decodesAgain(err) {
+		return err
 	}
 	if !dependsOnTiming(err) {
 		if err != nil && c.challenge.Partial {

@@ -51,7 +51,7 @@ func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.
 	}
 	to := writeTarget{r.GetCollectionName(), r.GetNamespace(), r.GetPartitionName(), sent}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		return s.putIn(ctx, c, call, r, upsert, sent.hash)
+		return s.putIn(ctx, c, call, r, upsert, sent)
 	})
 }
 
@@ -65,7 +65,7 @@ func (c *collection) rowsOf(ctx context.Context, r putRequest, upsert bool) (row
 	return rows, keyed, markUnfit(err)
 }
 
-func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool, hashIn hasher) (*milvuspb.MutationResult, error) {
+func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool, sent *sentRows) (*milvuspb.MutationResult, error) {
 	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
@@ -82,14 +82,19 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
 	}
-	if mismatch != nil && err != nil && !call.MayRestart() && call.SDK != sdkretry.Node {
-		// An earlier attempt may have applied while the rows fitted, and the restart will encode them otherwise.
-		rows, _, err = s.neutral(c).rowsOf(ctx, r, upsert)
-		if err != nil {
-			return nil, mismatch
+	if mismatch != nil && err != nil {
+		applied, stop := s.mayBeReencoded(ctx, c, &call, sent)
+		if stop != nil {
+			return nil, stop
+		}
+		if applied {
+			rows, _, err = s.neutral(c).rowsOf(ctx, r, upsert)
 		}
 	}
 	if mismatch != nil && err != nil {
+		if !call.MayRestart() && call.SDK != sdkretry.Node {
+			return nil, mismatch
+		}
 		// The client may be able to encode the rows for the new schema, and only their keys are needed to judge the call.
 		i := slices.IndexFunc(r.GetFieldsData(), func(d *schemapb.FieldData) bool { return d.FieldName == c.key.Name })
 		if n := int(r.GetNumRows()); i >= 0 && keyed && n > 0 && n <= maxBatch {
@@ -108,9 +113,9 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		kind = sdkretry.Unkeyed
 	}
 	if c.hasPredecessors() {
-		ctx = s.rehashing(ctx, c, call.Age, kind, hashIn)
+		ctx = s.rehashing(ctx, c, call.Age, kind, sent.hash)
 	}
-	hash := s.hashAsSent(ctx, c, hashRows(c, &rows), mismatch != nil, hashIn)
+	hash := s.hashAsSent(ctx, c, hashRows(c, &rows), mismatch != nil, sent.hash)
 	call.Identify(kind, hash)
 	var free hlc.Timestamp
 	if !keyed {
@@ -264,8 +269,8 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		} else {
 			result, err = s.deleteMatching(ctx, c, which, options, retry, start)
 			if result != nil {
-				*call.deleted += result.DeleteCnt
-				result.DeleteCnt = *call.deleted
+				call.deleted += result.DeleteCnt
+				result.DeleteCnt = call.deleted
 			}
 		}
 		return s.explainDrop(ctx, c, err)

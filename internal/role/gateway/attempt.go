@@ -74,7 +74,7 @@ func attemptOf(ctx context.Context) *attempt {
 	return &attempt{}
 }
 
-// identify names a write that must not apply twice. If it is the rest of an unfinished one, it gets that one's identity.
+// identify names a call's rows, which must not apply twice. If they are the rest of an unfinished write, they get that one's identity.
 func (a *attempt) identify(retry *shardclient.Retry) error {
 	if a.unfinished == nil {
 		nameWrite(retry)
@@ -116,10 +116,10 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 			return 0, nil, errNameMoved(partly)
 		}
 		if hasKeys(&w) && !a.stored && !def.Dropping() && !def.DecodesLike(a.def) {
-			if !partly || !isScanStep(&w) {
+			if !partly || hasRows(&w) {
 				return 0, nil, a.interrupt(partly)
 			}
-			// Its keys matched while their definition was current, and only finishing it tells how many it took. The filter is out of date.
+			// Some shard took these keys before the change, so the rest go with them. Only the filter is out of date.
 			w.Condition.OrMatches = nil
 		}
 		if !partly && isPaused(def, &w) {
@@ -155,9 +155,8 @@ func (g *Gateway) refreshPast(ctx context.Context, c *serving.Collection, def *c
 	return err
 }
 
-// isScanStep reports whether a write deletes keys that a scan found, unless they have changed since.
-func isScanStep(w *shardclient.Write) bool {
-	return w.Condition.Set() && !w.Condition.FromClient && !slices.ContainsFunc(w.Parts, func(part schema.Write) bool { return part.Rows.Len() > 0 })
+func hasRows(w *shardclient.Write) bool {
+	return w.Edits != nil || slices.ContainsFunc(w.Parts, func(part schema.Write) bool { return part.Rows.Len() > 0 })
 }
 
 // hasKeys is false for a write that only waits for the gateways, and so has nothing that was decoded.

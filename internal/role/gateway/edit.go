@@ -100,8 +100,12 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 		return 0, nil, refuseUnlessApplied(ctx, c, e, refusal)
 	}
 	w.Retry, w.BanMode = e.Retry, protocol.SkipBanned
-	if e.Retry.CheckFirst && shardclient.SpansShards(w.Parts) {
-		if err := dryRun(ctx, c, w.Parts, e.Retry, w.BanMode); err != nil {
+	if e.Retry.CheckFirst {
+		parts := keysByShard(e.Patches.Keys, len(w.Parts)) // A shard records the call even if it has none of the rows.
+		if shardclient.SpansShards(parts) {
+			err = dryRun(ctx, c, parts, e.Retry, w.BanMode)
+		}
+		if err != nil {
 			return 0, nil, err
 		}
 	}

@@ -61,8 +61,8 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	if !m.Restore && !m.dated {
 		g.stamp(g.newestDefinition(c), &m.Rows)
 	}
-	// A plain ban may be repeated. The other writes choose their keys anew each time that their call is decoded.
-	if condition.FromClient || !condition.Set() && m.Ban == nil && !m.Confirm {
+	// A delete that some shards took is never decoded again, and rows with auto IDs go to one shard.
+	if m.Rows.Len() > 0 && (condition.FromClient || !condition.Set()) {
 		if err := attemptOf(ctx).identify(&m.Retry); err != nil {
 			return 0, nil, err
 		}

@@ -30,6 +30,7 @@ const (
 	IndexDrop       Removal = "last_index_drop"
 	PartitionDrop   Removal = "last_partition_drop"
 	FieldChange     Removal = "last_field_change"
+	PropertyChange  Removal = "last_property_change"
 	TTLChange       Removal = "last_ttl_change"
 	BanPropertyDrop Removal = "last_ban_property_drop"
 )
