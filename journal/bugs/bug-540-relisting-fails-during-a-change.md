@@ -1,6 +1,6 @@
 # Bug 540: pymilvus cannot list a key again during a change of definition
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,9 +10,17 @@ One client deleted keys and listed them again, while another created partitions.
 
 Promises broken: P45.
 
-## Likely cause
+## Cause
 
 It came with the fix of bug 401. An attempt that is decoded again passes through `submit` twice, so the challenge's record probably sees it arrive twice and loses count of the SDK's backoff.
+
+## Fix
+
+An attempt keeps its `progress` through the challenge when it is decoded again. It arrives once, leaves once, and is not tested again after it has passed.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 541: a delete by filter undercounts during a change of definition
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,9 +10,17 @@ Deletes that each removed 40 rows on eight shards reported 11 to 14, while anoth
 
 Promises broken: P46.
 
-## Likely cause
+## Cause
 
 It came with the fix of bug 401. A page that only some shards have applied ends in an error, so `deleteIf` counts none of it. The next scan no longer finds those rows.
+
+## Fix
+
+A delete that some shards have applied is finished under the new epoch, and not decoded again. Its keys were chosen while their definition was current.
+
+## Cost
+
+None.
 
 ## Tests
 

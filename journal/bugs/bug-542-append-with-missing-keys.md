@@ -1,6 +1,6 @@
 # Bug 542: a new REST append with missing keys applies, but is reported as stopped
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,9 +10,17 @@ An append named one recently written row, and missing keys on other shards. It w
 
 Promises broken: P121, P209.
 
-## Likely cause
+## Cause
 
 Such a request may be late, so the row's shard stops its first step. `SpansShards` counts only parts with rows, so there is no dry run, and the other shards record the call with their empty parts. In the third step they take it for a repeat.
+
+## Fix
+
+The dry run goes to the shard of every patch, whether or not its row exists.
+
+## Cost
+
+Such an edit takes one more round trip.
 
 ## Tests
 

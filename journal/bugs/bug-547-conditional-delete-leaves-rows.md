@@ -1,6 +1,6 @@
 # Bug 547: a conditional delete by filter is acknowledged with half its rows left
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,9 +10,17 @@ A delete by filter with `if_unchanged_since` had several pages. Its first had re
 
 Promises broken: P46, P15, P201.
 
-## Likely cause
+## Cause
 
 It came with the fix of bug 401. `attempt.identify` gives the unfinished write's identity to every later write of the call. The shards that had applied the first page take each further page for a copy of it.
+
+## Fix
+
+As for bug 541, the page is finished. Only a call's rows, which are a single write, now keep their identity across a change.
+
+## Cost
+
+None.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 556: a resent change of a property undoes a later one
 
-State: open
+State: fixed
 
 Found by: an independent test of the clients.
 
@@ -8,9 +8,17 @@ Found by: an independent test of the clients.
 
 pymilvus set `timezone` or `allow_insert_auto_id`, and the reply was lost. Another client set another value, and the retry put the first back.
 
-## Likely cause
+## Cause
 
 `alterProperties` checks a retry only for the TTL and `tidewater.deletes_are_bans`.
+
+## Fix
+
+Every change of a property is recorded and checked, as that of a field is.
+
+## Cost
+
+pymilvus's later changes of a collection's properties are each challenged once.
 
 ## Tests
 

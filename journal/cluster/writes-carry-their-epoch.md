@@ -14,7 +14,7 @@ Only the last was built. The others were ruled out by reading.
 
 `gateway.Decoded` gives a call's writes their name and definition, and `send` gives every write the whole epoch.
 After a refusal, it resends if the new definition `DecodesLike` the old. Otherwise `writeTo` decodes the call again.
-A delete by filter starts again when a scan shows a newer epoch, and keeps its count. A page that some shards have applied is finished first: an earlier build started again, and counted 1 of 4 rows.
+A delete by filter starts again when a scan shows a newer epoch, and keeps its count. A delete that some shards have applied is finished instead. Decoding it again miscounted its rows (bug 541) and skipped pages (bug 547).
 REST rows become columns anew at each decoding. A request that does not decode is refused only by a definition that is known to be current.
 
 ## Limits
