@@ -509,7 +509,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | fixed |
 | [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
 | [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |
-| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | open |
+| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | fixed |
 | [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | open |
 | [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | open |
 | [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | open |

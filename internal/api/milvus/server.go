@@ -87,6 +87,7 @@ type server struct {
 
 	// These tell how long ago a write may have been sent. See retry.go.
 	callers    sdkretry.Tracker
+	passes     passTable
 	challenged challengedRequests
 	restarts   sdkretry.Restarts
 
