@@ -388,9 +388,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [359](bug-359-retry-id-across-a-restart.md) |  | A write with a retry ID can be stopped after the whole cluster restarts | open |
 | [360](bug-360-no-loan-of-a-damaged-region.md) |  | A query node did not borrow a region whose file was damaged | fixed |
 | [401](bug-401-write-under-an-old-definition.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | fixed |
-| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
-| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
-| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
+| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | fixed |
+| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | fixed |
+| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | fixed |
 | [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | fixed |
 | [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | fixed |
 | [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
@@ -398,8 +398,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
 | [410](bug-410-own-client-with-an-outdated-key-name.md) | C3 | The Go client confirmed a takedown that deleted nothing | fixed |
 | [411](bug-411-iterator-across-a-change.md) | C4, A10 | Iterators ended silently when their name, metric or fields changed | fixed |
-| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
-| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
+| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | fixed |
+| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | fixed |
 | [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | fixed |
 | [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
@@ -460,7 +460,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [471](bug-471-node-truncates-scores.md) | C8 | Node's round_decimal lowered scores by a step | fixed |
 | [472](bug-472-own-client-counts-one-group.md) | C18 | The Go client's Count and Query were wrong with a Group | fixed |
 | [473](bug-473-older-async-client-cannot-relist.md) | C16 | An older AsyncMilvusClient could not list a deleted key again | fixed |
-| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | open |
+| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | fixed |
 | [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | fixed |
 | [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | fixed |
 | [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
@@ -488,14 +488,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
 | [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
 | [522](bug-522-ban-by-filter-bans-spared-rows.md) |  | A ban by filter bans, in the successor, rows that it spared | fixed |
-| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | open |
-| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | open |
-| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | open |
+| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | fixed |
+| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | fixed |
+| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | fixed |
 | [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | fixed |
 | [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | fixed |
 | [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | fixed |
 | [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
-| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | open |
+| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 | [536](bug-536-ban-of-no-ids-and-a-filter.md) |  | A ban with an empty list of ids and a filter banned every matching row | fixed |
 | [537](bug-537-mistyped-bans-command.md) |  | A mistyped `bans` command exited with 0 | fixed |
@@ -511,13 +511,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | fixed |
 | [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
 | [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |
-| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | open |
+| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | fixed |
 | [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | open |
 | [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | open |
 | [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | open |
-| [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | open |
+| [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | fixed |
 | [555](bug-555-resent-delete-that-is-a-ban.md) |  | a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone | open |
-| [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | open |
+| [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | fixed |
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
