@@ -127,7 +127,7 @@ func (r *row) equalsList(array, list schema.Value) bool {
 			if !r.equalsList(got, want) {
 				return false
 			}
-		} else if !related(opEqual, got, want) {
+		} else if !r.related(opEqual, got, want) {
 			return false
 		}
 	}

@@ -17,9 +17,7 @@ import (
 // nextJSON splits off the next value or member name of a document, or of the
 // inside of an array or object. At the end, item is nil.
 func nextJSON(s []byte) (item, rest []byte) {
-	for len(s) > 0 && (s[0] <= ' ' || s[0] == ',' || s[0] == ':') {
-		s = s[1:]
-	}
+	s = skipSeparators(s)
 	end := 0
 	for depth := 0; end < len(s); end++ {
 		c := s[end]
@@ -43,6 +41,13 @@ func nextJSON(s []byte) (item, rest []byte) {
 		return nil, nil
 	}
 	return s[:end], s[end:]
+}
+
+func skipSeparators(s []byte) []byte {
+	for len(s) > 0 && (s[0] <= ' ' || s[0] == ',' || s[0] == ':') {
+		s = s[1:]
+	}
+	return s
 }
 
 // follow returns the value at the end of a path of member names and positions.

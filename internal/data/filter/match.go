@@ -77,7 +77,7 @@ func (r *row) test(n *node) truth {
 		}
 	case opEqual, opLess, opAtMost:
 		if a, b := r.value(&n.args[0]), r.value(&n.args[1]); !a.Null() && !b.Null() {
-			return truthOf(r.meter.spend(len(a.Bytes)/comparedPerUnit) && related(n.op, a, b))
+			return truthOf(r.meter.spend(len(a.Bytes)/comparedPerUnit) && r.related(n.op, a, b))
 		}
 	default:
 		if v := r.value(n); !v.Null() {

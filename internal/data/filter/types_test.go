@@ -96,3 +96,25 @@ func TestTheDeepestFilterCanBeNarrowedAgainAndAgain(t *testing.T) {
 		t.Fatal(keys)
 	}
 }
+
+func TestJSONArraysAndObjectsAreEqualByStructure(t *testing.T) {
+	classes := [][]string{
+		{`["oak","tin"]`, `[ "\u006fak" , "tin" ]`}, {`["tin","oak"]`}, {`["oaktin"]`}, {`[]`, `[ ]`}, {`{}`}, {`[[]]`}, {`[null]`}, {`[""]`}, {`[false]`},
+		{`[0]`, `[-0.0]`}, {`[42]`, `[42.0]`, `[4.2e1]`}, {`["42"]`}, {`[0.5]`, `[5e-1]`}, {`[[1],2]`}, {`[[1,2]]`},
+		{`[9007199254740993]`}, {`[9007199254740992.0]`}, {`[1e20]`, `[100000000000000000000]`}, {`[100000000000000000001]`},
+		{`{"eu":42,"uk":[{"a":1,"b":2}]}`, `{"uk":0, "uk":[{"b":2,"a":1}], "eu":42.0}`}, {`{"eu":42}`}, {`{"eu":42,"uk":null}`},
+	}
+	s := &schema.Schema{Attrs: []schema.Field{{Name: "pair", Type: schema.JSON}}}
+	equal, err := Parse(`pair[0] == pair[1]`, s, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, class := range classes {
+		for _, other := range slices.Concat(classes...) {
+			attrs := schema.AppendAttrs(nil, []schema.Value{{Type: schema.JSON, Bytes: []byte("[" + class[0] + "," + other + "]")}})
+			if want := slices.Contains(class, other); equal.Match(schema.Key{}, attrs) != want || equal.Not().Match(schema.Key{}, attrs) == want {
+				t.Errorf("%s == %s should be %v", class[0], other, want)
+			}
+		}
+	}
+}

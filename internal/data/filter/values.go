@@ -44,9 +44,12 @@ func compareMixed(n int64, x float64) int {
 	return cmp.Compare(n, int64(x))
 }
 
-// related applies a comparison. Values of different families, and JSON arrays
-// and objects, are in no relation.
-func related(op op, a, b schema.Value) bool {
+// related applies a comparison. Values of different families are in no relation,
+// and JSON arrays and objects have no order.
+func (r *row) related(op op, a, b schema.Value) bool {
+	if op == opEqual && isComposite(a) && isComposite(b) {
+		return r.equalComposites(a.Bytes, b.Bytes)
+	}
 	if a.Type.Family() != b.Type.Family() || a.Type == schema.JSON {
 		return false
 	}

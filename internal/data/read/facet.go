@@ -81,7 +81,11 @@ type bucketSet struct {
 func (s *bucketSet) bucket(values []schema.Value, summaries int) *Bucket {
 	s.key = s.key[:0]
 	for _, v := range values {
-		s.key = Direction{}.appendValue(s.key, v)
+		if v.Type == schema.JSON {
+			s.key = filter.AppendCanonical(s.key, v.Bytes)
+		} else {
+			s.key = Direction{}.appendValue(s.key, v)
+		}
 	}
 	i, known := s.position[string(s.key)]
 	if !known {
@@ -91,7 +95,7 @@ func (s *bucketSet) bucket(values []schema.Value, summaries int) *Bucket {
 		i = len(s.list)
 		s.position[string(s.key)] = i
 		s.list = append(s.list, Bucket{Values: append([]schema.Value(nil), values...), Summaries: make([]Summary, summaries)})
-		s.bytes += bucketBytes + 2*len(s.key) + valueBytes*len(values) + summaryBytes*summaries
+		s.bytes += len(s.key) + s.list[i].size()
 	}
 	return &s.list[i]
 }

@@ -191,3 +191,13 @@ func TestACursorIsNotMisledByRounding(t *testing.T) {
 		}
 	}
 }
+
+func TestEqualJSONValuesShareABucket(t *testing.T) {
+	var parts []Result
+	for _, value := range []string{`[42]`, `{"eu":42,"uk":8}`, `[42.0]`, `{"uk":8, "eu":42}`, `[43]`} {
+		parts = append(parts, Result{Buckets: []Bucket{{Values: []schema.Value{{Type: schema.JSON, Bytes: []byte(value)}}, Rows: 1}}})
+	}
+	if got := mergeBuckets(parts); len(got) != 3 || got[0].Rows != 2 || got[1].Rows != 2 {
+		t.Errorf("three values make the buckets %v", got)
+	}
+}

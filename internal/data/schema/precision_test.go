@@ -62,3 +62,19 @@ func TestALoweredLimitBindsOnlyNewValues(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeThatSummerTimeSkipsMovesForward(t *testing.T) {
+	for _, c := range []struct{ zone, text, want string }{
+		{"America/Santiago", "2026-09-06", "2026-09-06T01:00:00-03:00"},
+		{"Atlantic/Azores", "2026-03-29", "2026-03-29T01:00:00Z"},
+		{"America/New_York", "2026-03-08 02:15:00", "2026-03-08T03:15:00-04:00"},
+		{"America/New_York", "2026-03-08 02:15:00-04", "2026-03-08T01:15:00-05:00"},
+		{"America/New_York", "2026-11-01 01:15:00", "2026-11-01T01:15:00-04:00"},
+		{"Europe/Paris", "2026-03-29 02:15:00", "2026-03-29T03:15:00+02:00"},
+	} {
+		zone := (&Schema{Timezone: c.zone}).Zone()
+		if v, err := ParseTimestamp(c.text, zone); err != nil || string(FormatTimestamp(v, zone)) != c.want {
+			t.Errorf("%s in %s is shown as %s, %v", c.text, c.zone, FormatTimestamp(v, zone), err)
+		}
+	}
+}

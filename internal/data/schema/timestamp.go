@@ -22,12 +22,28 @@ var timestampLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02
 func ParseTimestamp(text string, zone *time.Location) (Value, error) {
 	const day = 24 * 60 * 60
 	for _, layout := range timestampLayouts {
-		t, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), zone)
+		t, err := parseInZone(layout, strings.Replace(text, " ", "T", 1), zone)
 		if _, offset := t.Zone(); err == nil && -day < offset && offset < day {
 			return TimestampValue(t), nil
 		}
 	}
 	return Value{}, invalid("%.60q is not a valid time in ISO 8601, such as 2026-05-01T09:30:00+01:00", text)
+}
+
+// parseInZone is time.ParseInLocation, except that a time which the zone's clocks skipped always moves forward
+// by the length of the gap. The library moves it back in some zones, so that a date would begin on its eve.
+func parseInZone(layout, text string, zone *time.Location) (time.Time, error) {
+	t, err := time.ParseInLocation(layout, text, zone)
+	if err != nil || zone == time.UTC {
+		return t, err
+	}
+	// A time that was moved back has the offset from before the gap, under which the text is later.
+	_, offset := t.Zone()
+	literal, err := time.ParseInLocation(layout, text, time.FixedZone("", offset))
+	if literal.After(t) {
+		return literal, err
+	}
+	return t, err
 }
 
 // FormatTimestamp spells a Timestamp in RFC 3339, in a zone. It uses UTC if RFC 3339 cannot
