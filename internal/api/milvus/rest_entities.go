@@ -219,7 +219,7 @@ func (r restSearchRequest) translate() (_ *milvuspb.SearchRequest, err error) {
 	}
 	vectors := &commonpb.PlaceholderValue{Type: commonpb.PlaceholderType_FloatVector}
 	for _, text := range r.Data {
-		floats, err := parseVector(text)
+		floats, err := parseVector[float32](text)
 		if err != nil {
 			return nil, err
 		}

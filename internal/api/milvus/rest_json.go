@@ -127,7 +127,7 @@ func isNumber(value json.RawMessage) bool {
 	return value[0] == '-' || value[0] >= '0' && value[0] <= '9'
 }
 
-func parseVector(text json.RawMessage) (floats []float32, err error) {
+func parseVector[T float32 | float64](text json.RawMessage) (floats []T, err error) {
 	// The decoder would take a null for 0.
 	if len(text) > maxVectorText || bytes.Contains(text, []byte("null")) || json.Unmarshal(text, &floats) != nil {
 		return nil, invalid("%.40q is not a vector of 32-bit floats", text)
@@ -137,15 +137,19 @@ func parseVector(text json.RawMessage) (floats []float32, err error) {
 
 // parseRowVector reads a row's vector. One of a narrow type may also be its bytes, in base64.
 func parseRowVector(text json.RawMessage, p schema.Precision) ([]float32, error) {
-	if packed, ok := parseBytes(text); ok && p != schema.Float32Vector && len(packed)%p.Size() == 0 {
+	if p == schema.Float32Vector {
+		return parseVector[float32](text)
+	}
+	if packed, ok := parseBytes(text); ok && len(packed)%p.Size() == 0 {
 		floats := make([]float32, len(packed)/p.Size())
 		p.Unpack(floats, packed)
 		return floats, nil
 	}
-	floats, err := parseVector(text)
+	doubles, err := parseVector[float64](text)
 	if err != nil {
 		return nil, err
 	}
+	floats := convert(doubles, p.Narrow)
 	return floats, p.Round(floats)
 }
 

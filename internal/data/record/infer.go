@@ -194,7 +194,7 @@ func (c *survey) add(value any) {
 // addVector reports whether the column could still be the vector.
 func (c *survey) addVector(value any) bool {
 	var err error
-	c.vector, err = appendVector(c.vector[:0], value)
+	c.vector, err = appendVector(c.vector[:0], value, schema.Float32Vector)
 	if err != nil || len(c.vector) == 0 || c.dim > 0 && len(c.vector) != c.dim {
 		c.dim = -1
 		return false

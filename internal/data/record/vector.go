@@ -3,8 +3,9 @@ package record
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 func (b *builder) takeVector(value any) (err error) {
@@ -17,7 +18,7 @@ func (b *builder) takeVector(value any) (err error) {
 			return nil
 		}
 	}
-	b.vector, err = appendVector(b.vector, value)
+	b.vector, err = appendVector(b.vector, value, s.Precision)
 	return err
 }
 
@@ -33,13 +34,13 @@ func asBytes(list []any) (packed []byte, ok bool) {
 }
 
 // appendVector appends the elements of a list of numbers, or of the text of one.
-func appendVector(vector []float32, value any) ([]float32, error) {
+func appendVector(vector []float32, value any, p schema.Precision) ([]float32, error) {
 	switch x := value.(type) {
 	case []float32:
 		return append(vector, x...), nil
 	case []float64:
 		for _, element := range x {
-			vector = append(vector, float32(element))
+			vector = append(vector, p.Narrow(element))
 		}
 		return vector, nil
 	case []any:
@@ -48,24 +49,24 @@ func appendVector(vector []float32, value any) ([]float32, error) {
 			if err != nil {
 				return nil, fmt.Errorf("a vector must be one list of numbers, but element %d is %s", i, describe(element))
 			}
-			vector = append(vector, float32(parsed))
+			vector = append(vector, p.Narrow(parsed))
 		}
 		return vector, nil
 	case JSON:
 		if x[0] != '[' && x[0] != '{' {
-			return appendVector(vector, parseJSON(x))
+			return appendVector(vector, parseJSON(x), p)
 		}
-		return appendVectorText(vector, string(x))
+		return appendVectorText(vector, string(x), p)
 	case Text:
-		return appendVectorText(vector, string(x))
+		return appendVectorText(vector, string(x), p)
 	case string:
-		return appendVectorText(vector, x)
+		return appendVectorText(vector, x, p)
 	}
 	return nil, fmt.Errorf("a vector must be a list of numbers, and this is %s", describe(value))
 }
 
 // appendVectorText reads numbers in brackets, with commas between them as in JSON, or only spaces as NumPy prints them.
-func appendVectorText(vector []float32, text string) ([]float32, error) {
+func appendVectorText(vector []float32, text string, p schema.Precision) ([]float32, error) {
 	inner, opened := strings.CutPrefix(strings.TrimSpace(text), "[")
 	inner, closed := strings.CutSuffix(inner, "]")
 	if !opened || !closed {
@@ -80,11 +81,11 @@ func appendVectorText(vector []float32, text string) ([]float32, error) {
 		if element == "..." {
 			return nil, fmt.Errorf("the vector was shortened with %q when it was printed; save it as a list", element)
 		}
-		parsed, err := strconv.ParseFloat(element, 32)
+		parsed, err := p.ParseElement(element)
 		if err != nil {
 			return nil, fmt.Errorf("element %d of the vector is %.60q, which is not a 32-bit float", len(vector), element)
 		}
-		vector = append(vector, float32(parsed))
+		vector = append(vector, parsed)
 	}
 	return vector, nil
 }

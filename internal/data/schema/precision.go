@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/x448/float16"
 
@@ -47,6 +48,26 @@ func (p Precision) Round(v []float32) error {
 		v[i] = rounded
 	}
 	return nil
+}
+
+// Narrow returns a float32 that Round takes to the element nearest to x. For a 16-bit type the nearest float32 would
+// not do, since it may lie halfway between two elements. So an inexact result is given an odd last bit, which no such tie has.
+func (p Precision) Narrow(x float64) float32 {
+	nearest := float32(x)
+	if p.Size() != 2 || float64(nearest) == x || nearest-nearest != 0 || math.Float32bits(nearest)&1 == 1 {
+		return nearest
+	}
+	return math.Nextafter32(nearest, float32(math.Copysign(math.MaxFloat32, x-float64(nearest))))
+}
+
+// ParseElement is Narrow for the text of a number.
+func (p Precision) ParseElement(text string) (float32, error) {
+	bits := 32
+	if p.Size() == 2 {
+		bits = 64
+	}
+	x, err := strconv.ParseFloat(text, bits)
+	return p.Narrow(x), err
 }
 
 // Holds reports whether Pack would keep every bit of v.

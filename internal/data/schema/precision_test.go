@@ -78,3 +78,14 @@ func TestATimeThatSummerTimeSkipsMovesForward(t *testing.T) {
 		}
 	}
 }
+
+func TestADoubleIsRoundedOnlyOnce(t *testing.T) {
+	for p, step := range map[Precision]float64{Float16Vector: 0x1p-10, BFloat16Vector: 0x1p-7} {
+		for x, want := range map[float64]float64{1 + step/2 + 1e-12: 1 + step, 1 + 1.5*step - 1e-12: 1 + step, 1 + step/2: 1, 1e-60: 0} {
+			got := []float32{p.Narrow(x), p.Narrow(-x)}
+			if err := p.Round(got); err != nil || float64(got[0]) != want || float64(got[1]) != -want {
+				t.Errorf("a %v holds ±%v as %v, %v", p, x, got, err)
+			}
+		}
+	}
+}
