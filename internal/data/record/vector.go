@@ -57,6 +57,8 @@ func appendVector(vector []float32, value any, p schema.Precision) ([]float32, e
 			return appendVector(vector, parseJSON(x), p)
 		}
 		return appendVectorText(vector, string(x), p)
+	case Document:
+		return appendVector(vector, x.value(), p)
 	case Text:
 		return appendVectorText(vector, string(x), p)
 	case string:
