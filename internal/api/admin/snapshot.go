@@ -49,6 +49,7 @@ func (c Client) Snapshot(ctx context.Context, name string, s *Snapshot, visit fu
 }
 
 func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
+	began := time.Now()
 	def, sealed, err := s.sealAll(ctx, name)
 	if err != nil {
 		return err
@@ -72,7 +73,9 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if err := out.answer(Snapshot{s.ClusterID, def, v.Frontier}); err != nil {
 		return err
 	}
-	visible := def.Visible(time.Now())
+	// Expiry is judged as of the call's start, since v may lack a renewal that came later.
+	asOf := []time.Time{s.Gateway.ExpiryTime(def).Add(-time.Since(began)), v.Frontier.Time().Add(catalog.MaxIdleLag)}
+	visible := def.Visible(slices.MinFunc(asOf, time.Time.Compare))
 	if def.Partitions != nil { // A partition whose drop has finished since v's frontier is no longer hidden.
 		visible = visible.And(def.InPartitions(def.Partitions))
 	}

@@ -63,7 +63,7 @@ func (c *Console) search(ctx context.Context, name, like, where string) (found, 
 }
 
 func (c *Console) read(ctx context.Context, def *catalog.Collection, request read.Request) ([]read.Hit, error) {
-	request.Filter = request.Filter.And(def.Visible(time.Now()))
+	request.Filter = request.Filter.And(def.Visible(c.gateway.ExpiryTime(def)))
 	answer, err := c.gateway.Read(ctx, def.ID, gateway.Query{Requests: []read.Request{request}})
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ type collection struct {
 	key, vector *field
 
 	// These are set only in one call's own copy. See scope.go.
-	scope  *filter.Expr        // the rows that a read may see, or nil for all
+	scope  *filter.Expr        // the partitions that a read may see, or nil for all
 	target []catalog.Partition // the one that a write names, or nil
 }
 
@@ -126,6 +126,11 @@ func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gate
 		}
 	}
 	q.Reserve = call.reserveResult
+	return s.readLive(ctx, c, q)
+}
+
+// readCurrent fails if c is no longer its collection's definition.
+func (s *server) readCurrent(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
 	answer, err := s.gateway.Read(ctx, c.ID, q)
 	if err == nil && answer.Epoch > c.Epoch {
 		return gateway.Answer{}, errRedefined

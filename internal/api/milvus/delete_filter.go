@@ -176,7 +176,10 @@ func (d *filterDelete) deletePages(ctx context.Context) error {
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		err = d.deleteKeys(ctx, keys, at)
+		live, err := d.deleteHidden(ctx, keys, at)
+		if err == nil {
+			err = d.deleteKeys(ctx, live, at)
+		}
 		if err != nil || whole || len(keys) < limit {
 			return err
 		}

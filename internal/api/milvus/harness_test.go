@@ -62,6 +62,8 @@ func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protoco
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
+func (g *stub) ExpiryTime(*catalog.Collection) time.Time                { return time.Now() }
+func (g *stub) FreshExpiryTime() time.Time                              { return time.Now() }
 func (g *stub) Purge(context.Context, catalog.ID) error                 { return nil }
 func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }
 func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }

@@ -276,7 +276,7 @@ func (s *server) liveRows(ctx context.Context, name string, partitions ...string
 		if err != nil {
 			return 0, err
 		}
-		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Count(c.visibleIn(named))}})
+		answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Count(c.visibleIn(named, s.gateway.ExpiryTime(c.Collection)))}})
 		if err != nil {
 			return 0, err
 		}

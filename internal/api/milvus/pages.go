@@ -115,10 +115,10 @@ func (c *collection) forEachID(ids *schemapb.IDs, request read.Request) ([]read.
 	keys := slices.Concat(
 		convert(ints, func(n int64) schema.Key { return schema.Key{Int: n} }),
 		convert(texts, func(s string) schema.Key { return schema.Key{Str: s} }))
-	common, live := cmp.Or(request.Page, &read.Page{}), c.visibleIn(nil)
+	common := cmp.Or(request.Page, &read.Page{})
 	return convert(keys, func(key schema.Key) read.Request {
 		page := *common
-		page.Like, page.Scope, request.Page = &key, live, &page
+		page.Like, request.Page = &key, &page
 		return request
 	}), nil
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -104,13 +106,13 @@ func withPairs(old, set []*commonpb.KeyValuePair, drop []string) []*commonpb.Key
 
 func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
 
-// takeProperties is applyProperties for a new collection.
+// takeProperties is applyProperties for a new collection. That has no rows to date, so any clock will do.
 func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema) error {
-	return applyProperties(def, declared, failpoint.Wall())
+	return applyProperties(def, declared, failpoint.Wall(), failpoint.Wall())
 }
 
 // applyProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
-func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, logTime time.Time) error {
+func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, now, logTime time.Time) error {
 	def.Properties.DeletesAreBans = isOn(declared.Properties, banProperty)
 	if def.Properties.DeletesAreBans {
 		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
@@ -131,7 +133,7 @@ func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchem
 	if err != nil {
 		return err
 	}
-	return def.SetTTL(ttl, failpoint.Wall(), logTime)
+	return def.SetTTL(ttl, now, logTime)
 }
 
 func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
@@ -169,9 +171,9 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		return nil, err
 	}
 	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
-	logTime := failpoint.Wall()
+	var now, logTime time.Time // needed only if the TTL changes
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, logTime, check) })
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, now, logTime, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
@@ -183,7 +185,7 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		if err != nil {
 			return nil, err
 		}
-		logTime = newest.Time()
+		now, logTime = s.gateway.FreshExpiryTime(), newest.Time()
 		request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
 		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 	case isOn(r.Properties, banProperty):
@@ -192,18 +194,19 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
 }
 
-func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime time.Time, check func(*collection, catalog.Removal) error) error {
+func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, logTime time.Time, check func(*collection, catalog.Removal) error) error {
 	_, setsDynamic := propertyIn(r.Properties, dynamicProperty)
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
 	before := c.Properties
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
-	err := applyProperties(c.Collection, c.declared, logTime)
+	err := applyProperties(c.Collection, c.declared, now, logTime)
 	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
 		err = check(c, catalog.BanPropertyDrop)
 	}
 	if err == nil && c.Properties.TTL != before.TTL {
+		c.NoteRedefined(schema.WrittenField, hlc.At(logTime))
 		err = check(c, catalog.TTLChange)
 	}
 	if err != nil {

@@ -3,10 +3,10 @@ package milvus
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
-	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -79,17 +79,17 @@ func (c *collection) reading(names []string) (*collection, error) {
 	if partitions == nil && c.PartlyReleased() {
 		partitions = slices.DeleteFunc(slices.Clone(c.Partitions), isReleased)
 	}
-	if partitions == nil && !c.HidesRows() {
+	if partitions == nil {
 		return c, nil
 	}
 	scoped := *c
-	scoped.scope = c.visibleIn(partitions)
+	scoped.scope = c.InPartitions(partitions)
 	return &scoped, nil
 }
 
 // visibleIn returns a filter for the rows that clients may see in some partitions, or in all if those are nil.
-func (c *collection) visibleIn(partitions []catalog.Partition) *filter.Expr {
-	visible := c.Visible(failpoint.Wall())
+func (c *collection) visibleIn(partitions []catalog.Partition, now time.Time) *filter.Expr {
+	visible := c.Visible(now)
 	if partitions == nil {
 		return visible
 	}

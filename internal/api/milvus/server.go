@@ -57,6 +57,8 @@ type Gateway interface {
 	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
+	ExpiryTime(*catalog.Collection) time.Time
+	FreshExpiryTime() time.Time
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
 	PendingRows(ctx context.Context, id catalog.ID) (int, error)
 	EstimateRows(context.Context, catalog.ID) (int64, error)

@@ -35,6 +35,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/serving/keydir"
+	"github.com/parcelbright/tidewater/internal/cluster/wallclock"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
@@ -56,6 +57,7 @@ type Host struct {
 	wake      wait.Signal   // tells Run that the catalog or a view has changed
 	readers   *reader.Host
 	pins      pinTable
+	wall      wallclock.Clock
 	fanout    *fanout.Client
 	peers     fanout.Tracker // other gateways and replicas
 	keeper    *keydir.Keeper
@@ -83,6 +85,7 @@ func NewHost(node cluster.Node) *Host {
 	}
 	h.fanout = fanout.NewClient(node.Net, node.Metrics)
 	h.readers = reader.NewHost(h.fanout, node.Log, node.Metrics, h.metrics.keyedToQuery)
+	h.wall = wallclock.Clock{Own: wallclock.Read, Voters: h.clockVoters, Ask: h.askClock}
 	h.adoptions = make(chan struct{}, adoptionsAtOnce)
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	h.newCollections, h.newSpares = wait.NewSignal(), wait.NewSignal()
@@ -136,6 +139,7 @@ func (h *Host) Run(ctx context.Context) error {
 	helpers.Go(func() { h.keepPrefetchingMasks(ctx) })
 	if h.modes.gateway {
 		helpers.Go(func() { h.remotes.Run(ctx, h.replicaHosts) })
+		helpers.Go(func() { h.keepClockCorrected(ctx) })
 		helpers.Go(func() { h.watchOutages(ctx) })
 		helpers.Go(func() { h.watchIsolation(ctx) })
 	}

@@ -91,7 +91,8 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	if err := failpoint.Hit("edit/read"); err != nil {
 		return 0, nil, err
 	}
-	w, err := shardclient.NewEdit(&e.Edit, found, g.newestDefinition(c).Visible(failpoint.Wall()), readAt, len(c.Def().Shards))
+	def := g.newestDefinition(c)
+	w, err := shardclient.NewEdit(&e.Edit, found, def.Visible(g.ExpiryTime(def)), readAt, len(c.Def().Shards))
 	if err != nil && !strong {
 		return g.tryEdit(ctx, c, e, true)
 	}

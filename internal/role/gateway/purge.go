@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -65,10 +66,8 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	if err != nil {
 		return err
 	}
-	now := failpoint.Wall()
-	if logTime.Time().Before(now) { // One clock that is ahead must not delete rows early.
-		now = logTime.Time()
-	}
+	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
+	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err

@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/wallclock"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -74,6 +75,7 @@ func New(node cluster.Node) *Server {
 	protocol.ResumeMethod.Serve(node.Net, maxCalls, s.resume)
 	protocol.ForceMethod.Serve(node.Net, maxCalls, s.force)
 	protocol.StandingsMethod.Serve(node.Net, maxCalls, s.standings)
+	protocol.ClockMethod.Serve(node.Net, maxWatches, func(context.Context, struct{}) (protocol.ClockReading, error) { return wallclock.Read(), nil })
 	protocol.HandOverMethod.Serve(node.Net, maxCalls, s.handOver)
 	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s

@@ -16,6 +16,9 @@ import (
 // MaxTTLSeconds is a hundred years, as in Milvus.
 const MaxTTLSeconds = 3155760000
 
+// MaxIdleLag is how far the timestamps of an idle log may be behind the clocks.
+const MaxIdleLag = time.Second
+
 // TTL says when a collection's rows expire. With the zero value they never do.
 type TTL struct {
 	// Seconds is how long a row lives after it was last written.
@@ -34,7 +37,7 @@ func (t TTL) cutoff(now time.Time) (field string, through int64) {
 
 // SetTTL changes when rows expire. Those that have expired by now stay so. Rows that were written
 // before the collection first had a TTL have no time of their own, and count as written then.
-// It takes the time by the caller's clock and by the logs', so that one wrong clock expires no row early.
+// The old TTL ends no later than the logs' time, so that no wrong clock but theirs expires a row early.
 func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	if ttl == c.Properties.TTL {
 		return nil
@@ -45,16 +48,18 @@ func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	if i := c.Schema.Attr(ttl.Field); ttl.Field != "" && (i < 0 || c.Schema.Attrs[i].Type != schema.Timestamp || c.Schema.Attrs[i].Hidden()) {
 		return failure.Invalid.Errorf("the ttl_field %.80q is not a Timestamptz field of the collection", ttl.Field)
 	}
-	// An idle log is up to a second behind.
-	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(time.Second).UnixMicro()))
+	ended := time.UnixMicro(min(now.UnixMicro(), logTime.Add(MaxIdleLag).UnixMicro()))
 	if field, through := c.Properties.TTL.cutoff(ended); field != "" {
 		c.Expired = maps.Collect(maps.All(c.Expired))
 		c.Expired[field] = max(c.Expired[field], through)
 	}
 	c.Properties.TTL = ttl
-	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, max(now.UnixMicro(), logTime.UnixMicro()))
+	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, now.UnixMicro())
 	return nil
 }
+
+// StampsRows reports whether c has ever had a TTL, so that its rows hold their times of writing.
+func (c *Collection) StampsRows() bool { return c.Schema.Attr(schema.WrittenField) >= 0 }
 
 // HidesRows reports whether some stored rows may be hidden from clients.
 func (c *Collection) HidesRows() bool {
@@ -71,10 +76,15 @@ func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
 		visible = visible.And(filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField)))
 	}
-	if len(c.DroppedPartitions) > 0 {
-		visible = visible.And(c.InDroppedPartitions().Not())
+	return visible.And(c.Undropped())
+}
+
+// Undropped returns a filter for the rows that have not been dropped with their partition, or nil for all.
+func (c *Collection) Undropped() *filter.Expr {
+	if len(c.DroppedPartitions) == 0 {
+		return nil
 	}
-	return visible
+	return c.InDroppedPartitions().Not()
 }
 
 // InDroppedPartitions returns a filter for the rows of c's DroppedPartitions, which must not be empty.

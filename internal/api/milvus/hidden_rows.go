@@ -1,0 +1,139 @@
+package milvus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+)
+
+// This file keeps hidden rows out of clients' calls: those that have expired, and those of dropped partitions.
+//
+// An iterator's later pages read old versions of rows, whose expiry a write may have moved since, either way. So such a page
+// takes the rows that were live at its snapshot, and then leaves out the keys whose newest versions are not live now.
+
+const (
+	// A page that meets expired rows asks again for twice as many, up to maxWidenedPage.
+	maxWidenedPage = 1024
+	// maxExpiredInPage bounds the keys that one page passes over. They matter only until the purge has deleted them.
+	maxExpiredInPage = 1 << 16
+)
+
+// readLaterPage answers a query of one request, which has a limit, without the keys that have expired since its snapshot.
+func (s *server) readLaterPage(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	request := &q.Requests[0]
+	which, wanted := request.Filter, request.Limit
+	for expired := []schema.Key(nil); len(expired) <= maxExpiredInPage; {
+		answer, err := s.readCurrent(ctx, c, q)
+		if err != nil {
+			return answer, err
+		}
+		hits := answer.Results[0].Hits
+		asked := hits[:min(len(hits), request.Limit)] // A search may list more, for its next pages.
+		live, gone, err := splitKeys(ctx, s.gateway, c, convert(asked, keyOf), c.Visible(s.gateway.ExpiryTime(c.Collection)))
+		if err != nil || len(gone) == 0 && request.Limit == wanted {
+			return answer, err
+		}
+		if len(live) >= wanted || len(asked) < request.Limit {
+			answer.Results[0].Hits = slices.DeleteFunc(asked, func(hit read.Hit) bool { return !hasKey(live, hit.Key) })[:min(len(live), wanted)]
+			return answer, nil
+		}
+		expired = append(expired, gone...)
+		slices.SortFunc(expired, schema.Key.Compare)
+		request.Filter = which.And((*filter.Expr)(nil).Among(&c.Schema, expired).Not())
+		request.Limit = max(wanted, min(2*request.Limit, maxWidenedPage))
+	}
+	return gateway.Answer{}, failure.Unavailable.Errorf("over %d of the iterator's next rows have expired, and are still being deleted; ask for this page again", maxExpiredInPage)
+}
+
+// liveAtSnapshot returns a filter for the rows that were live when an iterator began. If in doubt, it passes a row.
+func (s *server) liveAtSnapshot(ctx context.Context, c *collection, page *gateway.Page) (*filter.Expr, error) {
+	if page.Snapshot <= c.RedefinedAt(schema.WrittenField).Add(maxChangeLead) {
+		return c.Undropped(), nil // Another TTL may have been in force.
+	}
+	logTime, err := s.gateway.Now(ctx, c.ID)
+	began, now := page.Snapshot.Time(), s.gateway.ExpiryTime(c.Collection)
+	if logTime.Time().Sub(now) > time.Second { // A log that is ahead of the clocks runs at half speed, or faster.
+		began = now.Add(-2 * logTime.Time().Sub(began))
+	}
+	return c.Visible(began), err
+}
+
+// readLive answers a query without the rows that c's definition hides.
+func (s *server) readLive(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	later := q.Page != nil && q.Page.Snapshot != 0 && c.StampsRows() && c.HidesRows() && q.Requests[0].Limit > 0
+	if !later {
+		return s.readCurrent(ctx, c, limitedTo(q, c.Visible(s.gateway.ExpiryTime(c.Collection))))
+	}
+	live, err := s.liveAtSnapshot(ctx, c, q.Page)
+	if err != nil {
+		return gateway.Answer{}, err
+	}
+	return s.readLaterPage(ctx, c, limitedTo(q, live))
+}
+
+// limitedTo returns a copy of q, whose requests share a filter, that sees only some rows.
+func limitedTo(q gateway.Query, live *filter.Expr) gateway.Query {
+	q.Requests = slices.Clone(q.Requests)
+	which := q.Requests[0].Filter.And(live)
+	for i := range q.Requests {
+		request := &q.Requests[i]
+		request.Filter = which
+		if request.Page != nil && request.Page.Like != nil {
+			page := *request.Page
+			page.Scope, request.Page = live, &page
+		}
+	}
+	return q
+}
+
+// splitKeys sorts keys into those whose rows pass a filter at a Strong snapshot, and the others.
+func splitKeys(ctx context.Context, g Gateway, c *collection, keys []schema.Key, which *filter.Expr) (passed, others []schema.Key, err error) {
+	if len(keys) == 0 {
+		return nil, nil, nil
+	}
+	keys = slices.SortedFunc(slices.Values(keys), schema.Key.Compare)
+	request := read.Scan(which.Among(&c.Schema, keys), len(keys))
+	answer, err := g.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
+	if err == nil && answer.Epoch > c.Epoch {
+		err = errRedefined
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	passed = convert(answer.Results[0].Hits, keyOf)
+	return passed, slices.DeleteFunc(keys, func(key schema.Key) bool { return hasKey(passed, key) }), nil
+}
+
+func hasKey(sorted []schema.Key, key schema.Key) bool {
+	_, found := slices.BinarySearchFunc(sorted, key, schema.Key.Compare)
+	return found
+}
+
+// deleteHidden deletes those of some keys whose rows no client can see, and returns the others. It neither counts nor bans them.
+// They are not left to the purge, since a gateway whose time is a little earlier may still show them, or renew them.
+func (d *filterDelete) deleteHidden(ctx context.Context, keys []schema.Key, matchedAt hlc.Timestamp) ([]schema.Key, error) {
+	c := d.collection
+	if !c.HidesRows() {
+		return keys, nil
+	}
+	hidden, others, err := splitKeys(ctx, d.gateway, c, keys, c.Visible(d.gateway.ExpiryTime(c.Collection)).Not())
+	uncounted := *d
+	uncounted.options.ban = nil
+	for err == nil && len(hidden) > 0 {
+		var rewritten []schema.Key
+		n := gateway.ConditionalBatch(hidden)
+		rewritten, err = uncounted.deleteIf(ctx, hidden[:n], protocol.Condition{UnchangedSince: min(matchedAt, cmp.Or(d.options.unchangedSince, matchedAt))})
+		hidden, others = hidden[n:], append(others, rewritten...)
+	}
+	slices.SortFunc(others, schema.Key.Compare)
+	return others, err
+}
