@@ -19,9 +19,9 @@ The field holds the time of writing and not of expiry, so that a new TTL applies
 If the TTL is raised, whether a row returned would depend on how far the purge had got. So a change records the old cutoff in the catalog, and reads keep it until a purge has finished.
 For a `ttl_field` that record also tests the time of writing, or a later row with a past date would be deleted after expiry had been turned off.
 
-A delete by filter sees hidden rows. Otherwise a gateway whose clock is ahead would skip a row that another gateway still shows, after the takedown was acknowledged.
+A delete by filter removes hidden rows too, though it neither counts nor bans them. Otherwise a gateway whose clock is ahead would skip a row that another gateway still shows, after the takedown was acknowledged.
 
-The purge deletes only rows that are unchanged since its scan, so a relisting survives it. It takes the earlier of its own clock and the logs', and a stamp takes the later, so one wrong gateway clock deletes nothing early. The first version forgot that for the recorded cutoff: raising the TTL through a gateway whose clock was far ahead would have deleted every row.
+The purge deletes only rows that are unchanged since its scan, so a relisting survives it. It takes the earliest of its own clock, the logs' and the [corrected one](one-clock-for-expiry.md) that stamps rows, so one wrong gateway clock deletes nothing early. The first version forgot that for the recorded cutoff: raising the TTL through a gateway whose clock was far ahead would have deleted every row.
 
 ## Added fields and lowered limits
 

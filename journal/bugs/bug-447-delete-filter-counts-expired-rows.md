@@ -1,10 +1,10 @@
 # Bug 447: A delete by filter counts expired rows, and bans them
 
-State: open
+State: fixed
 
 Found by: an independent test of a marketplace's work (M7); an independent test of the answers of reads (A11).
 
-## How it showed, and its likely cause
+## How it showed, and its cause
 
 ### M7
 
@@ -12,7 +12,6 @@ Found by: an independent test of a marketplace's work (M7); an independent test 
 - Promises: P46, P212, P213. Trigger: plain use within 5 s of an expiry. Minor.
 - Repeats: 5 of 5. Control 5 of 5.
 - Cause: api/milvus/write.go deleteRows has no Visible filter. That it deletes hidden rows is meant (journal/api/time-to-live.md).
-- Fix: delete hidden rows, but neither count nor ban them.
 
 ### A11
 
@@ -20,12 +19,12 @@ Found by: an independent test of a marketplace's work (M7); an independent test 
 - **What happens:** a strong query has no row, but the delete counts one, and the key's next listing is refused as banned. The window lasts until the purge, about 5 s.
 - **Repeated:** 3 of 3. The control (after the purge) passed 3 of 3.
 - **Cause:** deletes by filter see hidden rows on purpose (internal/api/milvus/write.go:204; journal/api/time-to-live.md), for fear of a fast clock. The guides do not say so.
-- **Fix:** still delete them, but count and ban only those that are live by the logs' clock; or document it.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+Each page of matching keys is read again, for those whose rows are hidden. They are deleted if unchanged, but neither counted nor banned. That is one more read a page, in collections that hide rows.
+Two separate passes, over live and hidden rows, could both have missed a row that was renewed between them.
 
 ## Tests
 
-`test_M7_delete_by_filter_over_an_expired_row`, `test_A11_a_delete_by_filter_neither_counts_nor_bans_an_expired_row`, expected to fail.
+`test_M7_delete_by_filter_over_an_expired_row`, `test_A11_a_delete_by_filter_neither_counts_nor_bans_an_expired_row`.

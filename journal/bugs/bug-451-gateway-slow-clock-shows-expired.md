@@ -1,17 +1,17 @@
 # Bug 451: A gateway with a slow clock shows expired rows
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K21).
 
-## How it showed, and its likely cause
+## How it showed, and its cause
 
-`st_dwithin` misjudges the inside of a shape across the 180th meridian. A gateway with a slow clock shows expired rows.
+A gateway whose clock was a minute slow showed an auction 8 s after its end, because each gateway hid rows by its own clock.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+Reads hide rows by [one clock](../api/one-clock-for-expiry.md), in which the stream nodes outvote a gateway.
 
 ## Tests
 
-`test_K21_a_gateway_with_a_slow_clock_shows_no_expired_row`, expected to fail.
+`test_K21_a_gateway_with_a_slow_clock_shows_no_expired_row`. Also `TestTheTimeIsRightThoughSomeClocksAreNot`.

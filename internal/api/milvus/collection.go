@@ -248,6 +248,7 @@ func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().Uni
 // It raises the epoch even if edit changes nothing, since the call may repeat one that failed half way.
 func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
 	return s.editDefinition(ctx, name, func(c *collection) error {
+		ttl := c.Properties.TTL
 		c.Epoch++
 		c.dateRemovals()
 		metric, before := c.Metric, c.Schema
@@ -257,6 +258,9 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		now := hlc.At(failpoint.Wall())
 		if c.Metric != metric {
 			c.NoteRedefined(c.Schema.Vector, now)
+		}
+		if c.Properties.TTL != ttl {
+			c.NoteRedefined(schema.WrittenField, hlc.At(s.gateway.ExpiryTime(c.Collection)))
 		}
 		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
 			if before.Dynamic && !added.Hidden() {

@@ -13,8 +13,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
-	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -206,7 +204,6 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, lo
 		err = check(c, catalog.BanPropertyDrop)
 	}
 	if err == nil && c.Properties.TTL != before.TTL {
-		c.NoteRedefined(schema.WrittenField, hlc.At(logTime))
 		err = check(c, catalog.TTLChange)
 	}
 	if err != nil {

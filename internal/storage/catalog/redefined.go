@@ -11,7 +11,8 @@ import (
 // noteRedefined, with a field's name, is the key of the note that holds its RedefinedAt.
 const noteRedefined = "redefined:"
 
-// RedefinedAt returns when a field took over a dynamic field's name or, for the vector, when its metric last changed. Otherwise it is 0.
+// RedefinedAt returns when a field took over a dynamic field's name. For the vector it is when the metric
+// last changed, and for schema.WrittenField when the TTL did. Otherwise it is 0.
 func (c *Collection) RedefinedAt(field string) hlc.Timestamp {
 	at, _ := strconv.ParseUint(c.Notes[noteRedefined+field], 10, 64)
 	return hlc.Timestamp(at)
