@@ -100,7 +100,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Pruning the catalog](cluster/catalog-pruning.md)
 - [Forgetting the catalog's past](cluster/catalog-archive.md)
 - [Fields and types that can be added](api/field-ids.md)
-- [Partitions as a hidden field](api/partitions.md), and [expiry as a filter and then a delete](api/time-to-live.md)
+- [Partitions as a hidden field](api/partitions.md), [expiry as a filter and then a delete](api/time-to-live.md), and [one clock for expiry](api/one-clock-for-expiry.md)
 - [Narrow vectors](api/narrow-vectors.md)
 - [What a query costs apart from routing and scanning](cluster/batching.md)
 - [The cost of handling a request](performance/request-path.md)

@@ -432,19 +432,19 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | open |
 | [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | open |
 | [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | open |
-| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | open |
-| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | open |
-| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | open |
-| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | open |
-| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | open |
-| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | open |
-| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | open |
-| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | open |
+| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | fixed |
+| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | fixed |
+| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | fixed |
+| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | fixed |
+| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | fixed |
+| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | fixed |
+| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | fixed |
+| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | fixed |
 | [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | open |
 | [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | open |
-| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | open |
-| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | open |
-| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | open |
+| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | fixed |
+| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | fixed |
+| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | fixed |
 | [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | open |
 | [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | open |
 | [461](bug-461-sticky-retry-id.md) | C11 | pymilvus 2.4 reused a retry ID, and later writes were dropped | fixed |

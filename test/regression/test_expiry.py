@@ -27,3 +27,23 @@ def test_an_iterator_passes_over_ended_rows_and_keeps_renewed_ones(up, kind):
     while page := pages.next():
         seen += [r["id"] for r in page]
     assert seen == [*range(10), *renewed]
+
+
+@bug(448)
+def test_a_fast_gateway_stamps_and_exports_by_the_right_time(up, tmp_path):
+    """The only gateway is a day ahead. A row that it writes is in its export, and expires on time once its clock is mended."""
+    k = up(gateways=1)
+    client = k.client()
+    for name in "c", "copy":
+        create(client, name)
+    set_ttl(client, 1000)
+    k.failpoint(["gateway-1"], "clock", "shift 24h")
+    client.insert("c", [row(1)])
+    k.cli("export", "c", file := tmp_path / "rows.parquet")
+    assert ids(client) == [1]
+    k.failpoint(["gateway-1"], "clock", "shift 0s")
+    k.cli("import", "copy", file)
+    assert len(client.query("copy", "id >= 0", consistency_level="Strong")) == 1
+    time.sleep(1)
+    set_ttl(client, 1)
+    assert ids(client) == []

@@ -31,6 +31,7 @@ const (
 	Extensible
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	Fenced
 
 	// Add new versions above this line.
