@@ -18,11 +18,11 @@ def test_an_iterator_passes_over_ended_rows_and_keeps_renewed_ones(up, kind):
     create(client := k.client())
     set_ttl(client, 1000)
     k.failpoint([node for node in k.nodes if node.startswith("gateway")], "gateway/purge", "fail")
-    client.insert("c", [row(key) for key in range(3000)])
+    client.insert("c", [{"id": key, "vector": [key, 1.0, 0, 0]} for key in range(3000)])
     pages = client.query_iterator("c", 10, filter="id >= 0") if kind == "query" else client.search_iterator("c", [row(0)["vector"]], 10)
     seen, renewed = [r["id"] for r in pages.next()], [*range(10, 100, 3), *range(2980, 2995)]
     time.sleep(6.5)
-    client.upsert("c", [row(key) for key in renewed])
+    client.upsert("c", [{"id": key, "vector": [key, 1.0, 0, 0]} for key in renewed])
     set_ttl(client, 6)
     while page := pages.next():
         seen += [r["id"] for r in page]
