@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/recall"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
@@ -118,6 +120,9 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 	}
 	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {
 		return q, err
+	}
+	if o.offset > 0 && (request.Page == nil || request.Page.Size == 0) {
+		q.Recall = paging.TailRecall(cmp.Or(q.Recall, recall.Default), int(o.limit), request.Limit)
 	}
 	if ids := r.GetIds(); ids != nil {
 		q.Requests, err = out.forEachID(ids, request)

@@ -7,6 +7,7 @@ package paging
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -17,6 +18,12 @@ import (
 
 // thoroughRecall is the target of a search whose misses would show on the next page.
 const thoroughRecall = 0.999
+
+// TailRecall returns the recall at which to search for some rows, so that the last few have a recall of target. Nearly all the
+// misses show among those. Their share is rounded down to a power of two, since each recall is calibrated apart.
+func TailRecall(target float32, last, rows int) float32 {
+	return 1 - (1-target)/float32(int(1)<<bits.Len(uint((rows-1)/last)))
+}
 
 // Searcher answers requests that have a read.Page.
 type Searcher struct {
