@@ -1,16 +1,18 @@
 package recall
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A class meets its budget on average, so its easy searches pay for the misses of its hard ones. Queries that
 // lie between the clusters of rows are nearly all hard, and on some data nothing that they see sets them apart
 // from the usual ones. If they are rare, samples of the traffic do not show what they miss. So each kind
-// makes such queries for itself: a blend is the mean of a few of its queries. It is searched and checked like
+// makes such queries for itself: a blend is a weighted mean of a few of its queries. It is searched and checked like
 // any other, and while blends miss too much, all the kind's searches go further.
 // journal/bugs/bug-324-recall-of-blended-queries.md has the measurements.
 const (
-	blendedQueries = 3
-	// Blends are made as often as a class is sampled, until there is one in maxBlendGap searches.
+	// Blends of each sort are made as often as a class is sampled, until there is one in maxBlendGap searches.
 	maxBlendGap = 3000
 
 	// Blends may use a share of the misses that the target allows. It leaves room for what the codes lose,
@@ -27,23 +29,47 @@ const (
 	maxCaution = 6
 )
 
+// A blendSort is a way to weigh the queries of a blend. A kind makes each sort in turn, and is as cautious as the worst needs.
+type blendSort uint8
+
+const (
+	// A mean lies between the clusters of rows.
+	meanBlend blendSort = iota
+	// A stranger's weights and their squares both sum to one. So strangers have the mean and covariance of the
+	// usual queries, but none of their look-alikes. See journal/bugs/bug-455-rare-kind-search-misses-recall.md.
+	strangerBlend
+	blendSorts
+)
+
+// A stranger made of only three queries was near enough to two of them to find their look-alikes.
+var blendWeights = [blendSorts][]float32{
+	meanBlend: {third, third, third},
+	strangerBlend: {third, third, -third, third, third, -third, third, third, -third},
+}
+
+const third = 1.0 / 3
+
 // blends is what a kind knows about its blends.
 type blends struct {
-	sum     []float32 // of the queries in the next one, each divided by blendedQueries
+	next    blendSort
+	sum     []float32 // of the queries in the next one, each times its weight
 	queries int       // how many those are
 	skipped float64   // searches since the last of them
 
-	checked    float64
-	logCaution float64
+	checked, logCaution [blendSorts]float64
 }
 
 // caution returns by how much the kind's searches divide the misses that their classes allow.
-func (b *blends) caution() float64 { return math.Exp(b.logCaution) }
+func (b *blends) caution() float64 { return math.Exp(slices.Max(b.logCaution[:])) }
+
+// size returns how many queries the next blend needs.
+func (b *blends) size() int { return len(blendWeights[b.next]) }
 
 // wants counts a search, and reports whether its query should go into the next blend.
 func (b *blends) wants() bool {
 	b.skipped++
-	if b.queries == blendedQueries || blendedQueries*b.skipped < min(b.checked*b.checked/sampleRamp, maxBlendGap) {
+	checked := b.checked[b.next]
+	if b.queries == b.size() || float64(len(blendWeights)*b.size())*b.skipped < min(checked*checked/sampleRamp, maxBlendGap) {
 		return false
 	}
 	b.skipped = 0
@@ -51,12 +77,12 @@ func (b *blends) wants() bool {
 }
 
 // learn moves the caution towards that at which blends keep to their budget, by stochastic approximation.
-func (b *blends) learn(of Kind, missed float64) {
-	known := min(b.checked, settledBlends)
-	b.checked++
+func (b *blends) learn(of Kind, sort blendSort, missed float64) {
+	known := min(b.checked[sort], settledBlends)
+	b.checked[sort]++
 	budget := (1 - float64(of.Target)) * (firstBlendBudget + (blendBudget-firstBlendBudget)*known/settledBlends)
 	gain := firstGain / (1 + known/gainHalvedAt) * math.Sqrt(min(1, float64(of.Limit)/steadyLimit))
-	b.logCaution = min(max(b.logCaution+gain*(missed-budget), 0), math.Log(maxCaution))
+	b.logCaution[sort] = min(max(b.logCaution[sort]+gain*(missed-budget), 0), math.Log(maxCaution))
 }
 
 // OfferQuery gives the calibrator the vector of a search that has finished, which it may put in a blend.
@@ -70,13 +96,13 @@ func (s *Search) OfferQuery(query []float32) {
 	if len(b.sum) != len(query) {
 		b.sum, b.queries = make([]float32, len(query)), 0
 	}
-	if b.queries == blendedQueries {
+	if b.queries == b.size() {
 		return
 	}
-	b.queries++
 	for i, x := range query {
-		b.sum[i] += x / blendedQueries
+		b.sum[i] += x * blendWeights[b.next][b.queries]
 	}
+	b.queries++
 }
 
 // BeginBlend starts the search for a blend, with the kind and limit of s. The query is nil if none is due.
@@ -85,9 +111,10 @@ func (s *Search) BeginBlend() (query []float32, search Search) {
 	s.calibrator.mu.Lock()
 	defer s.calibrator.mu.Unlock()
 	b := &s.kind.blends
-	if b.queries < blendedQueries {
+	if b.queries < b.size() {
 		return nil, Search{}
 	}
-	query, b.sum, b.queries = b.sum, nil, 0
-	return query, Search{NProbe: s.NProbe, calibrator: s.calibrator, kind: s.kind, limit: s.limit, blend: true}
+	search = Search{NProbe: s.NProbe, calibrator: s.calibrator, kind: s.kind, limit: s.limit, blend: true, sort: b.next}
+	query, b.sum, b.queries, b.next = b.sum, nil, 0, (b.next+1)%blendSorts
+	return query, search
 }

@@ -96,16 +96,17 @@ type Search struct {
 
 	calibrator *Calibrator
 	kind       *kind
-	limit      uint8    // as in classKey
-	outlier    uint8    // likewise
-	firstClass *class   // as of the first call of Growth
-	class      *class   // as of the last
-	classKey   classKey // of class
-	budget     float64  // the fraction of the neighbours that the class plans to miss
-	allowed    float64  // the prediction at which it stops, in order to miss that much
-	predicted  float64  // as of the last call of Growth
-	blend      bool     // the query is a blend, and no client's
-	wanted     bool     // Finish chose the query for the next blend
+	limit      uint8     // as in classKey
+	outlier    uint8     // likewise
+	firstClass *class    // as of the first call of Growth
+	class      *class    // as of the last
+	classKey   classKey  // of class
+	budget     float64   // the fraction of the neighbours that the class plans to miss
+	allowed    float64   // the prediction at which it stops, in order to miss that much
+	predicted  float64   // as of the last call of Growth
+	blend      bool      // the query is a blend, and no client's
+	sort       blendSort // of a blend
+	wanted     bool      // Finish chose the query for the next blend
 }
 
 // Begin starts a search of a collection that has so many cells.
@@ -268,7 +269,7 @@ func (s *Search) add(taken sample) {
 		allowed = min(allowed, trustedOvershoot*s.predicted)
 	}
 	taken.kind, taken.class, taken.allowed, taken.budget = s.kind.Kind, s.classKey, allowed, s.budget
-	taken.blend = s.blend
+	taken.blend, taken.sort = s.blend, s.sort
 	s.kind.learn(s.class, &taken)
 	s.calibrator.pool.offer(&taken)
 }

@@ -33,12 +33,13 @@ type sample struct {
 	class                   classKey
 	missed, allowed, budget float64
 	audited, blend          bool
+	sort                    blendSort
 	unseen                  float64 // by the near reference, if it was audited
 }
 
 func (k *kind) learn(c *class, s *sample) {
 	if s.blend {
-		k.blends.learn(k.Kind, s.missed)
+		k.blends.learn(k.Kind, s.sort, s.missed)
 		return
 	}
 	for _, c := range [...]*class{c, &k.pooled} {
@@ -118,7 +119,11 @@ func (s *sample) Encode(w *codec.Writer) {
 	w.Uint(uint64(s.kind.Limit))
 	w.Float32(s.kind.Target)
 	w.Bool(s.class.ranked)
-	w.Raw([]byte{byte(s.class.depth), byte(s.class.slope), s.class.limit, s.class.outlier})
+	limit := s.class.limit
+	if s.sort == strangerBlend {
+		limit = 0 // No search has that limit, and a blend's class is not used. So 9c5d3a5 reads a stranger as a mean.
+	}
+	w.Raw([]byte{byte(s.class.depth), byte(s.class.slope), limit, s.class.outlier})
 	w.Bool(s.audited)
 	w.Bool(s.blend)
 	for _, x := range [...]float64{s.missed, s.allowed, s.budget, s.unseen} {
@@ -131,5 +136,8 @@ func (s *sample) Decode(r *codec.Reader) {
 	s.origin, s.kind = r.Uint64(), Kind{r.Text(), r.Text(), int(r.Uint()), r.Float32()}
 	s.class, s.audited = classKey{r.Bool(), int8(r.Byte()), int8(r.Byte()), r.Byte(), r.Byte()}, r.Bool()
 	s.blend = r.Bool()
+	if s.blend && s.class.limit == 0 {
+		s.sort = strangerBlend
+	}
 	s.missed, s.allowed, s.budget, s.unseen = r.Float64(), r.Float64(), r.Float64(), r.Float64()
 }
