@@ -372,11 +372,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 | # | IDs | What happens | State |
 |---|---|---|---|
-| [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | open |
-| [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | open |
-| [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | open |
+| [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | fixed |
+| [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | fixed |
+| [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
 | [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | open |
-| [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | open |
+| [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
 | [341](bug-341-skipped-cells-inflate-searches.md) |  | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
@@ -427,11 +427,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [438](bug-438-damage-found-by-a-new-owner.md) | S1 | Damage that a new owner found was never reported | fixed |
 | [439](bug-439-file-that-the-store-cannot-read.md) | S3 | A file that the store could not read was never mended | fixed |
 | [440](bug-440-move-counted-before-the-owner-can-serve.md) | S2 | A move counted before the new owner could serve | fixed |
-| [441](bug-441-row-stops-matching-during-forwarded.md) | K4 | A row that stops matching during a forwarded delete by filter is lost at the switch | open |
-| [442](bug-442-copy-cannot-remove-field-so.md) | M2 | A copy cannot remove a field, so its old value returns at the switch | open |
-| [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | open |
-| [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | open |
-| [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | open |
+| [441](bug-441-row-stops-matching-during-forwarded.md) | K4 | A row that stops matching during a forwarded delete by filter is lost at the switch | fixed |
+| [442](bug-442-copy-cannot-remove-field-so.md) | M2 | A copy cannot remove a field, so its old value returns at the switch | fixed |
+| [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | fixed |
+| [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | fixed |
+| [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | fixed |
 | [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | fixed |
 | [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | fixed |
 | [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | fixed |
@@ -485,7 +485,40 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
+| [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
+| [522](bug-522-ban-by-filter-bans-spared-rows.md) |  | A ban by filter bans, in the successor, rows that it spared | fixed |
+| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | open |
+| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | open |
+| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | open |
+| [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | open |
+| [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | open |
+| [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | open |
+| [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
+| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | open |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
+| [536](bug-536-ban-of-no-ids-and-a-filter.md) |  | A ban with an empty list of ids and a filter banned every matching row | fixed |
+| [537](bug-537-mistyped-bans-command.md) |  | A mistyped `bans` command exited with 0 | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | open |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | open |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | open |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | open |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | open |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | open |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | open |
+| [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | fixed |
+| [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
+| [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |
+| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | open |
+| [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | open |
+| [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | open |
+| [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | open |
+| [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | open |
+| [555](bug-555-resent-delete-that-is-a-ban.md) |  | a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone | open |
+| [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | open |
+| [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
+| [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
+| [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
 
 ### Known items with no number
 

@@ -51,3 +51,18 @@ func TestAPoolIsCautiousOnlyWhileBlendsMissTooMuch(t *testing.T) {
 		}
 	}
 }
+
+func TestStrangersAloneMakeAPoolCautious(t *testing.T) {
+	var checker, other Calibrator
+	checker.JoinPool(1)
+	other.JoinPool(2)
+	for range settledBlends {
+		_, blend := nextBlend(&checker)
+		blend.Growth(&Progress{})
+		blend.AddSample([blendSorts]float64{strangerBlend: 0.05}[blend.sort])
+		other.Import(checker.Export(), 0)
+	}
+	if got := other.Begin(usual, 1000).kind.blends.caution(); math.Abs(got-maxCaution) > 1e-9 {
+		t.Errorf("the caution is %v", got)
+	}
+}
