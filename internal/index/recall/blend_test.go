@@ -35,7 +35,7 @@ func TestAPoolIsCautiousOnlyWhileBlendsMissTooMuch(t *testing.T) {
 	}
 	atFirst := allowed(&other)
 	for _, step := range []struct{ missed, caution float64 }{{0.01, 1}, {0.5, maxCaution}, {0, 1}} {
-		for range settledBlends {
+		for range settledBlends * int(blendSorts) {
 			_, blend := nextBlend(&checker)
 			blend.Growth(&Progress{})
 			blend.AddSample(step.missed)
@@ -56,7 +56,7 @@ func TestStrangersAloneMakeAPoolCautious(t *testing.T) {
 	var checker, other Calibrator
 	checker.JoinPool(1)
 	other.JoinPool(2)
-	for range settledBlends {
+	for range settledBlends * int(blendSorts) {
 		_, blend := nextBlend(&checker)
 		blend.Growth(&Progress{})
 		blend.AddSample([blendSorts]float64{strangerBlend: 0.05}[blend.sort])
