@@ -35,7 +35,7 @@ func TestAPoolIsCautiousOnlyWhileBlendsMissTooMuch(t *testing.T) {
 	}
 	atFirst := allowed(&other)
 	for _, step := range []struct{ missed, caution float64 }{{0.01, 1}, {0.5, maxCaution}, {0, 1}} {
-		for range settledBlends {
+		for range settledBlends * int(blendSorts) {
 			_, blend := nextBlend(&checker)
 			blend.Growth(&Progress{})
 			blend.AddSample(step.missed)
@@ -49,5 +49,20 @@ func TestAPoolIsCautiousOnlyWhileBlendsMissTooMuch(t *testing.T) {
 				t.Errorf("blends were reported as traffic: %+v", estimates)
 			}
 		}
+	}
+}
+
+func TestStrangersAloneMakeAPoolCautious(t *testing.T) {
+	var checker, other Calibrator
+	checker.JoinPool(1)
+	other.JoinPool(2)
+	for range settledBlends * int(blendSorts) {
+		_, blend := nextBlend(&checker)
+		blend.Growth(&Progress{})
+		blend.AddSample([blendSorts]float64{strangerBlend: 0.05}[blend.sort])
+		other.Import(checker.Export(), 0)
+	}
+	if got := other.Begin(usual, 1000).kind.blends.caution(); math.Abs(got-maxCaution) > 1e-9 {
+		t.Errorf("the caution is %v", got)
 	}
 }
