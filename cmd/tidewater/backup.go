@@ -15,7 +15,7 @@ func backupCommand() *cobra.Command {
 			"of the deletes since the one before, so that earlier ones can be restored without those rows.",
 	}
 	transfer(cmd, func(job backup.Job, place string) error {
-		store, err := blob.Open(place)
+		store, err := blob.OpenPlace(place)
 		if err != nil {
 			return err
 		}
@@ -37,7 +37,7 @@ func retireCommand() *cobra.Command {
 	}
 	cluster := cmd.Flags().String("cluster", "", "the cluster's ID, as a restore's warning gives it")
 	transfer(cmd, func(job backup.Job, place string) error {
-		store, err := blob.Open(place)
+		store, err := blob.OpenPlace(place)
 		if err == nil {
 			err = backup.Retire(cmd.Context(), store, job.Collection, *cluster)
 		}

@@ -199,7 +199,7 @@ func syncBansCommand() *cobra.Command {
 	}
 	atGateway(cmd, func(gateway admin.Client, args []string) error {
 		ctx, names := cmd.Context(), args[1:]
-		place, err := blob.Open(args[0])
+		place, err := blob.OpenPlace(args[0])
 		if err != nil {
 			return err
 		}

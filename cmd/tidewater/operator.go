@@ -12,7 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/backup"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 )
@@ -65,7 +64,7 @@ func operate(cmd *cobra.Command, run func(node admin.Client, args []string) erro
 // atGateway is operate, for a command that needs a gateway.
 func atGateway(cmd *cobra.Command, run func(gateway admin.Client, args []string) error) {
 	operate(cmd, func(node admin.Client, args []string) error {
-		_, gateway, err := node.Find(cmd.Context(), "live gateway", func(m meta.Member) bool { return m.Serves(meta.GatewayRole) })
+		gateway, err := node.AnyGateway(cmd.Context())
 		if err != nil {
 			return err
 		}

@@ -48,7 +48,7 @@ func restoreCommand() *cobra.Command {
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	held := addHeldFlags(cmd)
 	transfer(cmd, func(job backup.Job, place string) error {
-		store, err := blob.Open(place)
+		store, err := blob.OpenPlace(place)
 		if err != nil {
 			return err
 		}

@@ -18,10 +18,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/net/auth"
 )
 
-// Client talks to one node.
+// Client talks to one node, or to any gateway.
 type Client struct {
-	web *http.Client
-	url string
+	web      *http.Client
+	url      string
+	gateways *gateways // nil unless AnyGateway made the client
 }
 
 // NewClient returns a client of the node with that status URL.
@@ -30,6 +31,7 @@ func NewClient(statusURL string, caller auth.Caller) Client {
 }
 
 func (c Client) at(statusURL string) Client {
+	c.gateways = nil
 	c.url = strings.TrimSuffix(strings.TrimSuffix(statusURL, "/"), "/status")
 	return c
 }
@@ -66,7 +68,7 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 	request.Header.Set(versionHeader, fmt.Sprint(compat.Newest))
 	response, err := c.web.Do(request)
 	if err != nil {
-		return failure.Unavailable.Errorf("%w", err)
+		return failure.Unavailable.Errorf("%w: %w", ErrNodeLost, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -76,8 +78,8 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 	return read(response.Body)
 }
 
-// call puts the reply's answer in *answer, and shows visit each chunk of data.
-func (c Client) call(ctx context.Context, route string, request, answer any, visit func(chunk) error) error {
+// callOnce puts the reply's answer in *answer, and shows visit each chunk of data.
+func (c Client) callOnce(ctx context.Context, route string, request, answer any, visit func(chunk) error) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -87,7 +89,7 @@ func (c Client) call(ctx context.Context, route string, request, answer any, vis
 			var next chunk
 			switch err = in.Decode(&next); {
 			case err != nil:
-				return failure.Unknown.Errorf("the reply of %s broke off: %w", c.url, err)
+				return failure.Unknown.Errorf("%w: the reply of %s broke off: %w", ErrNodeLost, c.url, err)
 			case next.Err != "":
 				return next.Code.With(next.Err)
 			case next.End:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -34,10 +35,12 @@ const (
 //
 // A backup is named after its time, and an idle log's time moves only at its ticks. So another backup
 // may have the name already. Its files cannot be overwritten, and this one then takes a later snapshot.
+// So it does if its gateway is lost part of the way through a reply.
 func (j Job) Backup(ctx context.Context, store blob.Store) (*Manifest, error) {
 	for attempt := 1; ; attempt++ {
 		m, err := j.backupOnce(ctx, store)
-		if !errors.Is(err, blob.ErrExists) || attempt == nameAttempts {
+		again := errors.Is(err, blob.ErrExists) || errors.Is(err, admin.ErrNodeLost) && errors.Is(err, failure.Unknown)
+		if !again || attempt == nameAttempts {
 			return m, err
 		}
 		if err := wait.Sleep(ctx, namePause); err != nil {

@@ -197,7 +197,11 @@ func (j Job) deleteBanned(ctx context.Context, def *catalog.Collection, p *Plan)
 // importLastBans gives the open target the bans that have been made or synced since it opened, and counts the rows of all the last ones.
 func (j Job) importLastBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	own, others := j.banSources(p)
-	if _, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...); err != nil {
+	err := retryStep(ctx, func() error {
+		_, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	p.Uncounted = cmp.Or(p.Uncounted, j.countLastBans(ctx, def, p))

@@ -27,6 +27,15 @@ func Open(location string) (Store, error) {
 	return nil, fmt.Errorf("object store scheme %q is unknown: name a directory or an s3:// URL", scheme)
 }
 
+// OpenPlace is Open for a place for backups. It creates no bucket, and takes a missing one for an error and not for an empty one.
+func OpenPlace(location string) (Store, error) {
+	store, err := Open(location)
+	if s, ok := store.(*s3Store); ok {
+		s.mustExist = true
+	}
+	return store, err
+}
+
 // Folder returns the directory that location names, or "" if it is another kind of store.
 func Folder(location string) string {
 	path := strings.TrimPrefix(location, "file://")

@@ -25,7 +25,10 @@ type s3Store struct {
 	bucket    string
 	prefix    string // empty, or ends in a slash
 	cluster   string // the ID that each endpoint must show, or empty if they are not checked one by one
+	mustExist bool   // see OpenPlace
 }
+
+var errNoBucket = errors.New("the bucket does not exist")
 
 func openS3(location string) (Store, error) {
 	u, err := url.Parse(location)
@@ -113,7 +116,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 func (s *s3Store) withBucket(request s3Request) s3Request {
 	return func(ctx context.Context, c *endpoint) error {
 		err := request(ctx, c)
-		if saysMissing(err, minio.NoSuchBucket) {
+		if saysMissing(err, minio.NoSuchBucket) && !s.mustExist {
 			made := c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
 			if err = request(ctx, c); saysMissing(err, minio.NoSuchBucket) {
 				return fmt.Errorf("bucket %s is missing and could not be made: %v", s.bucket, made)
@@ -191,6 +194,9 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 		}
 		return ctx.Err() // the iterator ends quietly when cancelled
 	})
+	if errors.Is(err, errNoBucket) && s.mustExist {
+		return nil, fmt.Errorf("there is no bucket %q; check its name, or create it first", s.bucket)
+	}
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	}

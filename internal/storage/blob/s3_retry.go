@@ -73,8 +73,10 @@ func (s *s3Store) do(ctx context.Context, name string, request s3Request) error 
 // maybeApplied says whether an earlier attempt may have taken effect.
 func finalError(name string, err error, maybeApplied bool) error {
 	switch reply := minio.ToErrorResponse(err); {
-	case saysMissing(err, minio.NoSuchKey) || saysMissing(err, minio.NoSuchBucket):
+	case saysMissing(err, minio.NoSuchKey):
 		return notFound(name)
+	case saysMissing(err, minio.NoSuchBucket):
+		return fmt.Errorf("%w: %w", notFound(name), errNoBucket)
 	case errors.Is(err, ErrShort) || reply.StatusCode == http.StatusRequestedRangeNotSatisfiable:
 		return fmt.Errorf("%s: %w", name, ErrShort)
 	case reply.Code == minio.PreconditionFailed && maybeApplied:
