@@ -66,6 +66,9 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 	if released.Banned > 0 {
 		say(cmd, "%d rows were not released, because their keys are banned.", released.Banned)
 	}
+	if released.Removed > 0 {
+		say(cmd, "%d rows were not released, because a delete by filter or a truncate since the restore covers them, their partition has been dropped, or they have expired.", released.Removed)
+	}
 	if released.Changed > 0 {
 		say(cmd, "%d rows were not released, because their keys have been written or deleted since the restore.", released.Changed)
 	}

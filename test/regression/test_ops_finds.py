@@ -626,6 +626,7 @@ def test_K12_release_undoes_no_takedown_in_the_restored_collection(up, tmp_path,
     done = k.cli("restore", "c", place, "--release-deleted-in", "staging", check=False)
     back = ids(client, among=[1, 3, 5, 7, 9])
     assert not back, f"rows {back} of a seller who was taken down are back, and the release printed only {done.stdout.strip()!r}"
+    assert ids(client) == ([] if takedown == "truncate" else [0, 2, 4, 6, 8]), f"the other seller's rows were not released: {last_line(done)}"
 
 
 @pytest.mark.parametrize("fault", ["stall", "gateway_restart", "control"])

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -18,12 +19,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
-// settledFolder has the files in which a collection's restore lists the deletes that it settled, and so the rows that it held.
-// Each is named after its checksum. They hold digests and no keys, and are deleted with the collection.
-func settledFolder(id catalog.ID) string { return id.Folder() + "restore/" }
-
+// settledName names a file after its checksum. Such files hold digests and no keys, and are deleted with the collection.
 func settledName(id catalog.ID, file []byte) string {
-	return fmt.Sprintf("%s%x", settledFolder(id), sha256.Sum256(file))
+	return fmt.Sprintf("%s%x", gateway.SettledFolder(id), sha256.Sum256(file))
 }
 
 type settledFile struct {
@@ -51,7 +49,7 @@ func (c Client) Settled(ctx context.Context, id catalog.ID, visit func(file []by
 }
 
 func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
-	objects, err := s.Store.List(ctx, settledFolder(id))
+	objects, err := s.Store.List(ctx, gateway.SettledFolder(id))
 	if err != nil {
 		return err
 	}
@@ -100,8 +98,7 @@ func (s *Server) changes(ctx context.Context, r takedownsRequest, out reply) err
 				return err
 			}
 			if len(gaps) > 0 {
-				return failure.Invalid.Errorf("the record of the changes to %q since its restore has expired or is damaged, so a release could "+
-					"undo one of them; restore the backup under another name, release the rows there, and copy those that you want", def.Name)
+				return gateway.ReleaseUnsafeError(def)
 			}
 		}
 	}
@@ -115,13 +112,20 @@ type releaseRequest struct {
 }
 
 // Release writes held rows to a restored collection, unless their keys have changed after a time that Changes returned.
-// It returns the keys that have, or may have. It fails if a key is banned.
-func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp) (skipped []schema.Key, err error) {
-	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince}, &skipped, nil)
-	return skipped, err
+// It returns the keys that have, or may have, and those of the rows that would have been removed had they been there. It fails if a key is banned.
+func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp) (skipped, removed []schema.Key, err error) {
+	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince}, &skipped, func(next chunk) error {
+		r := codec.NewReader(next.Data)
+		removed = schema.DecodeKeys(r)
+		return r.Finish()
+	})
+	return skipped, removed, err
 }
 
 func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error {
+	if err := s.Gateway.Refresh(ctx); err != nil {
+		return err
+	}
 	def, err := s.openRestored(r.Collection)
 	if err != nil {
 		return err
@@ -130,6 +134,15 @@ func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error
 	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim || r.UnchangedSince == 0 {
 		return failure.Invalid.Errorf("this is not a release of rows of collection %q", def.Name)
 	}
+	removed, err := s.dropRemoved(ctx, def, &m.Rows)
+	if err != nil {
+		return err
+	}
+	var encoded codec.Writer
+	schema.EncodeKeys(&encoded, removed)
+	if err := out.data(encoded.Buf, 0); err != nil || m.Rows.Len() == 0 {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	_, skipped, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{UnchangedSince: r.UnchangedSince})
@@ -137,6 +150,37 @@ func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error
 		return err
 	}
 	return out.answer(skipped)
+}
+
+// dropRemoved takes out the held rows that a delete by filter, a drop of a partition or their expiry would have removed, and returns their keys.
+func (s *Server) dropRemoved(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (removed []schema.Key, err error) {
+	gone := make([]bool, rows.Len())
+	mark := func(which *filter.Expr) {
+		for i := range gone {
+			row := rows.Row(i)
+			gone[i] = gone[i] || which.Match(row.Key, row.Attrs)
+		}
+	}
+	visible := def.Visible(time.Now())
+	if def.Partitions != nil {
+		visible = visible.And(def.InPartitions(def.Partitions))
+	}
+	if visible != nil {
+		mark(visible.Not())
+	}
+	if err := s.Gateway.EachDeleteByFilter(ctx, def, mark); err != nil {
+		return nil, err
+	}
+	var kept schema.Rows
+	for i := range gone {
+		if gone[i] {
+			removed = append(removed, rows.Keys[i])
+		} else {
+			kept.Append(rows.Row(i))
+		}
+	}
+	*rows = kept
+	return removed, nil
 }
 
 // openRestored returns the definition of a collection whose restore has finished.

@@ -122,6 +122,8 @@ type Released struct {
 	Written int64
 	// Changed rows are not: since the restore, their keys have been written or deleted there, or deleted in a related collection.
 	Changed int64
+	// Removed rows would have gone since the restore, by a filter, with their partition or at their expiry.
+	Removed int64
 	// Banned rows are not either.
 	Banned int64
 	// Gaps are the intervals since the restore whose deletes cannot be read.
@@ -284,11 +286,16 @@ func (r *release) writeBatch(ctx context.Context, batch *schema.Rows, numbers []
 		if rows.Len() == 0 {
 			break
 		}
-		skipped, err := r.gateway.Release(ctx, r.Target.ID, &rows, r.checked)
+		skipped, removed, err := r.gateway.Release(ctx, r.Target.ID, &rows, r.checked)
 		if err != nil {
 			return err
 		}
 		for _, key := range skipped {
+			delete(sent, key)
+		}
+		for _, key := range removed {
+			r.pending.remove(sent[key])
+			r.Removed++
 			delete(sent, key)
 		}
 		for _, number := range sent {

@@ -21,6 +21,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
@@ -43,6 +44,7 @@ type Gateway interface {
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr)
 	Purge(ctx context.Context, id catalog.ID) error
 	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)

@@ -222,6 +222,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
 		defer start.stop()
 	}
+	if !sufficient && c.Origin != nil {
+		s.gateway.NoteDeleteByFilter(ctx, c.Collection, which)
+	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)
 	write := func(m gateway.Mutation) error {

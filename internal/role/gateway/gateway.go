@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -20,6 +21,8 @@ type Gateway struct {
 	versions    versionHistory
 	challenges  ChallengeTable
 	lodged      lodgedRequests
+
+	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter
 }
 
 // These are the types of a gateway's reads.

@@ -23,6 +23,7 @@ const (
 	purgeInterval = 5 * time.Second
 	// purgeTurn is how long one collection may keep the others waiting. What it has deleted by then stays deleted.
 	purgeTurn = time.Minute
+	sealPoll  = 100 * time.Millisecond
 )
 
 // Purge deletes the rows that a collection's definition hides: those that have expired, and those of dropped
@@ -75,7 +76,32 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 		}
 	}
 	// A row may have been missed only because another purge, not yet acknowledged, had deleted it.
-	if _, err := g.Write(ctx, def.ID, Mutation{Confirm: true}); err != nil {
+	_, err = g.Write(ctx, def.ID, Mutation{Confirm: true})
+	return err
+}
+
+// purgeAndForget is Purge, after which the catalog stops hiding the rows of dropped partitions and earlier TTLs.
+// It first waits for their deletes to be sealed, since a forced recovery may give up any that are not.
+func (g *Gateway) purgeAndForget(ctx context.Context, def *catalog.Collection) error {
+	if err := g.Purge(ctx, def.ID); err != nil || len(def.DroppedPartitions)+len(def.Expired) == 0 {
+		return err
+	}
+	purged, err := g.Now(ctx, def.ID)
+	for err == nil {
+		var state protocol.UpkeepState
+		state, err = g.Upkeep(ctx, protocol.Upkeep{Collection: def.ID, Seal: purged})
+		if state.Sealed || err != nil {
+			break
+		}
+		err = wait.Sleep(ctx, sealPoll)
+	}
+	if err != nil {
+		return err
+	}
+	final := *def
+	final.Properties.TTL = catalog.TTL{}
+	left, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{read.Scan(final.Visible(purged.Time()).Not(), 1)}})
+	if err != nil || len(left.Results[0].Hits) > 0 { // A recovery came before the seal, and the next turn deletes them again.
 		return err
 	}
 	return g.change(ctx, func(c *catalog.Catalog) error {
@@ -127,17 +153,19 @@ func (Purger) Ready() bool { return true }
 // Run returns when ctx ends.
 func (p Purger) Run(ctx context.Context) error {
 	g := p.Gateway
+	filtersErased := map[catalog.ID]bool{}
 	for wait.Sleep(ctx, purgeInterval) == nil {
 		for _, def := range g.State.Catalog().Collections {
 			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
 				continue
 			}
 			turn, cancel := context.WithTimeout(ctx, purgeTurn)
-			if err := g.Purge(turn, def.ID); err != nil && ctx.Err() == nil {
+			if err := g.purgeAndForget(turn, def); err != nil && ctx.Err() == nil {
 				g.Log.Warn("some expired or dropped rows are hidden, but not yet deleted", "collection", def.Name, "error", err)
 			}
 			cancel()
 		}
+		g.eraseOldFilters(ctx, filtersErased)
 	}
 	return nil
 }

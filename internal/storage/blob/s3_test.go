@@ -164,3 +164,22 @@ func TestBoundS3PassesOverAnEndpointOfAnotherStore(t *testing.T) {
 		must(t, store.WrongEndpoint())
 	}
 }
+
+// Bug 515.
+func TestAPlaceForBackupsNeedsItsBucket(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && r.URL.Path == "/bakcups/" {
+			t.Error("the bucket was created")
+		}
+		refuse(w, http.StatusNotFound, "NoSuchBucket")
+	}))
+	defer server.Close()
+	place, err := OpenPlace("s3://bakcups?endpoint=" + server.URL)
+	must(t, err)
+	if _, err := place.List(t.Context(), ""); err == nil {
+		t.Error("a missing bucket was listed as empty")
+	}
+	if err := place.Put(t.Context(), "a", []byte("a")); err == nil {
+		t.Error("a missing bucket took an object")
+	}
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The rows that a restore holds are only in its backup, where no delete by filter can find them.
+// So the collection keeps the filters of such deletes for as long as those rows may be released.
+
+const (
+	// filterPatience is the longest that a takedown waits for its filter to be stored.
+	filterPatience = time.Second
+	// maxUnstoredFilterBytes bounds the filters that wait for the object store to come back.
+	maxUnstoredFilterBytes = 64 << 20
+	// filterOverhead is about what the goroutine that waits with each takes.
+	filterOverhead = 16 << 10
+)
+
+// SettledFolder has the files in which a collection's restore lists the deletes that it settled, and so the rows that it held.
+func SettledFolder(id catalog.ID) string { return id.Folder() + "restore/" }
+
+func filterFolder(id catalog.ID) string { return id.Folder() + "filters/" }
+
+func filterName(id catalog.ID, encoded []byte) string {
+	return fmt.Sprintf("%s%x", filterFolder(id), sha256.Sum256(encoded))
+}
+
+// filterLife runs from a restore. It outlasts the record of the collection's changes, which a release needs too.
+func (g *Gateway) filterLife() time.Duration { return g.Horizon() + 24*time.Hour }
+
+// keepsFilters reports whether a collection was restored so lately that its rows may yet be released.
+func (g *Gateway) keepsFilters(def *catalog.Collection) bool {
+	return def.Origin != nil && time.Since(def.Origin.Opened.Time()) < g.filterLife()
+}
+
+// NoteDeleteByFilter is called before such a delete reads its rows. A takedown must not
+// depend on the object store, so if that is slow or down, the filter is stored later.
+func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr) {
+	if !def.Restoring() && !g.keepsFilters(def) {
+		return
+	}
+	encoded, done := codec.Marshal(which), make(chan struct{})
+	size := int64(len(encoded) + filterOverhead)
+	crowded := g.unstoredFilterBytes.Add(size) > maxUnstoredFilterBytes
+	go func() { // It outlives the call if need be, and ends with the outage or the collection.
+		defer close(done)
+		defer g.unstoredFilterBytes.Add(-size)
+		ctx := blob.UsingReserve(context.WithoutCancel(ctx))
+		err := g.storeFilter(ctx, def.ID, encoded)
+		for err != nil && !crowded && !g.State.Catalog().Closed(def.ID) && wait.Sleep(ctx, filterPatience) == nil {
+			err = g.storeFilter(ctx, def.ID, encoded)
+		}
+		if err != nil {
+			g.Log.Warn("a delete by filter must be repeated after any release of held rows", "collection", def.Name, "error", err)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(filterPatience):
+	}
+}
+
+func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, encoded []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if settled, err := g.Store.List(ctx, SettledFolder(id)); err != nil || len(settled) == 0 {
+		return err
+	}
+	if err := g.Store.Put(ctx, filterName(id, encoded), encoded); !errors.Is(err, blob.ErrExists) {
+		return err
+	}
+	return nil
+}
+
+// EachDeleteByFilter visits the filters of the deletes, bans and truncates that a collection has had since its restore.
+func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collection, visit func(*filter.Expr)) error {
+	objects, err := g.Store.List(ctx, filterFolder(def.ID))
+	if err != nil {
+		return err
+	}
+	if !g.keepsFilters(def) {
+		return ReleaseUnsafeError(def)
+	}
+	for _, object := range objects {
+		encoded, err := g.Store.Get(ctx, object.Name)
+		if err != nil {
+			return err
+		}
+		which := filter.Decode(codec.NewReader(encoded))
+		if which == nil || filterName(def.ID, encoded) != object.Name {
+			return ReleaseUnsafeError(def)
+		}
+		visit(which)
+	}
+	return nil
+}
+
+// ReleaseUnsafeError refuses a release that cannot know all that has happened in a collection.
+func ReleaseUnsafeError(def *catalog.Collection) error {
+	return failure.Invalid.Errorf("the record of the changes to %q since its restore has expired or is damaged, so a release could "+
+		"undo one of them; restore the backup under another name, release the rows there, and copy those that you want", def.Name)
+}
+
+// eraseOldFilters deletes the filters that no release can need, since they may quote a row. It notes in erased the collections that are done.
+func (g *Gateway) eraseOldFilters(ctx context.Context, erased map[catalog.ID]bool) {
+	ctx, cancel := context.WithTimeout(ctx, purgeInterval)
+	defer cancel()
+	for _, def := range g.State.Catalog().Collections {
+		if def.Origin == nil || def.Restoring() || erased[def.ID] || g.keepsFilters(def) {
+			continue
+		}
+		// One clock that is ahead must not erase them early.
+		if now, err := g.Now(ctx, def.ID); err == nil && now > def.Origin.Opened.Add(g.filterLife()) {
+			objects, err := g.Store.List(ctx, filterFolder(def.ID))
+			erased[def.ID] = err == nil && blob.DeleteAll(ctx, g.Store, objects) == nil
+		}
+	}
+}
