@@ -105,7 +105,12 @@ func restore(cmd *cobra.Command, job backup.Job, plan *backup.Plan) error {
 		if plan.Uncounted != nil {
 			say(cmd, "WARNING: the rows that were deleted as %s opened are left out, but are neither counted nor listed as held: %v.", job.Collection, plan.Uncounted)
 		}
-		say(cmd, "Restored %s. Of the backup's %d rows, %d were restored, %d are held and %d are banned.", job.Collection, plan.Rows, plan.Restored(), plan.Held.Total(), plan.Banned)
+		describeForwarding(cmd, plan, job.Collection)
+		if plan.Expired > 0 {
+			say(cmd, "WARNING: %d rows have expired since the backup. They count as held, and cannot be released.", plan.Expired)
+		}
+		say(cmd, "Restored %s. Of the backup's %d rows, %d were restored, %d are held and %d are banned.",
+			job.Collection, plan.Rows, plan.Restored()-plan.Expired, plan.Held.Total()+plan.Expired, plan.Banned)
 		reach = "do not"
 	}
 	for _, name := range slices.Sorted(maps.Keys(plan.ReplayedThrough)) {
@@ -183,7 +188,46 @@ func describe(cmd *cobra.Command, p *backup.Plan) {
 	for _, name := range p.Ignore {
 		say(cmd, "WARNING: as you asked, rows deleted only in a restored copy named %s come back.", name)
 	}
+	describeSettings(cmd, p)
 	describeGaps(cmd, p.Gaps)
+}
+
+// describeSettings tells of the properties that were changed after the backup.
+func describeSettings(cmd *cobra.Command, p *backup.Plan) {
+	was, last, chosen := p.Collection.Properties, p.Settings.Last.Properties, p.Settings.Target.Properties
+	if last.DeletesAreBans != was.DeletesAreBans {
+		say(cmd, "WARNING: tidewater.deletes_are_bans was set to %t after the backup. It is true in the new collection.", last.DeletesAreBans)
+	}
+	if last.TTL != was.TTL {
+		say(cmd, "WARNING: the TTL was changed after the backup, from %s to %s. The new collection's is %s.", ttlText(was.TTL), ttlText(last.TTL), ttlText(chosen.TTL))
+	}
+}
+
+func ttlText(ttl catalog.TTL) string {
+	switch {
+	case ttl.Seconds > 0:
+		return fmt.Sprintf("%d seconds", ttl.Seconds)
+	case ttl.Field != "":
+		return "the time in " + ttl.Field
+	}
+	return "none"
+}
+
+func describeForwarding(cmd *cobra.Command, p *backup.Plan, target string) {
+	ended := p.Settings.Last.Successor != 0
+	for _, f := range p.Settings.Resumed {
+		say(cmd, "%s forwards its takedowns to %s again.", f.From, f.To)
+		if f.From == target {
+			ended = false
+		} else {
+			say(cmd, "WARNING: the deletes made in %s while there was no %s were not forwarded. Repeat them in %[2]s.", f.From, f.To)
+		}
+	}
+	if p.Settings.NotResumed != nil {
+		say(cmd, "WARNING: if takedowns were forwarded to or from %s, set tidewater.forward_takedowns_to again: %v.", target, p.Settings.NotResumed)
+	} else if ended {
+		say(cmd, "WARNING: the collection that was backed up forwarded its takedowns, and %s does not. Set tidewater.forward_takedowns_to if it should.", target)
+	}
 }
 
 // describeDoubts names the held rows that an operator should review.

@@ -101,6 +101,7 @@ func (s *Server) Handler() http.Handler {
 	route("release", s.Gateway != nil, decoded(s.release))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
+	route("resume-forwarding", s.Gateway != nil, decoded(s.resumeForwarding))
 	for name, serve := range s.banRoutes() {
 		route(name, s.Gateway != nil, serve)
 	}

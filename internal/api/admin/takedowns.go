@@ -39,6 +39,8 @@ type Relative struct {
 	AllAliases   []string           `json:",omitempty"`
 	FormerNames  []string           `json:",omitempty"`
 	Predecessors []catalog.GlobalID `json:",omitempty"`
+	// Settings are its last. They are nil if it was never altered, or if an older program recorded it.
+	Settings *Settings `json:",omitempty"`
 }
 
 // Named returns r with a collection's names.
@@ -134,6 +136,9 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 		}
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Created: def.Created(), Root: def.Root(s.ClusterID)}.Named(def)
 		r.Dropped, r.DroppedAt = current.Dropped(def.ID), def.DroppedAt()
+		if def.ChangedIn != 0 {
+			r.Settings = &Settings{def.Properties, def.Expired, def.Naming.Successor}
+		}
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}

@@ -40,6 +40,9 @@ type Plan struct {
 	// Banned counts the rows whose keys are banned. They are not among Held. BannedByOthers
 	// counts those of them that are banned under neither the backup's name nor the target's.
 	Banned, BannedByOthers int64
+	Settings               Settings
+	// Expired counts the rows that a restore has loaded, but that the target's TTL already hides. They are among Restored.
+	Expired int64
 	// Gaps are the intervals for which nothing proves that all the deletes are known.
 	Gaps []admin.Gap
 	// ReplayedThrough is set by a restore that has opened the collection, or may have. It says, for each
@@ -55,8 +58,9 @@ type Plan struct {
 	cluster string // that the target will be in
 	sources sources
 	keys    *keyIndex
-	deletes *deleteSet   // those that have been read, and are not in the target's list yet
-	leftOut rowSet       // held or banned
+	deletes *deleteSet // those that have been read, and are not in the target's list yet
+	leftOut rowSet     // held or banned
+	expired rowSet
 	refused []schema.Key // by the target, as banned, during the load
 	// replacesOriginal says that the backup is of a copy, and the target has the name under which its rows were first written.
 	replacesOriginal bool
@@ -108,7 +112,8 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 func newPlan(records records, store blob.Store, backup *Manifest, keys *keyIndex, target string, options Options) *Plan {
 	return &Plan{
 		Manifest: backup, Options: options, Held: Held{InDoubt: map[string]int64{}},
-		records: records, store: store, target: target, keys: keys, deletes: newDeleteSet(keys), leftOut: newRowSet(keys.rows),
+		records: records, store: store, target: target, keys: keys, deletes: newDeleteSet(keys),
+		leftOut: newRowSet(keys.rows), expired: newRowSet(keys.rows),
 	}
 }
 
@@ -145,6 +150,7 @@ func (p *Plan) readDeletes(ctx context.Context) error {
 	}
 	p.backups = place.backups
 	p.findSources(relatives)
+	p.chooseSettings()
 	p.Gaps = p.gapsOfDamage(place.damaged)
 	if err := p.readKnown(ctx); err != nil {
 		return err

@@ -28,7 +28,7 @@ const (
 // write the collection for anybody else, so no client sees it half full or with a deleted row.
 // To call it is to accept the plan's gaps.
 func (j Job) Restore(ctx context.Context, p *Plan) error {
-	like := *p.Collection
+	like := p.Settings.Target
 	if p.Cluster != p.cluster {
 		like.SkipForeignAutoIDs()
 	}
@@ -41,6 +41,8 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 		err = steps[i](ctx, def, p)
 	}
 	if err == nil {
+		j.resumeForwarding(ctx, def, p)
+		p.countExpired()
 		return nil
 	}
 	if p.ReplayedThrough != nil { // The gateway has been asked to open it, and clients may have written to it since.
@@ -110,10 +112,14 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 	source := func(write func(*schema.Rows) error) error {
 		number := uint64(0)
 		return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
-			kept := &schema.Rows{}
+			kept, visible := &schema.Rows{}, def.Visible(time.Now())
 			for i := range rows.Len() {
+				row := rows.Row(i)
 				if !p.leftOut.has(number) {
-					kept.Append(rows.Row(i))
+					kept.Append(row)
+				}
+				if visible != nil && !visible.Match(row.Key, row.Attrs) { // This machine's clock only counts it.
+					p.expired.add(number)
 				}
 				number++
 			}
@@ -129,6 +135,14 @@ func (j Job) loadKept(ctx context.Context, def *catalog.Collection, p *Plan) err
 		done += int64(n)
 		j.Progress(done, float64(done)/float64(total))
 	})
+}
+
+func (p *Plan) countExpired() {
+	for number := range uint64(p.Rows) {
+		if p.expired.has(number) && !p.leftOut.has(number) {
+			p.Expired++
+		}
+	}
 }
 
 func retryable(err error) bool {

@@ -24,6 +24,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
@@ -66,6 +67,8 @@ func (g *stub) Purge(context.Context, catalog.ID) error                 { return
 func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }
 func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }
 func (g *stub) View(context.Context, catalog.ID) (*view.View, error)    { return &view.View{}, nil }
+
+func (g *stub) NoteDeleteByFilter(context.Context, *catalog.Collection, *filter.Expr) {}
 
 func (g *stub) FirstVersionAfter(t time.Time) uint64 {
 	if t.Before(g.seen) {

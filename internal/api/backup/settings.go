@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+	"maps"
+
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// A collection may have been altered since its backup. A restore takes
+// each later setting that protects a row or a takedown, and no other.
+
+// Settings says what a restore does about the settings that were changed after its backup.
+type Settings struct {
+	// Last are the newest that are known, which may be the backup's.
+	Last admin.Settings
+	// Target is the definition that the new collection is made like.
+	Target catalog.Collection
+	// Resumed is the forwarding of takedowns that the restore has set again. NotResumed, unless nil, says why it could not.
+	Resumed    []admin.Forwarding
+	NotResumed error
+}
+
+// lastInPlace returns the last of the backed-up collection, and those restored in its place since, that passes a test. It may be nil.
+func (p *Plan) lastInPlace(test func(*source) bool) (last *source) {
+	noted, _ := p.note(admin.Relative{Cluster: p.Cluster, ID: p.Collection.ID})
+	for _, s := range p.sources.all {
+		inPlace := s.Is(noted.Relative) || s.Root == noted.Root && s.Name == p.Collection.Name && s.Since > p.Time
+		if inPlace && test(s) && (last == nil || s.Since >= last.Since) {
+			last = s
+		}
+	}
+	return last
+}
+
+// chooseSettings sets p.Settings.
+func (p *Plan) chooseSettings() {
+	def := *p.Collection
+	last := admin.Settings{Properties: def.Properties, Successor: def.Naming.Successor}
+	if s := p.lastInPlace(func(s *source) bool { return s.latest.Settings != nil }); s != nil {
+		last = *s.latest.Settings
+	}
+	def.Properties.DeletesAreBans = def.Properties.DeletesAreBans || last.Properties.DeletesAreBans
+	was, is := def.Properties.TTL, last.Properties.TTL
+	shortened := is.Seconds > 0 && is.Seconds < was.Seconds
+	if was != (catalog.TTL{}) && is != was && !shortened {
+		def.Properties.TTL = catalog.TTL{} // A TTL of another kind could expire any row.
+		if was.Seconds > 0 {
+			def.Properties.TTL.Seconds = is.Seconds
+		}
+		def.Expired = maps.Collect(maps.All(def.Expired))
+		for field, through := range last.Expired {
+			if p.Until == hlc.Max && def.Schema.Attr(field) >= 0 { // What expired before the change stays so.
+				def.Expired[field] = max(def.Expired[field], through)
+			}
+		}
+	}
+	p.Settings = Settings{Last: last, Target: def}
+}
+
+// resumeForwarding is for a target that takes the place of a dropped collection. The target is whole even if it fails.
+func (j Job) resumeForwarding(ctx context.Context, def *catalog.Collection, p *Plan) {
+	if s := p.lastInPlace(func(s *source) bool { return s.local }); s != nil && s.Dropped && s.Name == p.target {
+		p.Settings.Resumed, p.Settings.NotResumed = j.Gateway.ResumeForwarding(ctx, def.ID, s.ID)
+	}
+}
