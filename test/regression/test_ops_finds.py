@@ -150,9 +150,24 @@ def test_O6_restore_keeps_rows_that_never_expired(up, tmp_path, case):
     assert ids(client) == list(range(10)), "set-up: the rows expired"
     client.drop_collection("c")
     restored, _, _ = restores.counts(k.cli("restore", "c", place).stdout)
+    ttl = client.describe_collection("c")["properties"].get("collection.ttl.seconds")
+    assert ttl == (None if case == "ttl_removed" else "86400"), f"the restored collection has a TTL of {ttl}"
     client.drop_collection_properties("c", ["collection.ttl.seconds"])  # as soon as the collection takes the call
     assert len(ids(client)) == restored, f"the restore says that {restored} rows were restored, and the collection has {len(ids(client))}"
     assert restored == 10, "rows that never expired and were never deleted cannot be restored"
+
+
+@bug(421)
+def test_O6_restore_counts_no_expired_row_as_restored(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    create(client)
+    client.alter_collection_properties("c", {"collection.ttl.seconds": 8})
+    client.insert("c", [row(key) for key in range(10)])
+    k.cli("backup", "c", place)
+    client.drop_collection("c")
+    time.sleep(9)
+    assert restores.counts(k.cli("restore", "c", place).stdout) == (0, 10, 0) and ids(client) == [], "the counts are not those of the collection"
 
 
 @pytest.mark.parametrize("restored", ["v1", "v2", "control"])
@@ -174,7 +189,7 @@ def test_O7_takedowns_are_still_forwarded_after_a_restore(up, tmp_path, restored
     client.create_alias("v1", "listings")
     client.delete("listings", ids=[2])
     client.alter_alias("v2", "listings")
-    assert 2 not in ids(client, "listings") or "forward" in printed, "forwarding ended with no warning, and a row that was taken down shows again at the switch"
+    assert 2 not in ids(client, "listings"), f"a row that was taken down shows again at the switch; the restore printed {printed!r}"
 
 
 @pytest.mark.parametrize("case", ["partition_dropped", "control"])
@@ -587,7 +602,7 @@ def test_K10_deletes_are_still_bans_after_a_restore(up, tmp_path, case):
     printed = k.cli("restore", "c", place).stdout
     client.delete("c", ids=[7])
     rest_call(k, "entities/upsert", collectionName="c", data=[row(7, price=5)])  # an edit that was queued before the takedown
-    assert 7 not in ids(client) or "deletes_are_bans" in printed, "the restore turned deletes_are_bans off with no warning, and an edit undid a takedown"
+    assert 7 not in ids(client), f"an edit undid a takedown; the restore printed {printed!r}"
 
 
 @pytest.mark.parametrize("banned, written, refused", [(7, "7", True), ("7", 7, True), (0, "", False), (7, 7, True)],

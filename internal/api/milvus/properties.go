@@ -144,8 +144,14 @@ func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
 	return ttl, err
 }
 
-// showProperties puts banProperty back in a declared schema.
+// showProperties puts banProperty back in a declared schema, and corrects its TTL if a restore has lengthened or removed that.
 func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
+	if ttl, err := ttlIn(declared.Properties); err == nil && ttl != p.TTL && p.TTL.Field == "" {
+		declared.Properties = withPairs(declared.Properties, nil, []string{ttlProperty, ttlFieldProperty})
+		if p.TTL.Seconds > 0 {
+			declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlProperty, Value: fmt.Sprint(p.TTL.Seconds)})
+		}
+	}
 	if p.DeletesAreBans {
 		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}

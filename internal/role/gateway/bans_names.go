@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -156,10 +158,11 @@ func (g *Gateway) finishLeaving(ctx context.Context, id catalog.ID, name string)
 }
 
 // prepareRecords returns the Naming of a collection that is about to be created, and fills its ledger with the bans of its name.
-func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, name string) (naming catalog.Naming, _ error) {
+func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, def *catalog.Collection) (catalog.Naming, error) {
+	name, naming := def.Name, catalog.Naming{Namesake: before.NamesakeOf(def.Name)}
 	ledgers, clearLinks, err := g.freeNameLedgers(ctx, name)
 	own := ban.NewLedger(g.Store, name)
-	taken := before.RecordOwner(name) != nil
+	taken := before.RecordsInUse(name)
 	if err == nil && !taken && !slices.Contains(ledgers, name) {
 		var foreign int // records that a collection added after it had lost the name
 		foreign, err = ban.Copy(ctx, []ban.Source{own.Source()}, g.BanSource(name), func([]ban.Record) error { return nil })
@@ -176,6 +179,10 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, n
 		if err == nil {
 			_ = clearLinks() // leaveBans replaces any that are left.
 		}
+	}
+	if err == nil && def.Schema.Key.Type == schema.String {
+		ledger := ban.NewLedger(g.Store, cmp.Or(naming.Records, name))
+		_, err = ledger.Save(ctx, ledger.Source().WithDecimals())
 	}
 	if err != nil {
 		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)

@@ -149,7 +149,7 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
 	var naming catalog.Naming
 	if before.CheckFree(def.Name) == nil {
-		naming, err = g.prepareRecords(ctx, before, def.Name)
+		naming, err = g.prepareRecords(ctx, before, &def)
 		if err != nil {
 			return nil, err
 		}
@@ -319,7 +319,7 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 			return err
 		}
 		if def.RecordName() != def.Name {
-			c.RecordMove(marked, def.Name, g.departure(def, call))
+			c.RecordMoveByDrop(marked, g.departure(def, call))
 		}
 		marked.MarkDropped(g.Clock(def))
 		c.RecordDrop(def.Name, call)

@@ -80,7 +80,7 @@ func (r *runner) loadBans(ctx context.Context, expected []ban.Record) (set *ban.
 	defer r.server.Panics.Recover(r.collection, "a load of bans", &err)
 	ctx, cancel := context.WithTimeout(ctx, banTimeout)
 	defer cancel()
-	set, err = r.bans.ledger.Load(ctx, r.bans.keys)
+	set, err = r.bans.ledger.LoadWhole(ctx, r.bans.keys)
 	if err == nil && slices.ContainsFunc(expected, func(x ban.Record) bool { return !set.Has(x) }) {
 		err = errBansLost
 	}
@@ -115,7 +115,7 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 		go func() { // It may outlive the replica, since the ledger does.
 			defer r.bans.compacting.Store(false)
 			if err := r.compactBans(context.WithoutCancel(ctx)); err != nil {
-				r.log.Warn("cannot merge the files of bans; the next seal of a ban will try again", "error", err)
+				r.log.Warn("cannot merge or count the files of bans; the next seal of a ban will try again", "error", err)
 			}
 		}()
 	}
@@ -126,7 +126,9 @@ func (r *runner) compactBans(ctx context.Context) (err error) {
 	defer r.server.Panics.Recover(r.collection, "a merge of bans", &err)
 	ctx, cancel := context.WithTimeout(ctx, banTimeout)
 	defer cancel()
-	return cpu.Run(cpu.Compaction, func() error { return r.bans.ledger.Compact(blob.Gently(ctx), r.bans.keys) })
+	return cpu.Run(cpu.Compaction, func() error {
+		return errors.Join(r.bans.ledger.Compact(blob.Gently(ctx), r.bans.keys), r.bans.ledger.Tally(blob.Gently(ctx), r.bans.keys))
+	})
 }
 
 // banProblems lists the replicas that have failed to read their bans.

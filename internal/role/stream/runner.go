@@ -120,6 +120,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		shards: len(c.Shards), recordDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
+	r.lastWrites.Namesake = c.Naming.Namesake
 	r.bans.ledger, r.bans.keys = ban.NewLedger(s.Store, c.RecordName()), ban.ShardRange(index, len(c.Shards))
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {

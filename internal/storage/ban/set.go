@@ -41,9 +41,18 @@ func (s *Set) Empty() bool { return len(s.first)+len(s.more) == 0 }
 func (s *Set) Keys() int { return len(s.first) }
 
 // Len returns how many different bans and lifts the set has.
-func (s *Set) Len() int {
-	n := len(s.first)
-	for _, h := range s.more {
+func (s *Set) Len() int { return s.lenIn(All) }
+
+func (s *Set) lenIn(r Range) (n int) {
+	for hash := range s.first {
+		if r.contains(hash) {
+			n++
+		}
+	}
+	for key, h := range s.more {
+		if !r.contains(key.Hash) {
+			continue
+		}
 		for _, flag := range h.ids {
 			n += bits.OnesCount8(uint8(flag))
 		}

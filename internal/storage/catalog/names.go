@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 )
@@ -26,6 +27,8 @@ type Naming struct {
 	Aliases []string `json:"Aliases,omitempty"`
 	// Records is the RecordName, if that differs from the name.
 	Records string `json:"Records,omitempty"`
+	// Namesake is the renamed collection whose drop freed the name for this one, which inherits its last writes. It needs compat.Fenced.
+	Namesake RecordOf `json:"Namesake,omitzero"`
 	// NamedIn is the version of the catalog in which the collection last gained a name, other than at its creation.
 	NamedIn uint64 `json:"NamedIn,omitempty"`
 	// FormerNames are those from which it was renamed, and Predecessors has the roots of the collections
@@ -40,11 +43,19 @@ type Naming struct {
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 }
 
+// RecordOf says where a collection's records are.
+type RecordOf struct {
+	ID         ID     `json:"ID"`
+	RecordName string `json:"RecordName"`
+}
+
 // Move records that a collection gave up a name, unless the name's next holder inherits its record of last writes.
 type Move struct {
 	Name string `json:"Name"`
 	// From is zero if the collection was dropped before the move was recorded.
 	From ID `json:"From"`
+	// Records is that collection's RecordName, if it gave up the name by being dropped. It needs compat.Fenced.
+	Records string `json:"Records,omitempty"`
 	// Root is that collection's.
 	Root    GlobalID      `json:"Root"`
 	Version uint64        `json:"Version"` // of the catalog
@@ -188,7 +199,29 @@ func (c *Catalog) CheckRename(def *Collection, name string) error {
 
 // RecordMove notes that def is giving up a name.
 func (c *Catalog) RecordMove(def *Collection, name string, d Departure) {
-	c.addMove(Move{name, def.ID, def.Root(d.Cluster), c.Version, d.At})
+	c.addMove(Move{Name: name, From: def.ID, Root: def.Root(d.Cluster), Version: c.Version, At: d.At})
+}
+
+// RecordMoveByDrop is RecordMove for a collection that is being dropped, and whose records are not stored under its name.
+func (c *Catalog) RecordMoveByDrop(def *Collection, d Departure) {
+	c.RecordMove(def, def.Name, d)
+	if c.Allows(compat.Fenced) {
+		c.Moves[len(c.Moves)-1].Records = def.RecordName()
+	}
+}
+
+// NamesakeOf returns the Naming.Namesake of a collection that is created under a name.
+func (c *Catalog) NamesakeOf(name string) RecordOf {
+	moves := c.MovesOf(name)
+	if len(moves) == 0 || moves[len(moves)-1].Records == "" {
+		return RecordOf{}
+	}
+	return RecordOf{moves[len(moves)-1].From, moves[len(moves)-1].Records}
+}
+
+// RecordsInUse reports whether the records under a name are a live collection's, or are left to the next holder of another name.
+func (c *Catalog) RecordsInUse(name string) bool {
+	return c.RecordOwner(name) != nil || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.Records == name })
 }
 
 // RecordMoveFromDrop is called before a collection that exists takes a free name. If a drop freed the name, only a

@@ -70,9 +70,20 @@ type source struct {
 
 // sources returns what the shard has to inherit, which is nothing if it has already done so.
 func (s Shard) sources(ctx context.Context) (found []source, err error) {
+	found, done, err := s.sourcesThrough(ctx, s.ID.Collection)
+	if err != nil || done || s.Namesake.ID == 0 {
+		return found, err
+	}
+	s.Name = s.Namesake.RecordName
+	more, _, err := s.sourcesThrough(ctx, s.Namesake.ID)
+	return append(found, more...), err
+}
+
+// sourcesThrough is sources for the collections up to last in the folder of s.Name. It also reports whether the shard has inherited already.
+func (s Shard) sourcesThrough(ctx context.Context, last catalog.ID) (found []source, done bool, err error) {
 	namesakes, err := s.listNamesakes(ctx)
 	for _, n := range namesakes {
-		if n.id > s.ID.Collection {
+		if n.id > last {
 			continue
 		}
 		sufficient := true
@@ -87,10 +98,10 @@ func (s Shard) sources(ctx context.Context) (found []source, err error) {
 			}
 		}
 		if sufficient {
-			break
+			return found, n.id == s.ID.Collection, err
 		}
 	}
-	return found, err
+	return found, false, err
 }
 
 // inherit stores the shard's inherited run, unless it has one or the name is new. It returns the run that it made, or nil.

@@ -94,6 +94,8 @@ type Shard struct {
 	Name     string
 	Shards   int
 	Restored bool
+	// Namesake, unless zero, had the name last, but kept its record under another.
+	Namesake catalog.RecordOf
 	// Migration is optional. Without it, nothing is inherited from a collection that has no record.
 	Migration *Migration
 	Expiry    *Expiry

@@ -1,0 +1,91 @@
+package ban
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+// Records are never removed, so a range that has fewer than it once had has lost a file, however the
+// files have been merged since. A tally is an object whose name says how many a range has had.
+
+const (
+	tallyFolder = "tallies/"
+	tallyFormat = "%016x-%016x-%d"
+	// A range is counted after every change while its files have up to alwaysTallied records,
+	// and then each time that they grow by one part in tallyStep. Counting reads them all.
+	alwaysTallied, tallyStep = 1 << 16, 64
+)
+
+type tally struct {
+	Range
+	records int
+	object  blob.Object
+}
+
+// tallies returns those of the ranges that lie within one.
+func (l Ledger) tallies(ctx context.Context, within Range) (found []tally, err error) {
+	objects, err := l.store.List(ctx, l.folder+tallyFolder)
+	for _, object := range objects {
+		t := tally{object: object}
+		_, err := fmt.Sscanf(path.Base(object.Name), tallyFormat, &t.First, &t.Last, &t.records)
+		if err == nil && within.contains(t.First) && within.contains(t.Last) {
+			found = append(found, t)
+		}
+	}
+	return found, err
+}
+
+// LoadWhole is Load, except that it fails if the range has fewer records than Tally has counted in it.
+func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
+	tallies, err := l.tallies(ctx, within) // First, so that they count no record that is stored after the load.
+	if err != nil {
+		return nil, err
+	}
+	set, err := l.Load(ctx, within)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range tallies {
+		if found := set.lenIn(t.Range); found < t.records {
+			return nil, fmt.Errorf("the store has lost a file under %s, which has %d of %d bans and lifts; put the file back, or run "+
+				"tidewater bans sync with a place that has a copy; failing both, delete %s and repeat the bans", l.folder, found, t.records, l.folder+tallyFolder)
+		}
+	}
+	return set, nil
+}
+
+// Tally notes how many records a range has, if it has grown by enough.
+func (l Ledger) Tally(ctx context.Context, within Range) error {
+	tallies, err := l.tallies(ctx, within)
+	if err != nil {
+		return err
+	}
+	var earlier []blob.Object
+	counted, listed := 0, 0
+	for _, t := range tallies {
+		if t.Range == within {
+			earlier, counted = append(earlier, t.object), max(counted, t.records)
+		}
+	}
+	files, err := l.listOnce(ctx, within)
+	for _, f := range files { // Keys are spread evenly, so this is about how many of the file's are in the range.
+		share := (float64(min(f.Last, within.Last)-max(f.First, within.First)) + 1) / (float64(f.Last-f.First) + 1)
+		listed += int(share * float64(f.records))
+	}
+	if err != nil || listed > alwaysTallied && listed < counted+counted/tallyStep {
+		return err
+	}
+	set, err := l.LoadWhole(ctx, within)
+	if err != nil || set.Len() <= counted {
+		return err
+	}
+	err = l.store.Put(ctx, l.folder+tallyFolder+fmt.Sprintf(tallyFormat, within.First, within.Last, set.Len()), []byte{fileVersion})
+	if err != nil && !errors.Is(err, blob.ErrExists) {
+		return err
+	}
+	return blob.DeleteAll(ctx, l.store, earlier)
+}

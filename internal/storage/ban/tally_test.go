@@ -1,0 +1,34 @@
+package ban
+
+import (
+	"testing"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
+)
+
+// Bug 497.
+func TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	l, order := NewLedger(store, "c"), Order{ID: 1}
+	first := order.Records([]schema.Key{{Int: 1}})
+	check(l.Add(ctx, first))
+	older, err := store.List(ctx, Folder)
+	check(err)
+	check(l.Add(ctx, order.Records([]schema.Key{{Int: 2}})))
+	check(l.Tally(ctx, ShardRange(0, 2)))
+	check(l.Tally(ctx, ShardRange(1, 2)))
+	check(blob.DeleteAll(ctx, store, older))
+	if _, err := l.LoadWhole(ctx, All); err == nil {
+		t.Fatal("a ledger that has lost a ban was taken for whole")
+	}
+	check(l.Add(ctx, first))
+	_, err = l.LoadWhole(ctx, All)
+	check(err)
+}
