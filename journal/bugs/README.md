@@ -401,23 +401,23 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
 | [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
 | [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | fixed |
-| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
+| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | fixed |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
 | [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | fixed |
 | [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` can take a stale backup for the newest | fixed |
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
-| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
-| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
-| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |
+| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
+| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
+| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
 | [426](bug-426-large-row-spoils-a-backup.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | fixed |
-| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | open |
-| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | open |
-| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | open |
-| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | open |
-| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | open |
+| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | fixed |
+| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | fixed |
+| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | fixed |
+| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | fixed |
+| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | fixed |
 | [432](bug-432-exports-imported-together-store-their.md) | O4 | Exports that are imported together store their hidden columns as dynamic fields | fixed |
 | [433](bug-433-import-create-works-only-default.md) | O5 | `import --create` works only in the default database | fixed |
 | [434](bug-434-import-dry-run-passes-files.md) | O9 | `import --dry-run` passes files that the import refuses | fixed |
@@ -485,6 +485,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 
 ### Known items with no number

@@ -1,20 +1,26 @@
 # Bug 422: A restore ends the forwarding of takedowns
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools (O7).
 
-## How it showed, and its likely cause
+## How it showed
 
-- Kind: wrong answer (a taken-down row returns). Promises: P127, P43; docs/operate/backup-and-restore.md: "The new collection has the backup's properties".
-- What happens: v1 forwards to v2, and both are backed up *with the property set*. Either is dropped and restored. The restore prints no warning, the property is gone, a delete through the alias is acknowledged, and the row is back after the switch. Unlike K10, the backup has the property.
-- Cause: internal/role/gateway/catalog.go `create` replaces `def.Naming`, which holds `Successor`; `Drop` of a successor is allowed and ends the forwarding unannounced.
-- Fix: have the restore set the successor again if it is live, or else warn; refuse to drop a collection that is another's successor, as for one with aliases.
+Either end of a forwarding was dropped and restored. A row that was then deleted through the alias showed again at the switch.
+
+## Cause
+
+Forwarding names its successor by ID, and a restored collection has a new ID and no successor.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+A collection that is restored in a dropped one's place takes over its end of the forwarding, unless the successor has already taken a name from it. Otherwise the restore warns that it does not forward.
+Deletes that were made while the successor did not exist are not replayed, and the restore says so.
 
 ## Tests
 
-`test_O7_takedowns_are_still_forwarded_after_a_restore`, expected to fail.
+`test_O7_takedowns_are_still_forwarded_after_a_restore`.
+
+## Cost
+
+None.

@@ -1,17 +1,25 @@
 # Bug 423: A restore turns `deletes_are_bans` off
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K10).
 
-## How it showed, and its likely cause
+## How it showed
 
-A restore silently turns `deletes_are_bans` off. A ban of 7 does not bind "7" after the key's type changes; a ban of 0 binds "".
+`deletes_are_bans` was set after a backup. In the restored collection a delete was no ban, so a queued edit undid it.
+
+## Cause
+
+The restore copied the backup's properties.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+The property is on if it was on at the backup or at the last. See [the design](../handoff/settings-after-a-backup.md).
 
 ## Tests
 
-`test_K10_deletes_are_still_bans_after_a_restore`, expected to fail.
+`test_K10_deletes_are_still_bans_after_a_restore`.
+
+## Cost
+
+None.

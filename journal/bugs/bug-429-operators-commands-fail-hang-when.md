@@ -1,21 +1,26 @@
 # Bug 429: Operators' commands fail or hang when another gateway fails
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools (O21).
 
-## How it showed, and its likely cause
+## How it showed
 
-- Kind: crash or hang. Promises: P53 (a takedown resumes in 3 s with one node killed or paused), P104.
-- What happens: just after gateway-1 is killed, `ban c 7 --node GATEWAY-2` fails. If gateway-1 is paused, `ban` and `backup` are still waiting after 20 s, while gateway-2 takes deletes. The first call has no deadline in the code.
-- Trigger: the command starts before etcd has noticed the fault.
-- Cause: cmd/tidewater/operator.go `atGateway` takes the first gateway in the list of members, not the node that was named, and never another. `Client.Describe` (internal/api/admin/write.go) has no timeout or retry.
-- Fix: prefer the named node if it is a gateway; give short calls a deadline, and move to the next gateway on failure. That would also mend part of K23.
+Just after gateway-1 was killed, `ban` failed. If it was paused, `ban` and `backup` hung. Both had been sent to gateway-2.
+
+## Cause
+
+A command took the first gateway in the list of members, and never another.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+The client probes its gateway while a call runs, and moves on if that one is not ready and another is. A deadline would not do, since a call may rightly take minutes.
+It repeats the call unless that could apply twice, or part of the reply has been used. A backup then starts again.
 
 ## Tests
 
-`test_O21_command_at_a_healthy_gateway_outlasts_the_loss_of_another`, expected to fail.
+`test_O21_command_at_a_healthy_gateway_outlasts_the_loss_of_another`.
+
+## Cost
+
+A command whose every gateway is gone fails after 30 s, not at once.

@@ -1,17 +1,25 @@
 # Bug 430: A short fault late in a restore fails it
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K23).
 
-## How it showed, and its likely cause
+## How it showed
 
-A stall late in a restore fails it, and leaves a collection to drop. Under faults 12 of 36, and 16 of 44, restores failed.
+A stall of a shard, or a restart of the gateway, failed a restore that had loaded every row.
+
+## Cause
+
+Its steps for bans were tried once, at one gateway.
 
 ## Fix
 
-None has landed. Any cause or fix above comes from reading the code.
+They are repeated through a short fault, and at another gateway (bug 429). The call that creates the collection is still made only once.
 
 ## Tests
 
-`test_K23_restore_outlasts_a_short_fault_after_its_load`, expected to fail.
+`test_K23_restore_outlasts_a_short_fault_after_its_load`.
+
+## Cost
+
+None.

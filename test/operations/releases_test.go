@@ -105,6 +105,34 @@ func (s *site) insertNew(version float32) int64 {
 	return all.Count
 }
 
+// recordRename leaves a collection that was renamed from "draft" to "final", with a ban and a backup under each name.
+func (s *site) recordRename() {
+	s.fill(s.create("draft"), 4)
+	s.run("ban", "draft", "1", "--reason", "counterfeit")
+	s.run("backup", "draft", filepath.Join(s.Dir, "backups"))
+	s.check(s.client.Rename(s.t.Context(), "draft", "final"))
+	s.check(s.client.CreateAlias(s.t.Context(), "live", "final"))
+	s.run("ban", "live", "2", "--reason", "counterfeit")
+	s.run("backup", "live", filepath.Join(s.Dir, "backups"))
+}
+
+func TestTheNamesAndBansOf9c5d3a5OpenWhole(t *testing.T) {
+	t.Parallel()
+	s := start(t, onRecordedPorts(t, unpack(t, "9c5d3a5")))
+	want, backups := rows{0: 0, 3: 0}, filepath.Join(s.Dir, "backups")
+	s.expect("final", want)
+	s.fill(s.create("next"), 4)
+	s.check(s.client.DropAlias(t.Context(), "live"))
+	s.check(s.client.CreateAlias(t.Context(), "live", "next"))
+	s.drop("final")
+	s.run("restore", "draft", backups)
+	s.run("restore", "final", backups)
+	for _, name := range []string{"next", "draft", "final"} {
+		s.expect(name, want)
+		s.expectBanned(s.open(name), 1, 2)
+	}
+}
+
 func TestRecordARelease(t *testing.T) {
 	if *release == "" {
 		t.Skip("pass -release and -program")
@@ -119,6 +147,8 @@ func TestRecordARelease(t *testing.T) {
 	s.insertNew(1)
 	s.fill(s.create("dropped"), 10)
 	s.check(s.client.Drop(t.Context(), "dropped"))
+
+	s.recordRename()
 
 	c, backups := s.create("listings"), filepath.Join(s.Dir, "backups")
 	s.fill(c, recordedRows)
@@ -147,7 +177,7 @@ func unpack(t *testing.T, release string) string {
 
 func TestTheClustersOfEarlierReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"624ed7e", "ef1d3e8"} {
+	for _, release := range []string{"624ed7e", "ef1d3e8", "9c5d3a5"} {
 		t.Run(release, func(t *testing.T) {
 			options := onRecordedPorts(t, unpack(t, release))
 			s := valueSite{site: start(t, options)}
@@ -177,7 +207,7 @@ func TestTheClustersOfEarlierReleasesOpenWhole(t *testing.T) {
 func TestTheBackupsAndExportsOfEarlierReleasesLoadIntoANewCluster(t *testing.T) {
 	t.Parallel()
 	s := valueSite{site: start(t, small)}
-	for _, release := range []string{"5685f9e", "624ed7e", "ef1d3e8"} {
+	for _, release := range []string{"5685f9e", "624ed7e", "ef1d3e8", "9c5d3a5"} {
 		dir := unpack(t, release)
 		s.run("restore", "listings", filepath.Join(dir, "backups"), "--as", "listings_"+release, "--accept-missing-takedowns")
 		s.expect("listings_"+release, recorded(1, 1))
