@@ -9,7 +9,7 @@ that was renamed long ago still banned and lifted keys for the name's later hold
 | Read only a name's links, if it has any | Rejected: 9c5d3a5 stores a free name's imports beside the links, and those bans would vanish |
 | Mark the links as complete, and give imports a ledger of their own | Chosen |
 
-The mark is an ordinary link, to the import ledger. So no format changes, and a name without the mark means what it did.
+The mark is an ordinary link, to the import ledger. A name without it means what it did. It is made only from cluster version 34: we first took it for harmless to 9c5d3a5, which was wrong (bug 560).
 A collection that gives up a name replaces the earlier links, since it inherited all that they led to.
 
 A new collection takes a ledger with a suffix only if the plain one is in use or has foreign records. The ledger's name

@@ -487,6 +487,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | fixed |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | fixed |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | fixed |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | fixed |
+| [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | open |
+| [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
+| [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | open |
 
 ### Known items with no number
 

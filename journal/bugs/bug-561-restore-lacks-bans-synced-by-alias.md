@@ -1,17 +1,25 @@
 # Bug 561: A restore lacks the bans that were synced through an alias
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
 ## How it showed
 
-With the alias `listings` for `v1`, run `backup listings`, ban a key, and run `bans sync PLACE listings`. In another cluster, `restore listings --as v1` shows the banned row and exits with 0, although the place has the ban. The first cluster had been retired.
+`bans sync PLACE ALIAS` stored a ban, and a restore in another cluster showed the row.
 
-## Likely cause
+## Cause
 
-The sync stores the bans under the name that was typed. `backup.banSources` reads the ledgers of collections' own names and the target's, and of no alias. A sync with no names stores both.
+A sync stores bans under the name that it is given, and a restore read none under an alias.
+
+## Fix
+
+It also reads the bans in force under the aliases of the backed-up collection and its copies.
 
 ## Tests
 
-`make regression ONLY=561`. The control syncs `v1`.
+The case of bug 561 in `test_operators_names_finds.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,25 @@
 # Bug 562: `restore ALIAS` takes an older backup if the newest one's manifest is damaged
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
 ## How it showed
 
-Back an alias up, switch it, add rows and back it up again. Cut 20 bytes off the last manifest. `restore ALIAS` restores the former holder's backup, with no warning, and exits with 0.
+After a switch, the newest backup's manifest was damaged. `restore ALIAS` took the earlier holder's backup without a word.
 
-## Likely cause
+## Cause
 
-`backup.ListUnder` finds folders only through readable manifests, and ignores `place.damaged`.
+An alias's folders were found only through readable manifests.
+
+## Fix
+
+A damaged manifest counts if it mentions the alias, or is too short to tell.
 
 ## Tests
 
-`make regression ONLY=562`. The control has no switch, and is refused.
+The case of bug 562 in `test_operators_names_finds.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,25 @@
 # Bug 563: A restore lacks the bans that its collection imported after a rename
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
 ## How it showed
 
-Back `listings` up, rename it to `uk`, and create another `listings`. Give `uk` a ban with `bans copy`. A restore of the backup holds the row but lacks the ban, so an upsert or a release brings the row back.
+A collection was renamed after its backup, and given a ban by `bans copy`. Its restore lacked the ban.
 
-## Likely cause
+## Cause
 
-`backup.banSources` passes the later name's ledger through `InForce(roots…)`, which drops bans that were made in another collection. `readBans` sorts by `Note.Collection` only after that. The ledger of a later name should be an own source.
+Under the later name, a restore took only the bans that were made in the same rows.
+
+## Fix
+
+It takes every ban that is in force there.
 
 ## Tests
 
-`make regression ONLY=563`. The control bans the key in `uk` itself.
+The case of bug 563 in `test_operators_names_finds.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,25 @@
 # Bug 565: `retire` refuses the alias that `backup` and `restore` take
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
 ## How it showed
 
-After `backup ALIAS PLACE`, `retire ALIAS PLACE` says that the place has no backup of it.
+`retire ALIAS` said that the place had no backup of it.
 
-## Likely cause
+## Cause
 
-`backup.Retire` calls `List`, and not `ListUnder`.
+It listed only the folder of that name.
+
+## Fix
+
+It finds backups as a restore does.
 
 ## Tests
 
-`make regression ONLY=565`. The control gives the collection's own name.
+The case of bug 565 in `test_operators_names_finds.py`.
+
+## Cost
+
+None.

@@ -1,17 +1,25 @@
 # Bug 566: `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
 ## How it showed
 
-Delete a row in a restored copy, and back the original up again. Rename the copy, or give it an alias. A restore of the first backup with `--ignore-deletes-in` and that name says that the rows come back, but holds them and exits with 3.
+`--ignore-deletes-in` with a copy's new name, or its alias, held the rows all the same.
 
-## Likely cause
+## Cause
 
-`Options.ignores` compares only the name under which each copy of a delete was recorded.
+It compared only the name under which each delete had been recorded.
+
+## Fix
+
+It also compares the names that the collection has now.
 
 ## Tests
 
-`make regression ONLY=566`. The control's copy has had one name.
+The case of bug 566 in `test_operators_names_finds.py`.
+
+## Cost
+
+None.

@@ -40,7 +40,7 @@ func TestAShardWithUnreadableBansTakesDeletesButNoRows(t *testing.T) {
 	_, err := s.create("listings").Ban(ctx, "counterfeit", 1)
 	s.check(err)
 	s.check(s.client.Drop(ctx, "listings"))
-	files, err := filepath.Glob(filepath.Join(s.Dir, "store", "bans", "listings", "*"))
+	files, err := filepath.Glob(filepath.Join(s.Dir, "store", "bans", "listings", "*.[ab]"))
 	s.check(err)
 	good, err := os.ReadFile(files[0])
 	s.check(err)

@@ -35,7 +35,8 @@ type Relative struct {
 	Root catalog.GlobalID `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
 	Namesakes *catalog.Namesakes `json:",omitempty"`
-	// FormerNames, AllAliases and Predecessors are those of its catalog.Naming.
+	// Aliases, FormerNames, AllAliases and Predecessors are those of its catalog.Naming. Older programs leave out the first.
+	Aliases      []string           `json:",omitempty"`
 	AllAliases   []string           `json:",omitempty"`
 	FormerNames  []string           `json:",omitempty"`
 	Predecessors []catalog.GlobalID `json:",omitempty"`
@@ -46,6 +47,7 @@ type Relative struct {
 // Named returns r with a collection's names.
 func (r Relative) Named(def *catalog.Collection) Relative {
 	r.Name, r.FormerNames, r.AllAliases, r.Predecessors = def.Name, def.Naming.FormerNames, def.Naming.AllAliases, def.Naming.Predecessors
+	r.Aliases = def.Naming.Aliases
 	return r
 }
 

@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
+	"strconv"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -20,6 +23,13 @@ func ListUnder(ctx context.Context, store blob.Store, name string) (backups []*M
 	for _, m := range place.backups {
 		if m.Collection.HasName(name) && !slices.Contains(folders, m.Collection.Name) {
 			folders = append(folders, m.Collection.Name)
+		}
+	}
+	isAlias := len(folders) > 1
+	for _, d := range place.damaged { // Its names come before its rows, if that much is left.
+		mayMatch := bytes.Contains(d.text, []byte(strconv.Quote(name))) && bytes.Contains(d.text, []byte(`"Aliases"`))
+		if folder := path.Dir(d.folder); (mayMatch || isAlias && !bytes.Contains(d.text, []byte(`"Rows"`))) && !slices.Contains(folders, folder) {
+			folders = append(folders, folder)
 		}
 	}
 	unreadable = map[string]error{}

@@ -72,6 +72,16 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 			others = append(others, source.InForce(roots[name]...))
 		}
 	}
+	// A sync stores bans under the name that it was given.
+	aliases := slices.Clone(p.Collection.Naming.Aliases)
+	for _, s := range p.sources.all {
+		if !s.superseded && s.Root == p.subject().Root {
+			aliases = append(aliases, s.latest.Aliases...)
+		}
+	}
+	for _, alias := range slices.Compact(slices.Sorted(slices.Values(aliases))) {
+		others = append(others, ban.Concat(ban.NewLedger(p.store, alias).Source(), j.Gateway.ReachableBansOf(alias)).InForce())
+	}
 	return own, others
 }
 
@@ -92,7 +102,7 @@ func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) 
 	laterNames := p.laterNames()
 	err := ban.Concat(otherSources...)(ctx, func(records []ban.Record) error {
 		for _, r := range records {
-			if slices.Contains(laterNames, r.Note.Collection) {
+			if slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
 				own.Add(r)
 			} else {
 				others.Add(r)

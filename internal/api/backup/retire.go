@@ -28,7 +28,7 @@ func retirementFolder(cluster string) string { return "retired-clusters/" + clus
 // Retire records in store that a cluster takes no more deletes of a collection or its relatives,
 // so that restores elsewhere need no consent for it. A later backup from that cluster cancels this.
 func Retire(ctx context.Context, store blob.Store, collection, cluster string) error {
-	backups, _, err := List(ctx, store, collection)
+	backups, _, err := ListUnder(ctx, store, collection)
 	if err != nil {
 		return err
 	}

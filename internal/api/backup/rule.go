@@ -30,7 +30,16 @@ func (p *Plan) returnsTo(c collection) bool {
 	})
 }
 
-func (o Options) ignores(c collection) bool { return c.restored && slices.Contains(o.Ignore, c.name) }
+// ignores reports whether the operator has named a restored copy, by its name in the record or by one that it has now.
+func (p *Plan) ignores(c collection) bool {
+	return c.restored && slices.ContainsFunc(p.Ignore, func(name string) bool { return p.isCalled(c, name) })
+}
+
+func (p *Plan) isCalled(c collection, name string) bool {
+	return c.name == name || slices.ContainsFunc(p.sources.byID[c.id.In(c.cluster)], func(s *source) bool {
+		return s.latest.HasHadName(c.name) && (s.latest.Name == name || slices.Contains(s.latest.Aliases, name))
+	})
+}
 
 // isTakedownSince reports whether a delete was plainly made after the backup, by the backed-up collection's own clients.
 // That decides how a held row is reported, and never whether it is held.

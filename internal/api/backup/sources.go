@@ -64,12 +64,13 @@ func (list *sources) find(r admin.Relative) *source {
 }
 
 func (p *Plan) addSource(r admin.Relative, local bool) *source {
-	s := &source{Relative: r, latest: r, local: local, start: r.Since, position: r.Since, abandoned: p.ignores(collectionOf(r))}
+	s := &source{Relative: r, latest: r, local: local, start: r.Since, position: r.Since}
 	if p.sources.byID == nil {
 		p.sources.byID = map[catalog.GlobalID][]*source{}
 	}
 	p.sources.all = append(p.sources.all, s)
 	p.sources.byID[r.GlobalID()] = append(p.sources.byID[r.GlobalID()], s)
+	s.abandoned = p.ignores(collectionOf(r))
 	return s
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -32,6 +33,12 @@ func importLedger(name string) string {
 	return suffixed(name, fmt.Sprintf("imports%x", sum[:8]))
 }
 
+// marksLinks reports whether every gateway knows what a link to the import ledger means.
+func (g *Gateway) marksLinks() bool { return g.State.Catalog().Allows(compat.Fenced) }
+
+// linkedImports stands in for importLedger while a name has no mark. Any release finds it, by an ordinary link.
+func linkedImports(name string) string { return importLedger(name) + "linked" }
+
 // freeNameLedgers returns the ledgers that hold a free name's bans. Call clearLinks once the name's next holder has them all.
 func (g *Gateway) freeNameLedgers(ctx context.Context, name string) (ledgers []string, clearLinks func() error, err error) {
 	ledgers, clearLinks, err = ban.NewLedger(g.Store, name).Links(ctx)
@@ -48,15 +55,45 @@ func (g *Gateway) freeNameBans(ctx context.Context, name string) (ban.Snapshot, 
 	if err != nil {
 		return ban.Snapshot{Ledger: ban.NewLedger(g.Store, name)}, err
 	}
-	snapshot, err := g.bansInLedger(ctx, ledgers[0])
+	first := 0
+	if ledgers[0] == name && g.earlierOwner(name) != nil {
+		first = 1 // There is always the import ledger.
+	}
+	snapshot, err := g.bansInLedger(ctx, ledgers[first])
 	if err != nil {
 		return snapshot, err
 	}
-	err = g.ledgerSource(ledgers[1:]...)(ctx, func(records []ban.Record) error {
+	err = g.nameSource(name, slices.Delete(ledgers, first, first+1))(ctx, func(records []ban.Record) error {
 		snapshot.Unsealed = append(snapshot.Unsealed, records...)
 		return nil
 	})
 	return snapshot, err
+}
+
+// earlierOwner returns the live collection whose ledger is called after a name, if another has had that name since.
+func (g *Gateway) earlierOwner(name string) *catalog.Collection {
+	current := g.State.Catalog()
+	owner, last := current.RecordOwner(name), lastHolder(current, name)
+	if owner == nil || last == 0 || last == owner.ID {
+		return nil
+	}
+	return owner
+}
+
+// nameSource is ledgerSource for some of a name's ledgers. Of an earlierOwner's it has only the bans
+// that were made elsewhere, since 9c5d3a5 put there those that it imported under the free name.
+func (g *Gateway) nameSource(name string, ledgers []string) ban.Source {
+	owner, i := g.earlierOwner(name), slices.Index(ledgers, name)
+	if owner == nil || i < 0 {
+		return g.ledgerSource(ledgers...)
+	}
+	root := string(owner.Root(g.Net.Cluster()))
+	imported := func(ctx context.Context, visit func([]ban.Record) error) error {
+		return g.ledgerSource(name).InForce()(ctx, func(records []ban.Record) error {
+			return visit(slices.DeleteFunc(records, func(r ban.Record) bool { return r.Note.Root == root && r.Note.Collection != name }))
+		})
+	}
+	return ban.Concat(imported, g.ledgerSource(slices.Concat(ledgers[:i], ledgers[i+1:])...))
 }
 
 // ledgerSource returns the records of some ledgers, with those that their owners have yet to seal.
@@ -78,7 +115,7 @@ func (g *Gateway) ledgerSource(ledgers ...string) ban.Source {
 // linkBans links a name to a ledger, and then marks its links as complete.
 func (g *Gateway) linkBans(ctx context.Context, name, ledger string) error {
 	ctx, own := blob.UsingReserve(ctx), ban.NewLedger(g.Store, name)
-	if err := own.Link(ctx, ledger); err != nil {
+	if err := own.Link(ctx, ledger); err != nil || !g.marksLinks() {
 		return err
 	}
 	return own.Link(ctx, importLedger(name))
@@ -91,12 +128,11 @@ func (g *Gateway) importUnderFreeName(ctx context.Context, name string, records 
 		return err
 	}
 	ledger := name
-	if g.State.Catalog().RecordOwner(name) != nil || !slices.Contains(ledgers, name) {
+	if !slices.Contains(ledgers, name) {
 		ledger = importLedger(name)
-	}
-	if ledger != name && slices.Contains(ledgers, name) {
-		// A name is listed, and so synced onwards, only if its folder has a file.
-		if err := ban.NewLedger(g.Store, name).Link(ctx, name); err != nil {
+	} else if g.State.Catalog().RecordOwner(name) != nil {
+		ledger = linkedImports(name)
+		if err := ban.NewLedger(g.Store, name).Link(ctx, ledger); err != nil {
 			return err
 		}
 	}
@@ -125,6 +161,9 @@ func (g *Gateway) leaveBans(ctx context.Context, def *catalog.Collection, name s
 // detachBans follows the change that freed a name. It copies the name's bans to its import ledger and removes its other links,
 // so that what the last holder bans or lifts from now on is that collection's own affair. It may be repeated.
 func (g *Gateway) detachBans(ctx context.Context, name string) error {
+	if !g.marksLinks() {
+		return nil
+	}
 	ctx, own := blob.UsingReserve(ctx), ban.NewLedger(g.Store, name)
 	clearLinks, err := own.LinksExcept(ctx, importLedger(name)) // First, since a later link may be a later holder's.
 	if err != nil {

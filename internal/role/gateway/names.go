@@ -166,7 +166,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	// Bans may have been imported under the name while it was free.
 	imports := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger != name && ledger != importLedger(name) })
 	if taker := g.State.Catalog().Get(def.ID); taker != nil {
-		err = g.copyBans(ctx, g.ledgerSource(imports...), taker)
+		err = g.copyBans(ctx, g.nameSource(name, append(imports, linkedImports(name))), taker)
 	}
 	if err != nil {
 		return failure.Unknown.Errorf("the name %q has moved, but any sync or copy of bans that overlapped this call must be repeated: %v", name, err)
