@@ -99,10 +99,14 @@ func (p *Plan) laterNames() []string {
 func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
 	ownSources, otherSources := j.banSources(p)
 	own, others, root := new(ban.Set), new(ban.Set), string(p.subject().Root)
-	laterNames := p.laterNames()
+	laterNames, relatedRoots := p.laterNames(), map[string]bool{}
+	for _, s := range p.sources.all {
+		relatedRoots[string(s.Root)] = true
+	}
 	err := ban.Concat(otherSources...)(ctx, func(records []ban.Record) error {
 		for _, r := range records {
-			if slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
+			imported := !relatedRoots[r.Note.Root] // It can only have come through a later name or an alias.
+			if imported || slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
 				own.Add(r)
 			} else {
 				others.Add(r)

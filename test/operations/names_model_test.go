@@ -1,0 +1,144 @@
+package operations
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/parcelbright/tidewater/client"
+)
+
+// modelKeys is how many rows a collection begins with. Each key is banned in one call at most.
+const modelKeys = 60
+
+// banState only rises, so two histories of a key merge by their maximum.
+type banState int
+
+const (
+	neverBanned banState = iota
+	inForce
+	lifted
+)
+
+type modelCollection struct {
+	name string
+	rows rows
+	bans [modelKeys]banState
+}
+
+// modelCluster says what each name of a real cluster must show.
+type modelCluster struct {
+	*site
+	holders map[string]*modelCollection
+	free    map[string][modelKeys]banState
+}
+
+func (m *modelCluster) leave(name string) {
+	m.free[name] = m.holders[name].bans
+	delete(m.holders, name)
+}
+
+func (m *modelCluster) take(name string, c *modelCollection) {
+	for key, state := range m.free[name] {
+		c.bans[key] = max(c.bans[key], state)
+	}
+	maps.DeleteFunc(c.rows, func(key int64, _ float32) bool { return c.bans[key] == inForce })
+	m.holders[name] = c
+}
+
+// relist writes every key that is not banned.
+func (m *modelCluster) relist(c *modelCollection) {
+	var batch []client.Row[int64]
+	for key := range int64(modelKeys) {
+		if c.bans[key] != inForce {
+			batch, c.rows[key] = append(batch, row(key, 0)), 0
+		}
+	}
+	_, err := m.open(c.name).Insert(m.t.Context(), batch...)
+	m.check(err)
+}
+
+func (m *modelCluster) dropWithAliases(c *modelCollection) {
+	for _, name := range slices.Sorted(maps.Keys(m.holders)) {
+		if m.holders[name] == c && name != c.name {
+			m.check(m.client.DropAlias(m.t.Context(), name))
+			m.leave(name)
+		}
+	}
+	m.drop(c.name)
+	m.leave(c.name)
+}
+
+// checkRestore restores a backup of c under a new name. It must have no row that c lacks, and all that c has unless it fails with a warning.
+func checkRestore(to *site, c *modelCollection, name, place, as string) {
+	out, err := to.try("restore", name, place, "--as", as, "--accept-missing-takedowns")
+	to.says(out, "Restored "+as)
+	if err == nil {
+		to.expect(as, c.rows)
+		to.says(out, fmt.Sprintf(" %d were restored", len(c.rows)))
+	} else {
+		to.says(out, "in a related collection")
+	}
+	for key, state := range c.bans {
+		if state == inForce {
+			to.expectBanned(to.open(as), int64(key))
+		}
+	}
+	to.drop(as)
+}
+
+func TestRandomHistoriesOfNamesLoseNoRowAndFreeNoBan(t *testing.T) {
+	t.Parallel()
+	first, second := start(t, small), start(t, small)
+	for seed := range uint64(3) {
+		m := &modelCluster{first, map[string]*modelCollection{}, map[string][modelKeys]banState{}}
+		dice, place, nextKey, ctx := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), int64(0), t.Context()
+		pick := func() string { return fmt.Sprintf("n%d_%d", seed, dice.IntN(5)) }
+		for step := range 80 {
+			name, other, action := pick(), m.holders[pick()], dice.IntN(8)
+			c := m.holders[name]
+			t.Logf("seed %d, step %d: action %d on %s", seed, step, action, name)
+			switch {
+			case c == nil && other == nil:
+				m.create(name)
+				m.take(name, &modelCollection{name: name, rows: rows{}})
+				m.relist(m.holders[name])
+			case c == nil && action < 4:
+				m.check(m.client.CreateAlias(ctx, name, other.name))
+				m.take(name, other)
+			case c == nil:
+				m.check(m.client.Rename(ctx, other.name, name))
+				m.take(name, other)
+				m.leave(other.name)
+				other.name = name
+			case action < 2:
+				m.run("ban", name, fmt.Sprint(nextKey), "--reason", "counterfeit")
+				c.bans[nextKey] = inForce
+				delete(c.rows, nextKey)
+				nextKey++
+			case action == 2 && slices.Contains(c.bans[:], inForce):
+				key := slices.Index(c.bans[:], inForce)
+				m.run("unban", name, fmt.Sprint(key), "--reason", "appeal")
+				c.bans[key] = lifted
+				m.relist(c)
+			case action < 5:
+				m.run("backup", name, place)
+				checkRestore([]*site{first, second}[step%2], c, name, place, fmt.Sprintf("copy%d_%d", seed, step))
+			case name == c.name:
+				m.dropWithAliases(c)
+			case other != nil:
+				m.check(m.client.AlterAlias(ctx, name, other.name))
+				m.leave(name)
+				m.take(name, other)
+			default:
+				m.check(m.client.DropAlias(ctx, name))
+				m.leave(name)
+			}
+			for name, c := range m.holders {
+				m.expect(name, c.rows)
+			}
+		}
+	}
+}
