@@ -104,7 +104,7 @@ func (e *episode) timed(c *Call, do func()) *Call {
 
 // through returns a recorder's connection to a gateway, aimed at another collection.
 func (r *Recorder) through(index int, collection string) *gateway {
-	return &gateway{api: r.gateways[index].api, collection: collection}
+	return &gateway{api: r.gateways[index].api, rest: r.gateways[index].rest, collection: collection}
 }
 
 // once makes one attempt at a read or a write.

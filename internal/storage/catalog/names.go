@@ -39,6 +39,10 @@ type Naming struct {
 	AllAliases []string `json:"AllAliases,omitempty"`
 	// Successor, unless zero, also gets the deletes and bans that clients send here.
 	Successor ID `json:"Successor,omitempty"`
+	// VersionField is the field by which the rows that are copied here are compared with their originals, once a copy has named one.
+	VersionField string `json:"VersionField,omitempty"`
+	// PausedIn, unless zero, is the version of the catalog in which a switch to the successor paused the writing of rows here.
+	PausedIn uint64 `json:"PausedIn,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 }
@@ -60,6 +64,8 @@ type Move struct {
 	Root    GlobalID      `json:"Root"`
 	Version uint64        `json:"Version"` // of the catalog
 	At      hlc.Timestamp `json:"At"`
+	// Unfenced is set until it is known that no gateway can use From under the name. It needs compat.Fenced.
+	Unfenced bool `json:"Unfenced,omitempty"`
 }
 
 // RecordName is the name under which c's bans and last writes are stored, and by which metrics know it. It never changes, and no other live
@@ -165,9 +171,7 @@ type Departure struct {
 
 // RemoveAlias frees one of def's aliases.
 func (c *Catalog) RemoveAlias(def *Collection, alias string, d Departure) {
-	c.RecordDrop(alias, d.Call)
-	c.RecordMove(def, alias, d)
-	c.Reroute(def)
+	c.depart(def, alias, d)
 	def.Naming.Aliases = slices.DeleteFunc(def.Naming.Aliases, func(other string) bool { return other == alias })
 }
 
@@ -176,9 +180,7 @@ func (c *Catalog) Rename(def *Collection, name string, d Departure) error {
 	if err := c.CheckRename(def, name); err != nil {
 		return err
 	}
-	c.RecordDrop(def.Name, d.Call)
-	c.RecordMove(def, def.Name, d)
-	c.Reroute(def)
+	c.depart(def, def.Name, d)
 	def.Naming.FormerNames = appendBounded(def.Naming.FormerNames, def.Name)
 	def.Naming.Records, def.Naming.NamedIn = def.RecordName(), c.Version
 	def.Name = name
@@ -222,6 +224,31 @@ func (c *Catalog) NamesakeOf(name string) RecordOf {
 // RecordsInUse reports whether the records under a name are a live collection's, or are left to the next holder of another name.
 func (c *Catalog) RecordsInUse(name string) bool {
 	return c.RecordOwner(name) != nil || slices.ContainsFunc(c.Moves, func(m Move) bool { return m.Records == name })
+}
+
+// depart takes note that def, which lives on, is giving up a name.
+func (c *Catalog) depart(def *Collection, name string, d Departure) {
+	c.RecordDrop(name, d.Call)
+	c.RecordMove(def, name, d)
+	c.Moves[len(c.Moves)-1].Unfenced = c.Allows(compat.Fenced)
+	c.Reroute(def)
+}
+
+// UnfencedMoves returns the moves that are Unfenced.
+func (c *Catalog) UnfencedMoves() (moves []Move) {
+	for i := range c.Moves {
+		if c.Moves[i].Unfenced {
+			moves = append(moves, c.Moves[i])
+		}
+	}
+	return moves
+}
+
+// MarkFenced takes a move out of UnfencedMoves.
+func (c *Catalog) MarkFenced(move Move) {
+	if i := slices.Index(c.Moves, move); i >= 0 {
+		c.Moves[i].Unfenced = false
+	}
 }
 
 // RecordMoveFromDrop is called before a collection that exists takes a free name. If a drop freed the name, only a
