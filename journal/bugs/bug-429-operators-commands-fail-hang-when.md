@@ -16,6 +16,7 @@ A command took the first gateway in the list of members, and never another.
 
 The client probes its gateway while a call runs, and moves on if that one is not ready and another is. A deadline would not do, since a call may rightly take minutes.
 It repeats the call unless that could apply twice, or part of the reply has been used. A backup then starts again.
+Such calls, and a restore's last step, wait 30 s for a paused gateway. A first try moved that step at once, and two older cases that stall it no longer reached their scenario.
 
 ## Tests
 

@@ -71,9 +71,11 @@ func (c Client) call(ctx context.Context, route string, request, answer any, vis
 		repeatable.Store(false)
 		return visit(next)
 	}
+	// For a restore's last step, its gateway keeps changes in memory that another may already have dropped.
+	cheapToMove := func() bool { return repeatable.Load() && route != "finish-restore" }
 	for giveUp := (time.Time{}); ; {
 		index := c.gateways.inUse.Load()
-		err := c.watched(ctx, index, &repeatable, func(ctx context.Context) error {
+		err := c.watched(ctx, index, cheapToMove, func(ctx context.Context) error {
 			return c.at(c.gateways.urls[index]).callOnce(ctx, route, request, answer, noteAndVisit)
 		})
 		if errors.Is(err, failure.Unavailable) || errors.Is(err, failure.Unknown) {
@@ -88,15 +90,15 @@ func (c Client) call(ctx context.Context, route string, request, answer any, vis
 	}
 }
 
-// watched runs a call, and cuts it short if its gateway has failed. It is slow to do so if the call cannot be repeated.
-func (c Client) watched(ctx context.Context, index int32, repeatable *atomic.Bool, call func(context.Context) error) error {
+// watched runs a call, and cuts it short if its gateway has failed. It is slow to do so unless the call is cheap to move.
+func (c Client) watched(ctx context.Context, index int32, cheapToMove func() bool, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
 	failed := func() bool {
-		if repeatable.Load() {
-			return c.leaveIfUnready(ctx, index) && repeatable.Load()
+		if cheapToMove() {
+			return c.leaveIfUnready(ctx, index) && cheapToMove()
 		}
 		return !c.passes(ctx, index, "/livez", restartPatience) && c.leaveIfUnready(ctx, index)
 	}
