@@ -13,7 +13,7 @@ The options were weighed by reasoning about races. Only the chosen ones were bui
 |---|---|
 | Forward first, as [before](aliases-and-rename.md) | It deletes and bans rows that the old collection then spares |
 | Forward second | A delete by filter that dies in between finds nothing when it is repeated |
-| **Forward second, and have the switch make up for what was lost** | Chosen. It also saves a dry run, and a takedown applies in the live collection while the other is down |
+| **Forward second, and have a repeat or the switch make up for what was lost** | Chosen. A delete by filter ends by running its filter in the successor, which costs a scan. It also saves a dry run, and a takedown applies in the live collection while the other is down |
 
 ## Copies
 
@@ -49,6 +49,6 @@ Deleting every row that the old collection lacks would erase rows that were writ
 ## What is left
 
 - A plain upsert that reaches the new collection after the last comparison cannot be told from a new listing.
-- A takedown by filter may lose its forward after the last comparison, and be repeated before the name moves. The switch forwards it just after the move, so the row can show for that moment, or stay if the switching gateway dies then too.
+- A takedown may lose its forward after the last comparison. It is not acknowledged, and the switch forwards it just after the move. Its repeat can be acknowledged sooner only if its filter has no meaning in the successor, or it drops a partition.
 - A scan that is cut short starts again, and one gateway does all of it.
 - Until the cluster's version is raised there is no pause and no recorded version field, and a leader of 9c5d3a5 reports no deletes, so the switch names those keys instead.

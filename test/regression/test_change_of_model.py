@@ -63,14 +63,32 @@ def test_a_copy_follows_its_original(up):
 
 @bug(445)
 def test_the_switch_deletes_only_what_was_taken_down(up):
-    k = up()
+    """The gateways are stateless, and the shards have restarted since the delete."""
+    k = up(**{"read-replica": "remote"})
     client = k.client()
     begin_change_of_model(client)
     list_and_copy(client, row(1, version=1, seller=9), row(2, version=1))
     client.insert("v2", [row(3, version=1)])
     k.failpoint(["gateway-2"], "takedown/forward", "fail")
     assert rest_call(k, "entities/delete", 1, collectionName="c", filter="seller == 9").get("outcome") == "unknown", "a delete that was not forwarded was acknowledged"
+    client.flush("v1"), time.sleep(3)
+    for name in k.streams:
+        k.kill(name), k.start(name)
+    assert eventually(lambda: ids(client) == [2] and ids(client, "v2") == [1, 2, 3]), "set-up: the shards did not recover"
     assert switch_is_refused(client, 3) and ids(client, "v2") == [2, 3], "a row that only the new collection ever had must be named, and kept"
+
+
+@bug(445)
+def test_a_repeat_forwards_what_its_first_attempt_did_not(up):
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    list_and_copy(client, row(1, version=1, seller=9), row(2, version=1, seller=9))
+    client.upsert("c", [row(2, version=2, seller=5)])
+    k.failpoint(["gateway-2"], "takedown/forward", "fail")
+    assert rest_call(k, "entities/delete", 1, collectionName="c", filter="seller == 9")["code"], "set-up: the forward was not lost"
+    client.delete("c", filter="seller == 9")
+    assert ids(client, "v2") == [2], "the delete was acknowledged before both collections had it"
 
 
 @bug(445)
@@ -88,7 +106,7 @@ def test_the_last_step_of_a_switch(up, ending):
         listing = background(lambda: rest_call(k, "entities/upsert", collectionName="c", data=[row(4, version=1)]))
         client.delete("c", ids=[1])
         k.failpoint(["gateway-1"], "takedown/forward", "fail")
-        assert eventually(lambda: rest_call(k, "entities/delete", collectionName="c", filter="seller == 2")["code"] == 0), "set-up: the repeat failed"
+        assert rest_call(k, "entities/delete", collectionName="c", filter="seller == 2")["code"] and ids(client) == [3], "set-up: the forward was not lost"
         assert not listing.done(), "a listing was written after the comparison"
     finally:
         k.kill("gateway-2") if ending == "killed" else k.signal("gateway-2", signal.SIGCONT)

@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -22,6 +23,7 @@ type Names interface {
 	DropAlias(ctx context.Context, alias string, call gateway.CatalogCall) error
 	Rename(ctx context.Context, from, to string, call gateway.CatalogCall) error
 	SetSuccessor(ctx context.Context, name, successor string, call gateway.CatalogCall) error
+	ForwardAgain(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr) error
 	ChangeDatabases(ctx context.Context, edit func(*catalog.Catalog) error) error
 }
 
@@ -126,6 +128,27 @@ func (s *server) alterSuccessor(ctx context.Context, r *milvuspb.AlterCollection
 	}
 	return s.guardRemoval(ctx, fmt.Sprintf("forward %s %s", r.CollectionName, successor), func(attempt removal) error {
 		return s.gateway.SetSuccessor(ctx, c.Collection.Name, successor, attempt.call())
+	})
+}
+
+// forwardAgain ends a delete by filter. If the filter has no meaning in the successor, a forward that was lost is left to the switch.
+func (s *server) forwardAgain(ctx context.Context, c *collection, r *milvuspb.DeleteRequest) error {
+	if c.Naming.Successor == 0 {
+		return nil
+	}
+	return s.gateway.ForwardAgain(ctx, c.Collection, func(def *catalog.Collection) *filter.Expr {
+		next, err := s.collections.get(def, newCollection)
+		if err == nil && r.PartitionName != "" {
+			next, err = next.writing(r.PartitionName)
+		}
+		if err != nil {
+			return nil
+		}
+		which, err := next.filter(ctx, r.Expr, r.ExprTemplateValues)
+		if err != nil {
+			return nil
+		}
+		return next.inTarget(which)
 	})
 }
 

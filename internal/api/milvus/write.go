@@ -255,9 +255,12 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
-		return result, nil
+		err = nil
 	}
-	if call.stopped && pastedByJava {
+	if err == nil && !sufficient {
+		return result, s.forwardAgain(ctx, c, r)
+	}
+	if err != nil && call.stopped && pastedByJava {
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
 	}
 	return result, err

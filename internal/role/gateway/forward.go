@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,13 +12,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // This file passes a client's takedowns on to a collection's successor and heirs. The collection judges each first,
-// so only the keys that it took down go further. If the gateway dies in between, the switch makes up for it: see handover.
+// so only the keys that it took down go further. If the gateway dies in between, the call's repeat or the switch makes up for it.
 
 // forwardTimeout bounds a forward, which goes on when its caller has left.
 const forwardTimeout = 10 * time.Second
@@ -33,9 +35,10 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	at, skipped, err := sendUnder(ctx, c, def, w)
 	if errors.Is(err, shardclient.ErrSuperseded) && len(keys) > 0 {
 		// The caller acknowledges a repeat whose rows are gone, though its first attempt may have stopped halfway.
-		if err := g.mendSuccessor(ctx, def, keys); err != nil {
-			return 0, nil, shardclient.PartlyApplied(err)
+		among := func(next *catalog.Collection) *filter.Expr {
+			return (*filter.Expr)(nil).Among(&next.Schema, sortedKeys(keys))
 		}
+		err = cmp.Or(g.ForwardAgain(ctx, def, among), err)
 	}
 	if err != nil {
 		return at, skipped, err
@@ -55,7 +58,7 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	defer cancel()
 	for _, target := range targets {
 		if err := g.takeDownIn(ctx, target, keys, records, &w); err != nil && !g.State.Catalog().Closed(target.ID) {
-			return at, skipped, failure.Unknown.Errorf("collection %q has the change, but %q may not: %v", def.Name, target.Name, err)
+			return at, skipped, errNotForwarded(def, target, err)
 		}
 	}
 	return at, skipped, nil
@@ -118,12 +121,25 @@ func (g *Gateway) repeatBans(ctx context.Context, from, to *catalog.Collection) 
 	return nil
 }
 
-// mendSuccessor deletes those of some keys that def has taken down, and of which its successor still has copies.
-func (g *Gateway) mendSuccessor(ctx context.Context, def *catalog.Collection, keys []schema.Key) error {
+// ForwardAgain deletes the rows of def's successor that pass a filter, if def has taken their keys down. It precedes the acknowledgement
+// of a takedown that may have found nothing to do, since an earlier attempt may have applied in def and gone no further.
+func (g *Gateway) ForwardAgain(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)
-	if err != nil || !p.onlyCopies {
+	if err != nil || !p.old.AwaitsSwitchTo(p.next.Collection) {
 		return nil // There is no successor, or it has taken over.
 	}
-	_, err = p.reconcile(ctx, keys)
-	return err
+	if matching := which(p.next.Collection); matching != nil {
+		err = p.deleteTakenDown(ctx, matching)
+	}
+	if errors.Is(err, ErrDecodeAgain) {
+		return g.ForwardAgain(ctx, def, which)
+	}
+	if err != nil && !g.State.Catalog().Closed(p.next.ID) {
+		return errNotForwarded(def, p.next.Collection, err)
+	}
+	return nil
+}
+
+func errNotForwarded(def, target *catalog.Collection, err error) error {
+	return failure.Unknown.Errorf("collection %q has the change, but %q may not: %v", def.Name, target.Name, err)
 }

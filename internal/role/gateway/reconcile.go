@@ -113,6 +113,10 @@ func (p *pair) reconcile(ctx context.Context, keys []schema.Key) (differing []sc
 			verdict := p.compare(originals.rows[key], copies.rows[key])
 			found[verdict] = append(found[verdict], key)
 		}
+		if !p.onlyCopies {
+			differing = append(differing, slices.Concat(found[outdated], found[surplus])...)
+			continue
+		}
 		kept, err := p.deleteSurplus(ctx, found[surplus], originals, copies.at)
 		if err != nil {
 			return nil, err
@@ -134,8 +138,8 @@ func (p *pair) ownWrites(ctx context.Context) context.Context {
 // deleteSurplus deletes the copies whose originals were taken down or have expired, and returns the other keys.
 // A row that never had an original may be the only one of its kind.
 func (p *pair) deleteSurplus(ctx context.Context, keys []schema.Key, originals rowPage, since hlc.Timestamp) (kept []schema.Key, _ error) {
-	if len(keys) == 0 || !p.onlyCopies {
-		return keys, nil
+	if len(keys) == 0 {
+		return nil, nil
 	}
 	recorded, err := p.takenDown(ctx, keys)
 	if err != nil {
@@ -154,6 +158,26 @@ func (p *pair) deleteSurplus(ctx context.Context, keys []schema.Key, originals r
 	}
 	_, changed, err := p.g.WriteIf(ctx, p.next.ID, Mutation{Deletes: gone}, protocol.Condition{UnchangedSince: since})
 	return append(kept, changed...), err
+}
+
+// deleteTakenDown applies deleteSurplus to the successor's rows that pass a filter and have no original.
+func (p *pair) deleteTakenDown(ctx context.Context, which *filter.Expr) error {
+	for rest := which; ; {
+		copies, err := p.readPage(ctx, p.next, rest, comparedKeys, false)
+		if err != nil || len(copies.rows) == 0 {
+			return err
+		}
+		keys := slices.SortedFunc(maps.Keys(copies.rows), schema.Key.Compare)
+		originals, err := p.readKeys(ctx, p.old, keys, false)
+		if err != nil {
+			return err
+		}
+		keys = slices.DeleteFunc(keys, func(key schema.Key) bool { return originals.rows[key] != nil })
+		if _, err := p.deleteSurplus(p.ownWrites(ctx), keys, originals, copies.at); err != nil || copies.last == nil {
+			return err
+		}
+		rest = which.After(&p.next.Schema, *copies.last)
+	}
 }
 
 // takenDown returns those of some keys with no original that are banned, or have a delete on record.
