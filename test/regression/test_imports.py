@@ -1,5 +1,5 @@
 """A batch of `tidewater import` that is held up on its way to the gateway."""
-import http.server, json, socket, subprocess, threading, time, urllib.parse
+import http.server, json, re, socket, subprocess, threading, time, urllib.parse
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -78,7 +78,7 @@ def test_held_batch_of_an_import_undoes_no_takedown(held_import, case):
     release(proxy, "lost" if case == "resent" else "delivered")
     output = command.communicate(timeout=30)[0]
     assert ids(client) == KEYS[1:], "the import undid a takedown"
-    assert case == "killed" or command.returncode and "brings back" in output, f"the import did not say what had happened: {output}"
+    assert case == "killed" or command.returncode and "may have been deleted meanwhile" in output, f"the import did not say what had happened: {output}"
 
 
 @bug(209)
@@ -99,3 +99,22 @@ def test_held_import_that_meets_no_takedown_of_its_rows_succeeds(held_import):
     release(proxy, "delivered")
     output = command.communicate(timeout=30)[0]
     assert command.returncode == 0 and {title(client, key) for key in KEYS} == {"imported"}, f"the import failed: {output}"
+
+
+@pytest.mark.parametrize("again", ["restarted", "resumed"])
+@bug(498)
+def test_second_run_of_an_unfinished_import_revives_no_row(up, tmp_path, again):
+    k, n, file = up(), 100_000, tmp_path / "rows.jsonl"
+    client = k.client()
+    create(client)
+    good = "".join(json.dumps(row(key)) + "\n" for key in range(n))
+    file.write_text(good + "{}\n")
+    stopped = k.cli("import", "c", file, check=False)
+    assert stopped.returncode and ids(client, among=[1, n - 1]) == [1], "set-up"
+    client.delete("c", [1, n - 1])
+    file.write_text(good)
+    skip = re.search(r"--skip \d+", stopped.stdout)[0].split() if again == "resumed" else []
+    assert f"Left out {1 if skip else 2} more" in k.cli("import", "c", file, *skip).stdout
+    assert ids(client, among=[0, 1, n - 2, n - 1]) == [0, n - 2]
+    k.cli("import", "c", file)
+    assert ids(client, among=[1]) == [1], "a new import of the same file left a row out"
