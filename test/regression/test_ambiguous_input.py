@@ -17,5 +17,5 @@ def test_ban_with_an_empty_list_of_ids_and_a_filter_is_refused(up):
 
 @bug(537)
 def test_mistyped_bans_command_fails():
-    done = subprocess.run([BINARY, "bans", "snyc", "place", "c"], capture_output=True, text=True)
+    done = subprocess.run([BINARY, "bans", "snyc", "place", "c"], check=False, capture_output=True, text=True)
     assert done.returncode != 0 and "snyc" in done.stderr, "a command that copied no bans exited with 0"

@@ -40,7 +40,7 @@ def run_with(k, binary, *nodes):
         k.kill(node)
         k.nodes[node]["argv"][0] = binary
         k.start(node)
-        assert eventually(lambda: k.status(node)["ready"], 60), f"set-up: {node} is not ready"
+        assert eventually(lambda node=node: k.status(node)["ready"], 60), f"set-up: {node} is not ready"
 
 
 @pytest.mark.parametrize("case", ["imported_by_old", "imported_by_new", "control"])
