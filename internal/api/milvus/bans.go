@@ -78,7 +78,8 @@ func (s *server) restBan(ctx context.Context, r banRequest) (_ restReply, err er
 }
 
 func (s *server) deleteRequestOf(ctx context.Context, r banRequest) (*milvuspb.DeleteRequest, error) {
-	if (r.ID.list == nil) == (r.Filter == "" && r.ExprParams == nil) {
+	byFilter := r.Filter != "" || r.ExprParams != nil
+	if byFilter && r.ID.given || !byFilter && r.ID.list == nil {
 		return nil, invalid("a ban needs either an id, or a list of them, or a filter")
 	}
 	if r.ID.list == nil {
@@ -151,7 +152,7 @@ func (s *server) restUnban(ctx context.Context, r struct {
 	if err != nil {
 		return restReply{}, err
 	}
-	bans, err := s.gateway.Lift(ctx, c.Collection, keys, ids, s.note(ctx, r.Reason))
+	bans, err := s.gateway.Lift(gateway.Decoded(ctx, c.fullName, c.Collection), c.Collection, keys, ids, s.note(ctx, r.Reason))
 	return restReply{Data: describeBans(ctx, keys, bans)}, s.explainDrop(ctx, c, err)
 }
 

@@ -52,6 +52,8 @@ type Collection struct {
 	remote         *replicaclient.Collection
 	successor      atomic.Pointer[Collection] // see followMode
 	firstAvailable time.Time                  // of a successor; followMode's own
+	// handedOver is set once a successor has taken its place.
+	handedOver atomic.Bool
 
 	host      *Host
 	reader    *reader.Reader

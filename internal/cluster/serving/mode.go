@@ -125,7 +125,7 @@ func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudg
 	case c.mode() == wanted:
 	case wanted == modeIdle:
 		// While a shard is down, its mirror may have deletes that force-recover will need.
-		if c.Logs.Ready() {
+		if c.Logs.Ready() && !h.pins.hasOlder(c, time.Now()) {
 			h.replace(ctx, c, nil, helpers)
 		}
 	case next == nil:
@@ -164,6 +164,7 @@ func (h *Host) replace(ctx context.Context, c, next *Collection, helpers *sync.W
 		open[id] = next
 	}
 	h.open.Store(&open)
+	c.handedOver.Store(next != nil)
 	h.newCollections.Raise()
 	helpers.Go(func() {
 		_ = wait.Sleep(ctx, drainTime)

@@ -52,19 +52,30 @@ var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view
 
 // Read answers q.
 func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error) {
-	c, err := h.Readable(ctx, id)
-	if err != nil {
-		return Answer{}, err
+	for {
+		c, err := h.Readable(ctx, id)
+		if err != nil {
+			return Answer{}, err
+		}
+		answer, err := c.readOrForward(ctx, q)
+		if errors.Is(err, failure.NotPinned) && q.Page != nil && h.modes.gateway {
+			return c.forwardPage(ctx, q, err)
+		}
+		if !errors.Is(err, failure.Unavailable) || !c.handedOver.Load() || ctx.Err() != nil {
+			return answer, err
+		}
+		// The read has outlived a change of layout, so it may be too long for any bound.
+		q.Freshness.Level = shardclient.Strong
 	}
+}
+
+func (c *Collection) readOrForward(ctx context.Context, q Query) (Answer, error) {
 	if c.remote != nil && !q.onlySearches() {
 		return c.forward(ctx, c.remote, q)
 	}
 	answer, err := c.read(ctx, q)
 	if errors.Is(err, readreplica.ErrNeedsMirrors) {
 		return c.forward(ctx, c.remote, q)
-	}
-	if errors.Is(err, failure.NotPinned) && h.modes.gateway {
-		return c.forwardPage(ctx, q, err)
 	}
 	return answer, err
 }

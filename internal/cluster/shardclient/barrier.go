@@ -120,16 +120,17 @@ func (m *Machine) advance(now time.Duration) {
 	published := h
 	m.horizon.Store(&published)
 	h, _ = m.backdated()
-	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, now) })
+	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, m.beganClock, now) })
 }
 
-// answer ends the query if the horizon decides it.
-func (q *query) answer(h *horizon, now time.Duration) bool {
+// answer ends the query if the horizon decides it. The leaders' clock is that of its barrier.
+// Logs that have just regained their majority are far behind that clock, until their next tick.
+func (q *query) answer(h *horizon, clock hlc.Timestamp, now time.Duration) bool {
 	if s, ok := h.serve(q.want, q.arrived, now); ok {
 		q.done(s, nil)
 		return true
 	}
-	if h.began > q.arrived && q.want.Token > h.time.Add(maxTokenLead) {
+	if h.began > q.arrived && q.want.Token > max(h.time, clock).Add(maxTokenLead) {
 		// No shard ever issued the token, and idle ticks will not reach it soon. Ticking
 		// up to it would let a client drag the logs' clocks into the future.
 		q.done(Snapshot{}, failure.Invalid.Errorf("guarantee timestamp %v is later than any that this "+

@@ -33,6 +33,9 @@ const (
 // partitions. They go as a client's deletes do, so restores and retries leave them down, and compaction erases them.
 func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 	for {
+		if err := g.AwaitTTL(ctx, id); err != nil {
+			return err
+		}
 		def := g.State.Catalog().Get(id)
 		if def == nil || !def.HidesRows() {
 			return nil
@@ -130,6 +133,15 @@ func (Purger) Ready() bool { return true }
 
 // Run returns when ctx ends.
 func (p Purger) Run(ctx context.Context) error {
+	var moves sync.WaitGroup
+	defer panics.WaitOrExit(&moves)
+	moves.Go(func() {
+		p.Gateway.Panics.Supervise(ctx, "", "the finishing of abandoned moves", func() {
+			for wait.Sleep(ctx, purgeInterval) == nil {
+				p.Gateway.finishAbandonedMoves(ctx)
+			}
+		})
+	})
 	purgeInRounds(ctx, p.due, p.takeTurn)
 	return nil
 }
