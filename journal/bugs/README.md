@@ -469,11 +469,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
 | [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
 | [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | open |
-| [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | open |
-| [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | open |
-| [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | open |
-| [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | open |
-| [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | open |
+| [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | fixed |
+| [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | fixed |
+| [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | fixed |
+| [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | fixed |
+| [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | fixed |
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | open |
