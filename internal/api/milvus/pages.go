@@ -118,7 +118,7 @@ func (c *collection) forEachID(ids *schemapb.IDs, request read.Request) ([]read.
 	common := cmp.Or(request.Page, &read.Page{})
 	return convert(keys, func(key schema.Key) read.Request {
 		page := *common
-		page.Like, page.Scope, request.Page = &key, c.scope, &page
+		page.Like, request.Page = &key, &page
 		return request
 	}), nil
 }

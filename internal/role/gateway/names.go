@@ -267,9 +267,6 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 		if err != nil {
 			return err
 		}
-		if err := g.finishMove(ctx, def.ID); err != nil {
-			return err
-		}
 		return g.finishLeaving(ctx, def.ID, alias)
 	})
 }
