@@ -81,6 +81,23 @@ func TestTheFirstSnapshotWaitsForAnEntry(t *testing.T) {
 	}
 }
 
+func TestATokenFromAnOutageWaitsForTheNextTick(t *testing.T) {
+	stopped := hlc.At(time.UnixMilli(1e12))
+	clock := stopped.Add(5 * time.Second)
+	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+	m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
+	var got []error
+	m.Acquire(1, Freshness{Level: Session, Token: stopped.Add(4 * time.Second)}, func(_ Snapshot, err error) { got = append(got, err) })
+	m.Feed(3, &protocol.Feed{Through: stopped})
+	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Clock: clock, Grant: protocol.Grant{Probe: 2, Newest: stopped}})
+	m.Step(3)
+	m.Feed(4, &protocol.Feed{After: stopped, Through: clock})
+	m.Step(4)
+	if len(got) != 1 || got[0] != nil {
+		t.Errorf("the query got %v", got)
+	}
+}
+
 // A token may come from a clock, or from an earlier collection of the same name.
 func TestATokenAheadOfTheLog(t *testing.T) {
 	newest := hlc.At(time.UnixMilli(1e12))
