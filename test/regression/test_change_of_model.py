@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from pymilvus import CollectionSchema, MilvusException
 
-from conftest import bug, eventually, ids, row
+from conftest import attempt, bug, eventually, ids, row
 from scenarios import background, rest_call
 from test_market_finds import after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
 
@@ -162,3 +162,22 @@ def test_the_example_in_the_guide(up):
     count = client.query("listings", "", ["count(*)"], partition_names=["uk"], consistency_level="Strong")[0]["count(*)"]
     assert client.describe_alias("listings")["collection_name"] == "listings_v2", "the alias was not switched"
     assert (count, fields(client, 1, "listings"), fields(client, 7, "listings")) == (19_999, None, before), "the switch changed the rows"
+
+
+@bug(331)
+def test_a_comparison_that_outlasts_each_call(up):
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    list_and_copy(client, row(1, version=1), row(2, version=1))
+    k.failpoint(["gateway-1"], "alias/scanning", "sleep 2500ms")
+
+    def switch():
+        attempt(client.alter_alias, "v2", "c", timeout=2)
+        return client.describe_alias("c")["collection_name"] == "v2"
+    assert not switch(), "set-up: the scan ended within one call"
+    client.delete("c", ids=[1])
+    time.sleep(4)
+    client.upsert("v2", [row(1, version=1)])
+    assert eventually(switch, 60, every=5), "each call began the scan again"
+    assert ids(client) == [2], "the switch missed a change that came between its calls"

@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -23,7 +23,7 @@ const (
 )
 
 // errChangesLost says that some of a collection's changes left the mirrors before they were seen, or were too many to hold.
-var errChangesLost = failure.Unavailable.Errorf("the collections changed faster than they could be compared; repeat the call")
+var errChangesLost = errors.New("the collections changed faster than they could be compared; repeat the call")
 
 // changedKeys collects the keys that are written or deleted in one collection.
 type changedKeys struct {

@@ -25,6 +25,7 @@ type Gateway struct {
 	fencedMoves sync.Map           // has each catalog.Move that is fenced, though the catalog may not say so yet
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
+	handovers   sync.Map // an *unattended by the IDs of its two collections
 	lodged      lodgedRequests
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
@@ -26,6 +25,8 @@ const (
 	copyWait, pausedWait = 5 * time.Second, 3 * time.Second
 	// maxDiffering ends a comparison early, since so many copies cannot all be on their way.
 	maxDiffering = 100_000
+	// maxUnsettled bounds the keys that pile up while reads fail.
+	maxUnsettled = 1 << 22
 )
 
 // passName publishes a change that gives to a name which from has, or last had.
@@ -33,20 +34,22 @@ func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, ch
 	if from == nil || !from.AwaitsSwitchTo(to) {
 		return g.change(ctx, change)
 	}
-	h := &handover{g: g, from: from.ID, to: to.ID, differing: map[schema.Key]bool{}}
-	lasting, cancel := outliveCaller(ctx)
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	defer cancel()
-	for i, id := range []catalog.ID{h.from, h.to} {
-		changed, err := g.watchKeys(ctx, id)
-		if err != nil {
-			return errNotCompared(err)
-		}
-		h.changed[i] = changed
-		followers.Go(func() { changed.follow(lasting) })
+	h, err := g.takeHandover(ctx, from.ID, to.ID)
+	if err != nil {
+		return errNotCompared(err)
 	}
-	err := errNotCompared(h.prepare(ctx))
+	err = h.scan(ctx)
+	if err != nil && canResume(err) {
+		h.leave()
+		return failure.Unavailable.Errorf("the name has not moved yet; this gateway goes on comparing the two collections, so repeat the call: %v", err)
+	}
+	defer h.close()
+	lasting, cancel := outliveCaller(ctx)
+	defer cancel()
+	if err == nil {
+		err = h.prepare(ctx)
+	}
+	err = errNotCompared(err)
 	if err == nil {
 		err = g.change(ctx, func(c *catalog.Catalog) error {
 			if err := h.conclude(c); err != nil {
@@ -81,7 +84,7 @@ func (g *Gateway) renewSuccessor(ctx context.Context, before *catalog.Catalog, f
 
 // errNotCompared makes a refusal of any error that came before the name could move.
 func errNotCompared(err error) error {
-	if err == nil || errors.Is(err, failure.Invalid) {
+	if err == nil || errors.Is(err, failure.Invalid) || errors.Is(err, errOvertaken) {
 		return err
 	}
 	return failure.Unavailable.Errorf("the name has not moved, because the two collections could not be compared: %v", err)
@@ -94,14 +97,15 @@ type handover struct {
 	changed    [2]*changedKeys // in from and in to
 	pair       *pair           // as of the last comparison
 	differing  map[schema.Key]bool
+	unsettled  []schema.Key
+	close      func()      // stops following the changes
+	after      *schema.Key // the last that the scan has covered
+	scanned    bool
 	pausedIn   uint64
 	comparedAt hlc.Timestamp // a snapshot of to, from before the name moved
 }
 
 func (h *handover) prepare(ctx context.Context) (err error) {
-	if err := h.scan(ctx); err != nil {
-		return err
-	}
 	if err := h.awaitCopies(ctx); err != nil {
 		return err
 	}
@@ -134,14 +138,20 @@ func (h *handover) withPair(step func(*pair) error) (err error) {
 	}
 }
 
-// scan compares every key, a page at a time.
+// scan compares the keys that it has yet to, a page at a time, and those that have changed.
 func (h *handover) scan(ctx context.Context) error {
-	for after := (*schema.Key)(nil); ; {
+	for {
 		var suspects []schema.Key
 		var through *schema.Key
 		err := h.withPair(func(p *pair) (err error) {
-			suspects, through, err = p.scanPage(ctx, after)
-			return err
+			if !p.old.AwaitsSwitchTo(p.next.Collection) {
+				return errOvertaken
+			}
+			if h.scanned {
+				return nil
+			}
+			suspects, through, err = p.scanPage(ctx, h.after)
+			return cmp.Or(err, failpoint.Hit("alias/scanning"))
 		})
 		if err == nil {
 			_, err = h.settle(ctx, suspects)
@@ -152,33 +162,46 @@ func (h *handover) scan(ctx context.Context) error {
 		if err == nil && len(h.differing) > maxDiffering {
 			err = h.refusal(h.differingKeys())
 		}
-		if err != nil || through == nil {
+		if err != nil {
 			return err
 		}
-		after = through
+		h.after, h.scanned = through, through == nil
+		if h.scanned {
+			return nil
+		}
 	}
 }
 
 func (h *handover) differingKeys() []schema.Key { return slices.Collect(maps.Keys(h.differing)) }
 
 // settle reconciles some keys, and all that have changed since it last ran. It returns those that changed in the old collection.
+// If it fails, the next run takes up its keys.
 func (h *handover) settle(ctx context.Context, keys []schema.Key) (rewritten []schema.Key, _ error) {
+	h.unsettled = append(h.unsettled, keys...)
 	rewritten, err := h.changed[0].take(ctx)
 	if err != nil {
 		return nil, err
 	}
+	h.unsettled = append(h.unsettled, rewritten...)
 	copied, err := h.changed[1].take(ctx)
+	h.unsettled = sortedKeys(append(h.unsettled, copied...))
+	if len(h.unsettled) > maxUnsettled {
+		err = errChangesLost
+	}
 	if err != nil {
 		return nil, err
 	}
-	keys = slices.Concat(keys, rewritten, copied)
 	return rewritten, h.withPair(func(p *pair) error {
-		differing, err := p.reconcile(ctx, keys)
-		for _, key := range keys {
+		differing, err := p.reconcile(ctx, h.unsettled)
+		if err != nil {
+			return err
+		}
+		for _, key := range h.unsettled {
 			delete(h.differing, key)
 		}
 		maps.Copy(h.differing, keySet(differing))
-		return err
+		h.unsettled = nil
+		return nil
 	})
 }
 
