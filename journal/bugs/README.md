@@ -388,9 +388,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [359](bug-359-retry-id-across-a-restart.md) |  | A write with a retry ID can be stopped after the whole cluster restarts | open |
 | [360](bug-360-no-loan-of-a-damaged-region.md) |  | A query node did not borrow a region whose file was damaged | fixed |
 | [401](bug-401-write-under-an-old-definition.md) | L3, L4, L9, M4, M8, M15 | A gateway that missed a change writes and deletes by the old definition | fixed |
-| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | open |
-| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | open |
-| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | open |
+| [402](bug-402-during-alias-switch-strong-read.md) | M1 | During an alias switch, a strong read can return a taken-down row | fixed |
+| [403](bug-403-lift-acknowledged-during-alias-switch.md) | M12 | A lift that is acknowledged during an alias switch is lost | fixed |
+| [404](bug-404-raising-ending-ttl-revives-rows.md) | M14 | Raising or ending a TTL revives rows that had just expired | fixed |
 | [405](bug-405-import-goes-on-into-old.md) | O2 | An import goes on into the old collection after a switch or rename | fixed |
 | [406](bug-406-import-stores-added-field-default.md) | O19 | An import stores an added field's default in place of the file's value | fixed |
 | [407](bug-407-refused-rename-deletes-rows.md) | M5 | A refused rename or alias call has already deleted and banned rows | fixed |
@@ -398,26 +398,26 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [409](bug-409-node-edit-of-an-added-field.md) | C9 | Node's edits of an added field kept failing | fixed |
 | [410](bug-410-own-client-with-an-outdated-key-name.md) | C3 | The Go client confirmed a takedown that deleted nothing | fixed |
 | [411](bug-411-iterator-across-a-change.md) | C4, A10 | Iterators ended silently when their name, metric or fields changed | fixed |
-| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | open |
-| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | open |
+| [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | fixed |
+| [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | fixed |
 | [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | fixed |
-| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
+| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | fixed |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
 | [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | fixed |
 | [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` can take a stale backup for the newest | fixed |
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
-| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
-| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
-| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |
+| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
+| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
+| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
 | [426](bug-426-large-row-spoils-a-backup.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | fixed |
-| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | open |
-| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | open |
-| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | open |
-| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | open |
-| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | open |
+| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | fixed |
+| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | fixed |
+| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | fixed |
+| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | fixed |
+| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | fixed |
 | [432](bug-432-exports-imported-together-store-their.md) | O4 | Exports that are imported together store their hidden columns as dynamic fields | fixed |
 | [433](bug-433-import-create-works-only-default.md) | O5 | `import --create` works only in the default database | fixed |
 | [434](bug-434-import-dry-run-passes-files.md) | O9 | `import --dry-run` passes files that the import refuses | fixed |
@@ -432,21 +432,21 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | fixed |
 | [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | fixed |
 | [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | fixed |
-| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | open |
-| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | open |
-| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | open |
-| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | open |
-| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | open |
-| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | open |
-| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | open |
-| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | open |
+| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | fixed |
+| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | fixed |
+| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | fixed |
+| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | fixed |
+| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | fixed |
+| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | fixed |
+| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | fixed |
+| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | fixed |
 | [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | open |
 | [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | open |
-| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | open |
-| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | open |
-| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | open |
-| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | open |
-| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | open |
+| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | fixed |
+| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | fixed |
+| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | fixed |
+| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | fixed |
+| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | fixed |
 | [461](bug-461-sticky-retry-id.md) | C11 | pymilvus 2.4 reused a retry ID, and later writes were dropped | fixed |
 | [462](bug-462-node-edit-wipes-fields.md) | C13 | A Node edit whose rows named different fields wiped the others | fixed |
 | [463](bug-463-insert-pymilvus-up-2-6.md) | C17 | `insert` in pymilvus up to 2.6.2 drops `if_unchanged_since` | open |
@@ -460,11 +460,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [471](bug-471-node-truncates-scores.md) | C8 | Node's round_decimal lowered scores by a step | fixed |
 | [472](bug-472-own-client-counts-one-group.md) | C18 | The Go client's Count and Query were wrong with a Group | fixed |
 | [473](bug-473-older-async-client-cannot-relist.md) | C16 | An older AsyncMilvusClient could not list a deleted key again | fixed |
-| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | open |
-| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | open |
-| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | open |
-| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | open |
-| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | open |
+| [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | fixed |
+| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | fixed |
+| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | fixed |
+| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
+| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | fixed |
 | [479](bug-479-web-page-evicts-an-etcd-member.md) | G1 | A web page of another site could evict an etcd member | fixed |
 | [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
 | [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
@@ -485,37 +485,40 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
 | [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
 | [522](bug-522-ban-by-filter-bans-spared-rows.md) |  | A ban by filter bans, in the successor, rows that it spared | fixed |
-| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | open |
-| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | open |
-| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | open |
+| [540](bug-540-relisting-fails-during-a-change.md) |  | pymilvus cannot list a key again during a change of definition | fixed |
+| [541](bug-541-delete-by-filter-undercounts.md) |  | a delete by filter undercounts during a change of definition | fixed |
+| [542](bug-542-append-with-missing-keys.md) |  | a new REST append with missing keys applies, but is reported as stopped | fixed |
 | [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | fixed |
 | [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | fixed |
 | [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | fixed |
 | [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
-| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | open |
+| [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 | [536](bug-536-ban-of-no-ids-and-a-filter.md) |  | A ban with an empty list of ids and a filter banned every matching row | fixed |
 | [537](bug-537-mistyped-bans-command.md) |  | A mistyped `bans` command exited with 0 | fixed |
-| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | open |
-| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | open |
-| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | open |
-| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | open |
-| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | open |
-| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | open |
-| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | open |
+| [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
+| [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | fixed |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | fixed |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | fixed |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | fixed |
 | [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | fixed |
 | [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
 | [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |
-| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | open |
+| [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | fixed |
 | [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | open |
 | [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | open |
 | [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | open |
-| [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | open |
+| [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | fixed |
 | [555](bug-555-resent-delete-that-is-a-ban.md) |  | a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone | open |
-| [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | open |
+| [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | fixed |
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |

@@ -72,6 +72,16 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 			others = append(others, source.InForce(roots[name]...))
 		}
 	}
+	// A sync stores bans under the name that it was given.
+	aliases := slices.Clone(p.Collection.Naming.Aliases)
+	for _, s := range p.sources.all {
+		if !s.superseded && s.Root == p.subject().Root {
+			aliases = append(aliases, s.latest.Aliases...)
+		}
+	}
+	for _, alias := range slices.Compact(slices.Sorted(slices.Values(aliases))) {
+		others = append(others, ban.Concat(ban.NewLedger(p.store, alias).Source(), j.Gateway.ReachableBansOf(alias)).InForce())
+	}
 	return own, others
 }
 
@@ -89,10 +99,14 @@ func (p *Plan) laterNames() []string {
 func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
 	ownSources, otherSources := j.banSources(p)
 	own, others, root := new(ban.Set), new(ban.Set), string(p.subject().Root)
-	laterNames := p.laterNames()
+	laterNames, relatedRoots := p.laterNames(), map[string]bool{}
+	for _, s := range p.sources.all {
+		relatedRoots[string(s.Root)] = true
+	}
 	err := ban.Concat(otherSources...)(ctx, func(records []ban.Record) error {
 		for _, r := range records {
-			if slices.Contains(laterNames, r.Note.Collection) {
+			imported := !relatedRoots[r.Note.Root] // It can only have come through a later name or an alias.
+			if imported || slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
 				own.Add(r)
 			} else {
 				others.Add(r)
@@ -197,7 +211,11 @@ func (j Job) deleteBanned(ctx context.Context, def *catalog.Collection, p *Plan)
 // importLastBans gives the open target the bans that have been made or synced since it opened, and counts the rows of all the last ones.
 func (j Job) importLastBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	own, others := j.banSources(p)
-	if _, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...); err != nil {
+	err := retryStep(ctx, func() error {
+		_, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	p.Uncounted = cmp.Or(p.Uncounted, j.countLastBans(ctx, def, p))

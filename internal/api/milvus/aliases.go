@@ -165,16 +165,17 @@ func (s *server) describedProperties(ctx context.Context, c *collection) []*comm
 }
 
 // writeTarget is what a write's request says about where it goes.
-type writeTarget struct{ name, namespace, partition string }
+type writeTarget struct {
+	name, namespace, partition string
+	rows                       *sentRows // nil for a delete
+}
 
 // writeTo runs a write against the collection that has a name. If the name passes to another collection
 // meanwhile, or the definition changes, it decodes and runs the write again, as an attempt of the same age.
 func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
-	if err != nil {
-		return nil, err
-	}
+	defer call.leave()
 	forgetAttempt, partly := callOf(ctx).checkpoint(), false
 	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult
@@ -182,6 +183,9 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 		result, err = write(ctx, c, call)
 		if err == nil {
 			return result, nil
+		}
+		if isUnfit(err) {
+			err = cmp.Or(s.checkCurrent(ctx, c), err)
 		}
 		moved := errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves
 		if moved {
@@ -198,5 +202,14 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
 		err = failure.Unknown.Errorf("some of the write may have applied before %q was altered or passed to another collection, and then: %v", to.name, err)
 	}
-	return nil, err
+	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
+}
+
+// checkCurrent returns errRedefined if c has been replaced. It is for a refusal, which never reaches the logs.
+func (s *server) checkCurrent(ctx context.Context, c *collection) error {
+	current, err := s.described(ctx, c.Name)
+	if err == nil && (current.ID != c.ID || current.Epoch != c.Epoch) {
+		return errRedefined
+	}
+	return err
 }

@@ -37,8 +37,9 @@ type collection struct {
 	key, vector *field
 
 	// These are set only in one call's own copy. See scope.go.
-	scope  *filter.Expr        // the rows that a read may see, or nil for all
-	target []catalog.Partition // the one that a write names, or nil
+	scope   *filter.Expr        // the partitions that a read may see, or nil for all
+	target  []catalog.Partition // the one that a write names, or nil
+	lenient bool                // rows are decoded only to be hashed, so no value is checked
 }
 
 // field says where one of a client's fields is in a row.
@@ -133,6 +134,11 @@ func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gate
 		}
 	}
 	q.Reserve = call.reserveResult
+	return s.readLive(ctx, c, q)
+}
+
+// readCurrent fails if c is no longer its collection's definition.
+func (s *server) readCurrent(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
 	answer, err := s.gateway.Read(ctx, c.ID, q)
 	if err == nil && answer.Epoch > c.Epoch {
 		return gateway.Answer{}, errRedefined
@@ -250,6 +256,7 @@ func (c *collection) createdMillis() uint64 { return uint64(c.created.Time().Uni
 // It raises the epoch even if edit changes nothing, since the call may repeat one that failed half way.
 func (s *server) alter(ctx context.Context, name string, edit func(*collection) error) error {
 	return s.editDefinition(ctx, name, func(c *collection) error {
+		ttl := c.Properties.TTL
 		c.Epoch++
 		c.dateRemovals()
 		metric, before := c.Metric, c.Schema
@@ -260,6 +267,9 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		now := hlc.At(failpoint.Wall())
 		if c.Metric != metric {
 			c.NoteRedefined(c.Schema.Vector, now)
+		}
+		if c.Properties.TTL != ttl {
+			c.NoteRedefined(schema.WrittenField, hlc.At(s.gateway.ExpiryTime(c.Collection)))
 		}
 		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
 			if before.Dynamic && !added.Hidden() {

@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -104,13 +105,13 @@ func withPairs(old, set []*commonpb.KeyValuePair, drop []string) []*commonpb.Key
 
 func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
 
-// takeProperties is applyProperties for a new collection.
+// takeProperties is applyProperties for a new collection. That has no rows to date, so any clock will do.
 func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema) error {
-	return applyProperties(def, declared, failpoint.Wall())
+	return applyProperties(def, declared, failpoint.Wall(), failpoint.Wall())
 }
 
 // applyProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
-func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, logTime time.Time) error {
+func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, now, logTime time.Time) error {
 	def.Properties.DeletesAreBans = isOn(declared.Properties, banProperty)
 	if def.Properties.DeletesAreBans {
 		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
@@ -131,7 +132,7 @@ func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchem
 	if err != nil {
 		return err
 	}
-	return def.SetTTL(ttl, failpoint.Wall(), logTime)
+	return def.SetTTL(ttl, now, logTime)
 }
 
 func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
@@ -144,8 +145,14 @@ func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
 	return ttl, err
 }
 
-// showProperties puts banProperty back in a declared schema.
+// showProperties puts banProperty back in a declared schema, and corrects its TTL if a restore has lengthened or removed that.
 func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
+	if ttl, err := ttlIn(declared.Properties); err == nil && ttl != p.TTL && p.TTL.Field == "" {
+		declared.Properties = withPairs(declared.Properties, nil, []string{ttlProperty, ttlFieldProperty})
+		if p.TTL.Seconds > 0 {
+			declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlProperty, Value: fmt.Sprint(p.TTL.Seconds)})
+		}
+	}
 	if p.DeletesAreBans {
 		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}
@@ -159,8 +166,8 @@ func (c *collection) takesGivenKeys(data []*schemapb.FieldData) bool {
 	})
 }
 
-// alterCollection sets or drops properties. A late retry that changed the TTL, or dropped banProperty, would do lasting
-// harm. So those are guarded against retries as a release is, and setting banProperty as a load is.
+// alterCollection sets or drops properties. A late retry would undo a later change, so
+// the call is guarded against retries as a release is, or as a load is if it sets banProperty.
 func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
 	if _, set := propertyIn(r.Properties, successorProperty); set || slices.Contains(r.DeleteKeys, successorProperty) {
 		return success, s.alterSuccessor(ctx, r)
@@ -169,9 +176,10 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		return nil, err
 	}
 	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
-	logTime := failpoint.Wall()
+	request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
+	var now, logTime time.Time // needed only if the TTL changes
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, logTime, check) })
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, now, logTime, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
@@ -183,33 +191,44 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		if err != nil {
 			return nil, err
 		}
-		logTime = newest.Time()
-		request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
+		now, logTime = s.gateway.FreshExpiryTime(), newest.Time()
 		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 	case isOn(r.Properties, banProperty):
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
-	return success, s.guardRemoval(ctx, "stop banning deletes in "+r.CollectionName, func(r removal) error { return change(r.record) })
+	return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 }
 
-func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime time.Time, check func(*collection, catalog.Removal) error) error {
+func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, logTime time.Time, check func(*collection, catalog.Removal) error) error {
 	_, setsDynamic := propertyIn(r.Properties, dynamicProperty)
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
-	before := c.Properties
+	before, declared := c.Properties, proto.CloneOf(c.declared)
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
-	err := applyProperties(c.Collection, c.declared, logTime)
+	err := applyProperties(c.Collection, c.declared, now, logTime)
 	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
 		err = check(c, catalog.BanPropertyDrop)
 	}
 	if err == nil && c.Properties.TTL != before.TTL {
 		err = check(c, catalog.TTLChange)
 	}
+	if err == nil && !sameProperties(c.declared, declared) {
+		err = check(c, catalog.PropertyChange)
+	}
 	if err != nil {
 		return err
 	}
 	return c.saveDeclared()
+}
+
+// sameProperties leaves out banProperty, which only the definition records.
+func sameProperties(a, b *schemapb.CollectionSchema) bool {
+	return a.Description == b.Description && !slices.ContainsFunc(slices.Concat(a.Properties, b.Properties), func(p *commonpb.KeyValuePair) bool {
+		inA, _ := propertyIn(a.Properties, p.Key)
+		inB, _ := propertyIn(b.Properties, p.Key)
+		return inA != inB && !isBanProperty(p)
+	})
 }
 
 func (s *server) restAlterProperties(ctx context.Context, r struct {

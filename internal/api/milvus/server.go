@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
@@ -44,6 +45,7 @@ type Gateway interface {
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr)
 	Purge(ctx context.Context, id catalog.ID) error
 	AwaitTTL(ctx context.Context, id catalog.ID) error
 	Allows(compat.Version) bool
@@ -60,6 +62,8 @@ type Gateway interface {
 	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)
 	Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error)
+	ExpiryTime(*catalog.Collection) time.Time
+	FreshExpiryTime() time.Time
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
 	PendingRows(ctx context.Context, id catalog.ID) (int, error)
 	EstimateRows(context.Context, catalog.ID) (int64, error)
@@ -87,6 +91,7 @@ type server struct {
 
 	// These tell how long ago a write may have been sent. See retry.go.
 	callers    sdkretry.Tracker
+	passes     passTable
 	challenged challengedRequests
 	restarts   sdkretry.Restarts
 

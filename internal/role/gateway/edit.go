@@ -92,7 +92,8 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	if err := failpoint.Hit("edit/read"); err != nil {
 		return 0, nil, err
 	}
-	w, err := shardclient.NewEdit(&e.Edit, found, g.newestDefinition(c).Visible(failpoint.Wall()), readAt, len(c.Def().Shards))
+	def := g.newestDefinition(c)
+	w, err := shardclient.NewEdit(&e.Edit, found, def.Visible(g.ExpiryTime(def)), readAt, len(c.Def().Shards))
 	if err != nil && !strong {
 		return g.tryEdit(ctx, c, e, true)
 	}
@@ -100,8 +101,12 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 		return 0, nil, refuseUnlessApplied(ctx, c, e, refusal)
 	}
 	w.Retry, w.BanMode = e.Retry, protocol.SkipBanned
-	if e.Retry.CheckFirst && shardclient.SpansShards(w.Parts) {
-		if err := dryRun(ctx, c, w.Parts, e.Retry, w.BanMode); err != nil {
+	if e.Retry.CheckFirst {
+		parts := keysByShard(e.Patches.Keys, len(w.Parts)) // A shard records the call even if it has none of the rows.
+		if shardclient.SpansShards(parts) {
+			err = dryRun(ctx, c, parts, e.Retry, w.BanMode)
+		}
+		if err != nil {
 			return 0, nil, err
 		}
 	}

@@ -7,6 +7,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -27,6 +28,8 @@ type Gateway struct {
 	challenges  ChallengeTable
 	handovers   sync.Map // an *unattended by the IDs of its two collections
 	lodged      lodgedRequests
+
+	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter
 }
 
 // These are the types of a gateway's reads.

@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -36,7 +35,7 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	if current.Get(old) == nil || current.Get(next) == nil || current.Closed(old) || current.Closed(next) {
 		return nil, failure.NotFound.Errorf("%w", ErrDropped)
 	}
-	sideOf := func(def *catalog.Collection) side { return side{def, def.Visible(failpoint.Wall())} }
+	sideOf := func(def *catalog.Collection) side { return side{def, def.Visible(g.ExpiryTime(def))} }
 	p := &pair{g: g, old: sideOf(current.Get(old)), next: sideOf(current.Get(next)), partitions: map[int64]int64{}}
 	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
 	for i, f := range p.old.Schema.Attrs {

@@ -3,12 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -21,8 +24,11 @@ import (
 const (
 	// purgeInterval separates two looks for expired rows.
 	purgeInterval = 5 * time.Second
-	// purgeTurn is how long one collection may keep the others waiting. What it has deleted by then stays deleted.
+	// purgeSpread is the most that the collections of one round wait for each other in all.
+	purgeSpread = 2 * time.Second
+	// purgeTurn is the deadline of one purge. What it has deleted by then stays deleted.
 	purgeTurn = time.Minute
+	sealPoll  = 100 * time.Millisecond
 )
 
 // Purge deletes the rows that a collection's definition hides: those that have expired, and those of dropped
@@ -68,17 +74,40 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	if err != nil {
 		return err
 	}
-	now := failpoint.Wall()
-	if logTime.Time().Before(now) { // One clock that is ahead must not delete rows early.
-		now = logTime.Time()
-	}
+	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
+	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err
 		}
 	}
 	// A row may have been missed only because another purge, not yet acknowledged, had deleted it.
-	if _, err := g.Write(ctx, def.ID, Mutation{Confirm: true}); err != nil {
+	_, err = g.Write(ctx, def.ID, Mutation{Confirm: true})
+	return err
+}
+
+// purgeAndForget is Purge, after which the catalog stops hiding the rows of dropped partitions and earlier TTLs.
+// It first waits for their deletes to be sealed, since a forced recovery may give up any that are not.
+func (g *Gateway) purgeAndForget(ctx context.Context, def *catalog.Collection) error {
+	if err := g.Purge(ctx, def.ID); err != nil || len(def.DroppedPartitions)+len(def.Expired) == 0 {
+		return err
+	}
+	purged, err := g.Now(ctx, def.ID)
+	for err == nil {
+		var state protocol.UpkeepState
+		state, err = g.Upkeep(ctx, protocol.Upkeep{Collection: def.ID, Seal: purged})
+		if state.Sealed || err != nil {
+			break
+		}
+		err = wait.Sleep(ctx, sealPoll)
+	}
+	if err != nil {
+		return err
+	}
+	final := *def
+	final.Properties.TTL = catalog.TTL{}
+	left, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{read.Scan(final.Visible(purged.Time()).Not(), 1)}})
+	if err != nil || len(left.Results[0].Hits) > 0 { // A recovery came before the seal, and the next turn deletes them again.
 		return err
 	}
 	return g.change(ctx, func(c *catalog.Catalog) error {
@@ -129,21 +158,64 @@ func (Purger) Ready() bool { return true }
 
 // Run returns when ctx ends.
 func (p Purger) Run(ctx context.Context) error {
-	g := p.Gateway
+	var chores sync.WaitGroup
+	defer panics.WaitOrExit(&chores)
+	chores.Go(func() {
+		filtersErased := map[catalog.ID]bool{}
+		for wait.Sleep(ctx, purgeInterval) == nil {
+			p.Gateway.finishAbandonedMoves(ctx)
+			p.Gateway.eraseOldFilters(ctx, filtersErased)
+		}
+	})
+	purgeInRounds(ctx, p.due, p.takeTurn)
+	return nil
+}
+
+// purgeInRounds purges the collections that are due one after another, so that their scans do not come in a burst.
+// A slow one is left to run beside the rest, and is passed over until it has ended.
+func purgeInRounds(ctx context.Context, due func() []*catalog.Collection, purge func(context.Context, *catalog.Collection)) {
+	var running sync.WaitGroup
+	defer panics.WaitOrExit(&running)
+	var busy sync.Map // of catalog.IDs
 	for wait.Sleep(ctx, purgeInterval) == nil {
-		g.finishAbandonedMoves(ctx)
-		for _, def := range g.State.Catalog().Collections {
-			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
+		defs := due()
+		for _, def := range defs {
+			if _, already := busy.LoadOrStore(def.ID, true); already {
 				continue
 			}
-			turn, cancel := context.WithTimeout(ctx, purgeTurn)
-			if err := g.Purge(turn, def.ID); err != nil && ctx.Err() == nil {
-				g.Log.Warn("some expired or dropped rows are hidden, but not yet deleted", "collection", def.Name, "error", err)
+			done := make(chan struct{})
+			running.Go(func() {
+				defer close(done)
+				defer busy.Delete(def.ID)
+				purge(ctx, def)
+			})
+			select {
+			case <-done:
+			case <-time.After(purgeSpread / time.Duration(len(defs))):
 			}
-			cancel()
 		}
 	}
-	return nil
+}
+
+// due returns the collections that this gateway should purge.
+func (p Purger) due() (defs []*catalog.Collection) {
+	for _, def := range p.Gateway.State.Catalog().Collections {
+		if def.HidesRows() && !def.Dropping() && !def.Restoring() && p.Gateway.purges(def.ID) {
+			defs = append(defs, def)
+		}
+	}
+	return defs
+}
+
+func (p Purger) takeTurn(ctx context.Context, def *catalog.Collection) {
+	g := p.Gateway
+	turn, cancel := context.WithTimeout(ctx, purgeTurn)
+	defer cancel()
+	_ = g.Panics.Catch(def.Name, "the purge", func() { // The monitor reports it, and the next round tries again.
+		if err := g.purgeAndForget(turn, def); err != nil && ctx.Err() == nil {
+			g.Log.Warn("some expired or dropped rows are hidden, but not yet deleted", "collection", def.Name, "error", err)
+		}
+	})
 }
 
 // purges reports whether a collection falls to this gateway, by rendezvous hashing. Two that purge at once only waste work.

@@ -45,7 +45,7 @@ func (g *Gateway) endTTL(ctx context.Context, def *catalog.Collection) error {
 	if err != nil {
 		return err
 	}
-	now := failpoint.Wall()
+	now := g.FreshExpiryTime()
 	return g.change(ctx, func(c *catalog.Catalog) error {
 		if current := c.Get(def.ID); current != nil && current.Epoch == def.Epoch {
 			current.EndTTL(now, logTime.Time())
