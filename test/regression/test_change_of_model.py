@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 from pymilvus import CollectionSchema, MilvusException
 
-from conftest import attempt, bug, eventually, ids, row
+from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import background, rest_call
-from test_market_finds import after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
+from test_market_finds import FORWARD, after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
 
 
 def list_and_copy(client, *rows):
@@ -181,3 +181,15 @@ def test_a_comparison_that_outlasts_each_call(up):
     client.upsert("v2", [row(1, version=1)])
     assert eventually(switch, 60, every=5), "each call began the scan again"
     assert ids(client) == [2], "the switch missed a change that came between its calls"
+
+
+@bug(444)
+@pytest.mark.parametrize("conditional", [True, False], ids=["conditional", "plain"])
+def test_a_version_that_only_the_new_schema_declares(up, conditional):
+    client = up().client()
+    create(client, "v1"), create_listings(client, "v2"), client.create_alias("v1", "c")
+    client.alter_collection_properties("v1", {FORWARD: "v2"})
+    client.delete("c", ids=[1]), time.sleep(0.5)
+    client.upsert("c", [row(1, version=2, price=35)])
+    copy(client, [row(1, version=2, price=35)]) if conditional else client.upsert("v2", [row(1, version=2, price=35)])
+    assert not switch_is_refused(client, 1) and ids(client) == [1], "a true copy was taken for an outdated one"

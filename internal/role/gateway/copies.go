@@ -27,7 +27,7 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (hlc.Timestam
 		return g.edit(ctx, id, e)
 	}
 	original, version := current.OriginalOf(def), def.Schema.Attrs[e.Ops[e.Version.Op].Attr].Name
-	if original == nil || original.Schema.Attr(version) < 0 {
+	if original == nil {
 		return g.edit(ctx, id, e)
 	}
 	if def.Naming.VersionField == "" && current.Allows(compat.Fenced) {
@@ -147,7 +147,11 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 		if !c.next.shows(stored) {
 			stored = nil
 		}
-		current := c.old.shows(original) && sameValue(c.old.field(original, c.version), c.next.field(&patch, c.version))
+		if !c.old.shows(original) {
+			continue
+		}
+		version, known := c.old.version(original, c.version)
+		current := known && sameValue(version, c.next.field(&patch, c.version))
 		if current && (stored == nil || c.edit.IsNewer(patch, *stored)) {
 			rows.Append(c.dated(c.completed(patch, original, stored), original))
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"strconv"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -18,8 +19,8 @@ type pair struct {
 	old, next side
 	// onlyCopies says that the application does not use the successor yet, so its rows may be mended.
 	onlyCopies bool
-	// compared has the positions, in old and in next, of the fields that must be equal.
-	compared [][2]int
+	// shared has the positions, in old and in next, of the fields with the same name and type.
+	shared [][2]int
 	// partitions maps the IDs of old's partitions to those of the same names in next.
 	partitions map[int64]int64
 }
@@ -39,8 +40,8 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	p := &pair{g: g, old: sideOf(current.Get(old)), next: sideOf(current.Get(next)), partitions: map[int64]int64{}}
 	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
 	for i, f := range p.old.Schema.Attrs {
-		if j := p.next.Schema.Attr(f.Name); j >= 0 && p.compares(&f, &p.next.Schema.Attrs[j]) {
-			p.compared = append(p.compared, [2]int{i, j})
+		if j := p.next.Schema.Attr(f.Name); j >= 0 && !f.Hidden() && sameType(&f, &p.next.Schema.Attrs[j]) {
+			p.shared = append(p.shared, [2]int{i, j})
 		}
 	}
 	if !p.old.Keyed() && !p.next.Keyed() && len(p.old.AllPartitions()) > 1 {
@@ -51,19 +52,6 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 		}
 	}
 	return p, nil
-}
-
-// compares reports whether two fields of one name must be equal. A copy that has its original's version may
-// change any other field but its expiry. If the copies have named no version, only the fields show which row is outdated.
-func (p *pair) compares(old, next *schema.Field) bool {
-	version := p.next.Naming.VersionField
-	if old.Name == version {
-		return true
-	}
-	if p.old.Schema.Attr(version) >= 0 {
-		return old.Name == p.old.Properties.TTL.Field && old.Name == p.next.Properties.TTL.Field
-	}
-	return !old.Hidden() && sameType(old, next)
 }
 
 func sameType(a, b *schema.Field) bool { return a.Type == b.Type && a.Element == b.Element }
@@ -114,14 +102,37 @@ func (p *pair) sharesAge() bool {
 	return p.onlyCopies && p.old.Properties.TTL.Seconds > 0 && p.next.Properties.TTL.Seconds > 0
 }
 
+// sameFields lets a copy that has its original's version change any other field but its expiry.
+// Without a version, only the fields show whether a row is outdated.
 func (p *pair) sameFields(original, copied *schema.Row) bool {
 	partition, mapped := p.partitions[p.old.field(original, schema.PartitionField).Int]
 	if mapped && partition != p.next.field(copied, schema.PartitionField).Int {
 		return false
 	}
-	return !slices.ContainsFunc(p.compared, func(attrs [2]int) bool {
-		return !sameValue(p.old.value(original, attrs[0]), p.next.value(copied, attrs[1]))
+	if version, known := p.old.version(original, p.next.Naming.VersionField); known {
+		ends := p.old.Properties.TTL.Field
+		return sameValue(version, p.next.field(copied, p.next.Naming.VersionField)) &&
+			(ends != p.next.Properties.TTL.Field || sameValue(p.old.field(original, ends), p.next.field(copied, ends)))
+	}
+	return !slices.ContainsFunc(p.shared, func(attrs [2]int) bool {
+		a, b := p.old.value(original, attrs[0]), p.next.value(copied, attrs[1])
+		if attrs[0] == p.old.Schema.DynamicAttr() && !bytes.Equal(a.Bytes, b.Bytes) {
+			// This leaves out each dynamic field that the other schema declares.
+			a, b = p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b)
+		}
+		return !sameValue(a, b)
 	})
+}
+
+// version returns a row's version, which may be a dynamic field, and whether it has such a field.
+func (s side) version(row *schema.Row, name string) (_ schema.Value, known bool) {
+	if attr := s.Schema.Attr(name); attr >= 0 || name == "" {
+		return s.value(row, attr), attr >= 0
+	}
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(s.field(row, schema.DynamicField).Bytes, &members) // A null has none.
+	n, err := strconv.ParseInt(string(members[name]), 10, 64)
+	return schema.Value{Type: schema.Int64, Int: n}, err == nil
 }
 
 // sameValue allows for a client that has spelt some JSON in another way.
