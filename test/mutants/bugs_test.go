@@ -93,7 +93,7 @@ var bugs = []bug{
 	{6, "a restored region misses the deletes since its checkpoint", "query-images",
 		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "p.row() >= r.originals.reopenedRows() && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
-		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, keys, at)", "d.deleteKeys(ctx, keys[map[bool]int{false: 1}[whole]:], at)")},
+		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, live, at)", "d.deleteKeys(ctx, live[map[bool]int{false: min(1, len(live))}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},
 	{6, "a new leader does not wait", simulator, in("role/stream/shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
 	{6, "lease before the log has the gateway", simulator, in("role/stream/shard/lease.go", "g.standing == registered &&", "")},
