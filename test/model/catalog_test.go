@@ -184,6 +184,7 @@ func TestADropBindsAGatewayThatWasPaused(t *testing.T) {
 	gateway.Signal(syscall.SIGCONT)
 	must(t, err)
 	stale.requireNoAnswer("c")
+	awaitProblem(t, gateway, "catalog_stale", true)
 }
 
 func TestAChangeOfDefinitionBindsNodesThatCannotReadTheStore(t *testing.T) {

@@ -191,6 +191,9 @@ func (h *Host) Problems() []protocol.Problem {
 		return nil
 	}
 	problems := h.outageProblems()
+	if h.State.CatalogBehind() && h.State.CatalogWait(time.Now()) > staleDefinitionAfter { // A dropped collection's logs may go before they tell of it.
+		problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: "the catalog has changed, and this gateway cannot read it"})
+	}
 	for _, c := range *h.open.Load() {
 		problems = append(problems, c.catchUpProblems()...)
 		since := c.supersededAt.Load()
