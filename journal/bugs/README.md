@@ -375,7 +375,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | fixed |
 | [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | fixed |
 | [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
-| [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | open |
+| [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | fixed |
 | [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
@@ -440,8 +440,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | fixed |
 | [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | fixed |
 | [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | fixed |
-| [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | open |
-| [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | open |
+| [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | fixed |
+| [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | fixed |
 | [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | fixed |
 | [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | fixed |
 | [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | fixed |

@@ -1,6 +1,6 @@
 # Bug 332: the queries about a broad category miss their recall
 
-State: partly fixed
+State: fixed
 
 Found by: a replay on fresh seeds, made to check the fixes of [bug 305](bug-305-recall-of-a-rare-kind-of-vector.md) and [bug 324](bug-324-recall-of-blended-queries.md). It breaks promise 12 (P36).
 
@@ -43,22 +43,24 @@ All lie near one curve. We left the formula alone, because filtered searches rel
 
 ## Fix
 
-A common class plans on 60% of the misses. That work also tapered the first round with a power of 10 in place of 6. This tree does not, since the constants for that power were not kept.
-The budget alone has not been replayed, and 65% alone gave 0.948, so the worst category may still fall just short. The table is for both changes. Each figure is from eight replays.
+A common class plans on 50% of the misses, where it planned on 85%. We first took 60%, which had sufficed together with a steeper first round that this tree lacks. Alone it failed on the third fresh seed.
+Each figure is from six replays of 150,000 searches, by that commit's recallbench with this tree's first round. The last two columns include the strangers of [bug 455](bug-455-rare-kind-search-misses-recall.md).
 
-| Data | Common queries: recall, cells before | After | Worst sort: before | After |
-|---|---|---|--:|--:|
-| The benchmark's, 2M | 0.966, 87 | 0.977, 114 | 0.939 | 0.958 |
-| 500,000, another seed | 0.967, 62 | 0.977, 79 | 0.936 | 0.958 |
-| 1M, a seed that we had not tuned on | 0.968, 69 | 0.976, 84 | 0.935 | 0.953 |
-| Text recipe, 400,000 × 384 | 0.976, 175 | 0.984, 221 | 0.960 | 0.975 |
-| Uneven, 1M | 0.990, 118 | 0.990, 117 | 0.967 | 0.967 |
-| Uneven, 400,000 | 0.991, 77 | 0.991, 77 | 0.957 | 0.953 |
+| Data, and seed | 85%: worst sort, and the common queries' cells | 60% | **50%** |
+|---|---|---|---|
+| The benchmark's, 2M, 71 | 0.925, 79 | 0.955, 114 | 0.961, 125 |
+| 1M, 72 | 0.931, 73 | 0.955, 104 | 0.957, 107 |
+| 500,000, 74 | 0.923, 56 | 0.947, 73 | 0.956, 81 |
+| Uneven, 400,000, 73 | 0.963, 75 | 0.965, 77 | 0.966, 78 |
 
 ## Cost
 
-Searches probe 22 to 31% more cells, except on uneven rows. The text recipe pays though it had no need. No rule can protect a sort that looks usual and is harder still: the worst that we found has 0.003 to spare, which is about the error of its figure.
+Searches probe 45 to 58% more cells than in 9c5d3a5, and 4% more on uneven rows. Throughput was not measured, and the text recipe was not replayed.
+No rule can protect a sort that looks usual and is harder still: the worst that we found misses 2.3 times the mean, and has 0.006 to spare.
 
 ## Tests
 
-`TestASortThatLooksUsualAndMissesHalfAsMuchAgainHasItsRecall`, in internal/index/recall. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` now asks that half of the budget is used, where it asked for half of the misses allowed.
+`TestASortThatLooksUsualAndMissesHalfAsMuchAgainHasItsRecall`, in internal/index/recall.
+
+`TestRecallIsMetAtOnceAndThenWithLittleToSpare` guards against wasted cells. It asked that half of the misses allowed be used, which a class that plans on half cannot do.
+Half was 59% of the old budget, so it now asks for 59% of the budget. Its limits on missing too much are unchanged.

@@ -12,7 +12,7 @@ import (
 // any other, and while blends miss too much, all the kind's searches go further.
 // journal/bugs/bug-324-recall-of-blended-queries.md has the measurements.
 const (
-	// Blends of each sort are made as often as a class is sampled, until there is one in maxBlendGap searches.
+	// Blends are made as often as a class is sampled, until there is one in maxBlendGap searches.
 	maxBlendGap = 3000
 
 	// Blends may use a share of the misses that the target allows. It leaves room for what the codes lose,

@@ -27,12 +27,12 @@ const (
 	trafficWindow = 4096
 
 	// A class plans to use only part of the misses that its target allows. The queries about a broad
-	// category look like the rest of their class, and miss up to 1.6 times its mean; see
+	// category look like the rest of their class, and miss over twice its mean; see
 	// journal/bugs/bug-332-recall-of-broad-categories.md. A rare class uses less than a common
 	// one. That costs little, and a rare sort of query that we cannot recognise, such as typed
 	// keywords among whole listings, falls mostly in the rare classes. A class that the rule
 	// misjudges counts as rare too, since its recall swings with its penalty.
-	commonBudget, rareBudget = 0.6, 0.45
+	commonBudget, rareBudget = 0.5, 0.45
 	// commonShare is the fraction of its kind's searches from which a class counts as common.
 	commonShare = 0.15
 	// youngKind is added to a kind's searches in working out that fraction, so that no class of

@@ -14,7 +14,7 @@ const (
 	unlikeKind      = 2
 	priorWeight     = 0.2
 	// The correction is kept within these bounds. The lower one makes even the easiest class
-	// go on when the rule predicts about four times the misses that its recall allows.
+	// go on when the rule predicts 3.5 times the misses that its recall allows.
 	minCorrection, maxCorrection = 0.14, 100
 
 	// The correction rests on about correctionWindow samples. A search's recall has a standard
