@@ -26,8 +26,8 @@ Each figure is one run of 20,000 searches on a real cluster, with a common class
 
 That is about 28% more cells on such data. The two sorts take turns, so there are no more blends in a steady state. [Bug 332](bug-332-recall-of-broad-categories.md) adds a further margin.
 
-The simulated sort of [bug 305](bug-305-recall-of-a-rare-kind-of-vector.md) was run again on a hundred fresh seeds, at that 60%. As a half, a quarter, a tenth and a hundredth of the traffic it averaged 0.967, 0.964, 0.975 and 0.977.
-Of those runs of 500 searches, 7, 2, 0 and 0 were under 0.95, and the worst were 0.916 and 0.944. The promise is of the average, and a short run can still miss it.
+The simulated sort of [bug 305](bug-305-recall-of-a-rare-kind-of-vector.md) was run again on a hundred fresh seeds, with the final budget. As a half, a quarter, a tenth and a hundredth of the traffic it averaged 0.973, 0.969, 0.977 and 0.977.
+One of those 400 runs of 500 searches was under 0.95, at 0.942. The promise is of the average, and a short run can still miss it.
 
 ## Tests
 
