@@ -220,7 +220,7 @@ def test_partial_update_by_an_older_pymilvus(up, version):
 
 
 @pytest.mark.parametrize("case", ["insert", "upsert", "control"])
-@bug(550)
+@bug(575)
 def test_go_sdk_writes_a_field_that_was_added(up, case):
     """The Go SDK has read a collection, which then gains a field. A struct's value for it is stored. The control has not read before."""
     admin, program = (k := up(gateways=1)).client(), Program(k, "gosdk")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -253,7 +254,7 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 	return s.editDefinition(ctx, name, func(c *collection) error {
 		c.Epoch++
 		c.dateRemovals()
-		metric, before := c.Metric, c.Schema
+		metric, before, released := c.Metric, c.Schema, c.releasedPartitions()
 		// 9c5d3a5 would take a collection with these notes for another than the one that it exported.
 		if err := edit(c); err != nil || !s.gateway.Allows(compat.Fenced) {
 			return err
@@ -261,6 +262,13 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		now := hlc.At(failpoint.Wall())
 		if c.Metric != metric {
 			c.NoteRedefined(c.Schema.Vector, now)
+		}
+		if c.Schema.Timezone != before.Timezone {
+			c.NoteRedefined(zoneSubject, now)
+		}
+		changed := func(p catalog.Partition) bool { return released[p.ID] != (p.Released && !c.Released) }
+		if slices.ContainsFunc(c.Partitions, changed) {
+			c.NoteRedefined(loadedSubject, now)
 		}
 		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
 			if before.Dynamic && !added.Hidden() {

@@ -68,11 +68,16 @@ type changedError struct {
 	at      hlc.Timestamp
 	// resent says that the call's own earlier attempt may be what changed the keys.
 	resent bool
+	// sticky says that the condition may be left over from an earlier call.
+	sticky bool
 }
 
 func (e *changedError) Error() string {
 	text := fmt.Sprintf("%d keys have changed since %s, or that snapshot is too old to tell or is not this collection's; read them again: %s",
 		len(e.keys), conditionKey, schema.NameKeys(e.keys))
+	if e.sticky {
+		text += "; this SDK sends its last condition with every call, so give a call that has none a retry ID"
+	}
 	switch {
 	case e.resent:
 		return "an earlier attempt at this call may have been applied, and " + text
@@ -109,7 +114,10 @@ func (c *writeCall) reportChanged(ctx context.Context, skipped []schema.Key, app
 		return nil
 	}
 	slices.SortFunc(skipped, schema.Key.Compare)
-	return &changedError{keys: slices.Compact(skipped), applied: applied, at: at, resent: c.ID == [16]byte{} && usesSDK(ctx)}
+	return &changedError{
+		keys: slices.Compact(skipped), applied: applied, at: at,
+		resent: c.ID == [16]byte{} && usesSDK(ctx), sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID),
+	}
 }
 
 // unguarded returns the Retry of a write that is safe however late it is. The call must have been identified.
@@ -126,5 +134,8 @@ func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writ
 	call.Identify(sdkretry.Keyed, codec.Mix(content+uint64(since)))
 	m.Retry = call.unguarded()
 	at, skipped, err := s.gateway.WriteIf(ctx, c.ID, m, protocol.Condition{UnchangedSince: since, FromClient: true})
+	if err == nil && len(skipped) == 0 {
+		s.stickyIDs.Wrote(&call.Age, m.Rows.Keys)
+	}
 	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))
 }

@@ -69,7 +69,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	if err := c.reserveRows(ctx, int(r.NumRows)); err != nil {
 		return nil, err
 	}
-	mismatch := s.checkSchemaTime(c, &call, r.SchemaTimestamp)
+	mismatch := s.checkSchemaTime(ctx, c, &call, r)
 	edit, err := c.decodeEdit(ctx, r, condition)
 	var applied bool
 	if mismatch != nil && err != nil {
@@ -84,7 +84,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 		edit, err = s.neutral(c).decodeEdit(ctx, r, condition)
 	case err == nil:
 		err = checkSameFields(ctx, r)
-		if !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
+		if !mayHaveDroppedFields(ctx, r) {
 			mismatch = nil
 		}
 	case mismatch == nil:

@@ -63,14 +63,21 @@ func (s *server) isNodePage(ctx context.Context, request []byte) bool {
 	return err != nil || c.key.Name == string(match[1])
 }
 
-// checkUnmarkedPage refuses the first page of an iterator whose options would make it repeat or skip rows.
+// checkUnmarkedPage refuses a page of an iterator whose options would make it repeat or skip rows.
 func (c *collection) checkUnmarkedPage(ctx context.Context, source string, o *options) error {
 	byKey := len(o.orderBy) == 0 || strings.TrimSuffix(o.orderBy[0], ":asc") == c.key.Name
-	skips := o.offset > 0 && c.key.Type != schema.String // A query by hand may well have "id > ''" and an offset.
-	if byKey && !skips || !sdkretry.Has(ctx, sdkretry.UnmarkedPages) {
+	if byKey && o.offset <= 0 || !sdkretry.Has(ctx, sdkretry.UnmarkedPages) {
 		return nil
 	}
-	if match := nodePageFilter.FindStringSubmatch(source); match == nil || match[1] != c.key.Name || match[2] == "" {
+	match := nodePageFilter.FindStringSubmatch(source)
+	if match == nil || match[1] != c.key.Name {
+		return nil
+	}
+	refused := match[2] != ""
+	if byKey && c.key.Type == schema.String { // A query by hand may well have "id > ''" and an offset, and only a later page skips rows.
+		refused = !refused
+	}
+	if !refused {
 		return nil
 	}
 	return invalid("a query iterator cannot have order_by_fields or an offset; if this filter was written by hand, put it in parentheses")

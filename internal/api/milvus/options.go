@@ -73,6 +73,8 @@ const unset = -1
 
 // options are the parameters of a search or a query.
 type options struct {
+	declaredLater map[string]bool // see output
+
 	limit, offset, decimals int64
 	vectorField, metric     string
 	exact, tracksReads      bool

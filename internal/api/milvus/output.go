@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ type output struct {
 	*collection
 	columns []*field
 	members []string // the dynamic fields, if only some are wanted
+	// declaredLater has the fields that have taken over dynamic fields' names since the snapshot of an iterator.
+	declaredLater map[string]bool
 
 	wantAttrs, wantVector bool
 }
@@ -106,6 +109,9 @@ func (out *output) data(ctx context.Context, hits []read.Hit) ([]*schemapb.Field
 			data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
 		}
 		data.Field = &schemapb.FieldData_Scalars{Scalars: out.replyColumn(ctx, f, values)}
+		if err := cmp.Or(out.checkShadowed(f, values), out.retype(ctx, data, f, values)); err != nil {
+			return nil, err
+		}
 	}
 	return columns, nil
 }

@@ -44,7 +44,7 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	}
 	page, err := c.page(ctx, freshness, o)
 	if err == nil {
-		err = s.checkPageDefinition(ctx, c, page, &o, r.OutputFields, r.Expr)
+		err = s.checkPageDefinition(ctx, c, page, &o, r, r.Expr)
 	}
 	if err != nil {
 		return nil, err
@@ -84,6 +84,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 		return nil, err
 	}
 	out.add(c.key)
+	out.declaredLater = o.declaredLater
 	request.WantAttrs, request.WantVector = out.wantAttrs, out.wantVector
 	var whole bool
 	if o.limit != unset {

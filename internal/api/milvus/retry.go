@@ -83,7 +83,13 @@ func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
 
 // submit takes a write through the three steps, and returns the error to report. It calls write with each guard.
 func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) error) error {
+	if expired := c.server.stickyIDs.Bind(&c.Age); expired {
+		return errResent("its retry ID has expired; this SDK sends its last retry ID with every call, so a new call needs a new one")
+	}
 	err := c.takeSteps(ctx, write)
+	if err == nil {
+		c.server.stickyIDs.Applied(&c.Age)
+	}
 	if !decodesAgain(err) {
 		c.leave()
 	}
@@ -179,7 +185,7 @@ func (c *writeCall) verified() shardclient.Retry {
 		return retry
 	}
 	sent, late := c.firstSent()
-	if c.IDAge > protocol.RaceWindow { // Its retry ID dates the call too, and the application may itself have repeated that.
+	if c.HasOldID() { // Its retry ID dates the call too, and the application may itself have repeated that.
 		retry.Earliest = earlier(retry.Earliest, sent)
 		return retry
 	}

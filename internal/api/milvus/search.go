@@ -59,7 +59,8 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	if o.iterator {
 		iterator, err = s.resumeIterator(ctx, c, &query, &o)
 		if err == nil {
-			err = s.checkPageDefinition(ctx, c, query.Page, &o, r.OutputFields, r.Dsl, c.Schema.Vector)
+			err = s.checkPageDefinition(ctx, c, query.Page, &o, r, c.Schema.Vector+" "+r.Dsl)
+			out.declaredLater = o.declaredLater
 		}
 		if err != nil {
 			return nil, err

@@ -87,6 +87,8 @@ type server struct {
 
 	// These tell how long ago a write may have been sent. See retry.go.
 	callers    sdkretry.Tracker
+	stickyIDs  sdkretry.StickyIDs
+	refreshed  refreshedClients
 	passes     passTable
 	challenged challengedRequests
 	restarts   sdkretry.Restarts

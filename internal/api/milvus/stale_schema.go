@@ -17,6 +17,11 @@ import (
 // SDKs build rows from a cached schema. Told of a mismatch, they describe the collection and restart
 // the call, which then shows neither its age nor its earlier attempts.
 
+// mayHaveDroppedFields reports whether rows that were made for another schema may lack values that their caller gave.
+func mayHaveDroppedFields(ctx context.Context, r putRequest) bool {
+	return sdkretry.Has(ctx, sdkretry.DropsUnknownFields) || r.GetSchemaTimestamp() == 0
+}
+
 // askToRestart returns mismatch once an identified call has passed the guard that its restart would escape.
 // onlyOnce says that a repeat would do harm even if the keys have not changed, as that of an append would.
 func (s *server) askToRestart(ctx context.Context, c *collection, call *writeCall, keys []schema.Key, onlyOnce bool, mismatch error) error {

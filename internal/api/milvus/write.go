@@ -66,7 +66,7 @@ func (c *collection) rowsOf(ctx context.Context, r putRequest, upsert bool) (row
 }
 
 func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool, sent *sentRows) (*milvuspb.MutationResult, error) {
-	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
+	mismatch := s.checkSchemaTime(ctx, c, &call, r)
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	if since != 0 && !keyed {
 		return nil, invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
 	}
-	if err == nil && !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
+	if err == nil && !mayHaveDroppedFields(ctx, r) {
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
 	}
@@ -165,8 +165,9 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 }
 
 // checkSchemaTime returns a schema mismatch if a call's rows were made for another schema, and guards the call accordingly.
-func (s *server) checkSchemaTime(c *collection, call *writeCall, schemaTime uint64) error {
-	if schemaTime == 0 || hlc.Timestamp(schemaTime) == c.schemaTime() {
+func (s *server) checkSchemaTime(ctx context.Context, c *collection, call *writeCall, r putRequest) error {
+	stated := hlc.Timestamp(r.GetSchemaTimestamp())
+	if stated == c.schemaTime() || stated == 0 && !s.requireRefresh(ctx, c, call, r.GetFieldsData()) {
 		return nil
 	}
 	call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
@@ -227,8 +228,12 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	call.Takedown, call.Stated = true, call.SendTime
 	keys, _, sufficient := which.Keys()
 	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
-	if sufficient && options.banImplied && options.unchangedSince == 0 && !pastedByJava {
-		at, err := s.banGuarded(ctx, c, &call, keys, options.ban)
+	if sufficient && options.unchangedSince != 0 && s.stickyIDs.Spent(&call.Age, keys) {
+		options.unchangedSince = 0
+	}
+	// Java's delete by ids cannot answer a challenge, so a guard would refuse an ordinary takedown.
+	if sufficient && options.banImplied && options.unchangedSince == 0 && (!pastedByJava || !javaIDs.MatchString(r.Expr)) {
+		at, err := s.banGuarded(ctx, c, &call, which, options.ban)
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
 	}
 	if sufficient && options != (deleteOptions{}) {

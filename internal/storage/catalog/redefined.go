@@ -12,6 +12,7 @@ import (
 const noteRedefined = "redefined:"
 
 // RedefinedAt returns when a field took over a dynamic field's name or, for the vector, when its metric last changed. Otherwise it is 0.
+// A name that no field can have may stand for another part of the definition.
 func (c *Collection) RedefinedAt(field string) hlc.Timestamp {
 	at, _ := strconv.ParseUint(c.Notes[noteRedefined+field], 10, 64)
 	return hlc.Timestamp(at)

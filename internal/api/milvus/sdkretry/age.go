@@ -59,6 +59,8 @@ type Age struct {
 
 	// StickyID is a hash of a retry ID that may be this call's or an earlier one's, or 0. See KeepsRequestID.
 	StickyID uint64
+	sticky   stickyID
+	oldID    bool // see HasOldID; for a call with no send time of its own
 
 	Request   uint64 // a hash that is the same for every attempt at the call
 	OfCatalog bool   // the call changes the catalog, and no row
@@ -93,6 +95,7 @@ func (t *Tracker) Date(ctx context.Context, serverTimeout time.Duration) (call A
 	}
 	if call.Expiry != 0 { // The client's own ID settles whether it has applied, and its send time may be the first attempt's.
 		call.TimedOut = false
+		call.oldID = sendTime == "" && client.SentAgo > protocol.RaceWindow
 		call.allowForLostAttempts(ctx)
 		if client.SentAgo+client.slack > protocol.RaceWindow { // Its caller may have given up, which only a challenge shows.
 			call.SDK, call.Retries = Of(ctx), GoRetries(ctx)
@@ -101,7 +104,10 @@ func (t *Tracker) Date(ctx context.Context, serverTimeout time.Duration) (call A
 	}
 
 	call.SDK, call.Retries = Of(ctx), GoRetries(ctx)
-	call.StickyID = stickyRetryID(ctx)
+	call.sticky = stickyIDOf(ctx)
+	if call.sticky.expiry != 0 {
+		call.StickyID = call.sticky.hash
+	}
 	switch call.SDK {
 	case Go:
 		if call.Retries > 0 {
@@ -193,6 +199,9 @@ func (c *Age) mayDateFrom(t time.Time) {
 		c.lateSince = t
 	}
 }
+
+// HasOldID reports whether the call's retry ID was made longer before this attempt than a race lasts.
+func (c *Age) HasOldID() bool { return c.oldID || c.IDAge > protocol.RaceWindow }
 
 // StatedAge returns how old the call says that it is.
 func (c *Age) StatedAge() time.Duration {

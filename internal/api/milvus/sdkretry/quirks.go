@@ -30,6 +30,12 @@ const (
 	UnmarkedPages
 	// IntegerTimestamps reads a Timestamptz only as microseconds.
 	IntegerTimestamps
+	// UnstampedRows is DropsUnknownFields for rows made from structs, which it sends with no schema time.
+	UnstampedRows
+	// IgnoresValidity reads the padding of any null as its value.
+	IgnoresValidity
+	// LacksTextTypes skips a column whose type is Timestamptz or Geometry.
+	LacksTextTypes
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -41,16 +47,16 @@ const (
 	python24             // up to 2.4.15
 	python25             // up to 2.5.18, and 2.6.0 to 2.6.2
 	go24
-	go26 // up to 2.6.2
+	go26 // 2.6.0 to 2.6.2
 	anyJava
 	anyNode
 )
 
 var quirks = map[release]Quirk{
-	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync,
-	python25: NeverResendsAsync,
+	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresValidity | LacksTextTypes,
+	python25: NeverResendsAsync | LacksTextTypes,
 	go24:     PagesFromLastWrite,
-	go26:     IntegerTimestamps,
+	go26:     IntegerTimestamps | UnstampedRows,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
 	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
 }
@@ -74,7 +80,7 @@ func markRelease(identifier int64, kind SDK, version string) int64 {
 		return identifier | int64(python24)<<dayShift
 	case python && (upTo(5, 18) || v[1] == 6 && upTo(6, 2)):
 		return identifier | int64(python25)<<dayShift
-	case kind == Go && upTo(6, 2):
+	case kind == Go && v[1] == 6 && upTo(6, 2):
 		return identifier&^goMarkMask | go26Mark
 	case kind == Go && identifier&goMarkMask == go26Mark:
 		return identifier &^ goMarkMask

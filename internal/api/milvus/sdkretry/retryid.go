@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -49,14 +47,6 @@ const RequestIDPrefix = "tidewater-retry:"
 func ownRetryID(ctx context.Context) (fields string, ok bool) {
 	fields, ok = strings.CutPrefix(RequestID(ctx), RequestIDPrefix)
 	return fields, ok && !Has(ctx, KeepsRequestID)
-}
-
-// stickyRetryID returns a hash of a retry ID that may be left over from an earlier call, or 0.
-func stickyRetryID(ctx context.Context) uint64 {
-	if id := RequestID(ctx); strings.HasPrefix(id, RequestIDPrefix) && Has(ctx, KeepsRequestID) {
-		return xxhash.Sum64String(id)
-	}
-	return 0
 }
 
 // retryIDMade returns when the client made the retry ID in its request ID, by its own clock, or 0.
