@@ -4,14 +4,15 @@ State: open
 
 Found by: an independent test of the clients (C17).
 
-## How it showed, and its likely cause
+## How it showed, and its cause
 
 - What: the conditional insert brings back a row deleted after its snapshot. `upsert` keeps the condition, and so does `insert` from 2.6.19. A retry ID goes in the same argument. Promise: P110. Like K5, but another option.
 - Cause: the SDK does not pass the argument on. Server can fix: no. Document it in compare-and-set.md and retries.md.
 
-## Fix
+## Why it is open
 
-None has landed. Any cause or fix above comes from reading the code.
+Two histories have the same bytes. In each, a row is deleted and `MilvusClient.insert` lists its key, once with the condition and once without.
+The requests and metadata of 2.4.15, 2.5.18 and 2.6.2 were recorded where they enter gRPC, and differed only in their send times. The second is an ordinary relisting, which must apply.
 
 ## Tests
 

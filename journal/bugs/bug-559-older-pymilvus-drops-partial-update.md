@@ -8,9 +8,14 @@ Found by: an independent test of the clients.
 
 `upsert(..., partial_update=True)` with keys and vectors brought back a deleted row, and removed a live row's dynamic field.
 
-## Likely cause
+## Cause
 
 Those releases accept the argument and never send it, so the call arrives as a plain upsert. Compare bugs 329 and 463.
+
+## Why it is open
+
+Two histories have the same bytes. In each, a row is deleted and the client upserts its key, once with `partial_update=True` and once without.
+The requests and metadata of 2.4.15 and 2.5.18 were recorded where they enter gRPC, and were equal. The second is an ordinary relisting, which must apply.
 
 ## Tests
 

@@ -133,8 +133,9 @@ def test_resent_insert_with_auto_ids_after_a_field_is_declared(up, field, identi
     assert len(ids(admin)) == 2, f"two inserts of one row each stored {ids(admin)}"
 
 
-@pytest.mark.parametrize("sdk, then", [("pymilvus", "lifted"), ("java", "relisted"), ("node", "deleted-again"), ("node", "control")])
-@bug(555)
+@pytest.mark.parametrize("sdk, then", [
+    *(pytest.param(*case, marks=bug(555)) for case in [("pymilvus", "lifted"), ("node", "deleted-again"), ("node", "control")]),
+    pytest.param("java", "relisted", marks=bug(568)), pytest.param("java", "relisted-one-of-two", marks=bug(555))])
 def test_resent_delete_that_is_a_ban(up, sdk, then):
     """A delete bans a key, and its reply is lost. Its retry undoes neither a lift nor a relisting, and succeeds if the row is gone."""
     admin, relay, replies = (k := up()).client(1), Relay(k.gateways[0]), []
@@ -152,16 +153,16 @@ def test_resent_delete_that_is_a_ban(up, sdk, then):
         if then != "control":
             bans = k.rest("bans/get", {"collectionName": "c", "id": [1]})["data"]
             k.rest("bans/lift", {"collectionName": "c", "id": [1], "banIds": [ban["banId"] for ban in bans], "reason": "a mistake"})
-        if then in ("relisted", "deleted-again"):
+        if then not in ("lifted", "control"):
             admin.insert("c", [row(1, edition=2)])
         if then == "deleted-again":
             admin.delete("c", ids=[1, 2])
         time.sleep(0.5)
 
-    relay.lose_reply(lambda: replies.append(delete("id in [1]")), meanwhile)
+    relay.lose_reply(lambda: replies.append(delete("id in [1, 3]" if then == "relisted-one-of-two" else "id in [1]")), meanwhile)
     if then == "lifted":
         assert attempt(admin.insert, "c", [row(1, edition=2)]), "the resent delete banned the key again, after its lift was acknowledged"
-    elif then == "relisted":
+    elif "relisted" in then:
         assert ids(admin) == [1], "the resent delete erased a later, acknowledged insert"
     else:
         assert replies[0]["result"]["status"]["code"] == 0, f"the row is gone, and its delete ended with {replies[0]['result']['status']['reason']}"
@@ -230,3 +231,46 @@ def test_go_sdk_writes_a_field_that_was_added(up, case):
     add_field(admin, "stock")
     program("upsert" if case == "upsert" else "insert", row=row(1, stock=5))
     assert stored(admin, 1)["stock"] == 5, f"a write with stock 5 was acknowledged, and stored {stored(admin, 1)['stock']}"
+
+
+@pytest.mark.parametrize("dynamic, field, want", [(True, "stock", 5), (False, "size", None)], ids=["dynamic", "control"])
+@bug(575)
+def test_go_sdk_goes_on_writing_after_a_field_is_added(up, dynamic, field, want):
+    """The collection has dynamic fields or, in the control, the rows never have the new field."""
+    admin, program = (k := up(gateways=1)).client(), Program(k, "gosdk")
+    create(admin) if dynamic else create_from(admin, bare_schema(admin, 4))
+    program("query", fields=["id"])
+    add_field(admin, field)
+    for key in 1, 2:
+        program("upsert", row=row(key, stock=5))
+        assert stored(admin, key)[field] == want
+
+
+@bug(558)
+def test_pymilvus_2_4_reads_values_beside_nulls(up):
+    admin = (k := up(gateways=1)).client()
+    values = {"INT64": 2**62 + 1, "DOUBLE": 2.0, "BOOL": False, "VARCHAR": "null", "ARRAY": [1, 2], "JSON": {"a": 1},
+              "TIMESTAMPTZ": "2030-01-01T00:00:00Z", "GEOMETRY": "POINT (1 2)"}
+    options = {"VARCHAR": {"max_length": 9}, "ARRAY": {"element_type": DataType.INT64, "max_capacity": 2}}
+    schema, full = bare_schema(admin, 4), {f"f_{kind}": value for kind, value in values.items()}
+    for kind in values:
+        schema.add_field(f"f_{kind}", DataType[kind], nullable=True, **options.get(kind, {}))
+    create_from(admin, schema, consistency_level="Strong")
+    admin.insert("c", [row(1, **full), row(2)])
+    read = run_in(k, "2.4.15", f"""
+fields = {list(full)}
+hits = sorted(c.search('c', [[1.0, 0, 0, 0]], output_fields=fields)[0], key=lambda hit: hit['id'])
+print([[r[f] for f in fields] for r in [*c.query('c', 'id > 0', fields), *(hit['entity'] for hit in hits)]])""")
+    assert read == str([list(full.values()), [None] * len(full)] * 2)
+
+
+@pytest.mark.parametrize("options", [pytest.param("{}", id="plain"), pytest.param("once()", id="control")])
+@bug(576)
+def test_takedown_of_another_key_after_a_conditional_write(up, options):
+    """The control has a retry ID, as the error advises."""
+    create(admin := (k := up(gateways=1)).client())
+    admin.insert("c", [row(1)])
+    snapshot = admin.search("c", [row(1)["vector"]], consistency_level="Strong").get_session_ts()
+    admin.insert("c", [row(2)])
+    error = run_in(k, "2.4.15", f"put(client_request_id='if_unchanged_since:{snapshot}'); attempt(lambda: c.delete('c', ids=[2], **{options}))")
+    assert ids(admin) == [1], f"a plain delete left its row: {error}"

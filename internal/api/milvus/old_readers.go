@@ -9,30 +9,37 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// retype gives a reply's column another type if its SDK predates the field's own, or nulls. Such an SDK decodes by the reply's type, not the schema's.
-func (c *collection) retype(ctx context.Context, column *schemapb.FieldData, f *field, values []schema.Value) error {
-	if (f.Type == schema.Timestamp || f.Type == schema.Geometry) && sdkretry.Has(ctx, sdkretry.LacksTextTypes) {
-		texts := convert(values, func(v schema.Value) schema.Value { return shown(v, f.Type, &c.Schema) })
-		column.Type = schemapb.DataType_VarChar
-		column.Field = &schemapb.FieldData_Scalars{Scalars: fieldColumn(texts, &schema.Field{Type: schema.String})}
+// A field goes in a column of another type if its SDK predates that of the field, or nulls. Such an SDK decodes by the reply's type, not the schema's.
+
+// replyType returns the type of the column that holds a field's values in some hits.
+func (out *output) replyType(ctx context.Context, f *field, hits []read.Hit) schemapb.DataType {
+	hasNull := func(hit read.Hit) bool { return out.value(f, hit.Row).Null() }
+	switch {
+	case f.Nullable && sdkretry.Has(ctx, sdkretry.IgnoresValidity) && slices.ContainsFunc(hits, hasNull):
+		return schemapb.DataType_JSON
+	case (f.Type == schema.Timestamp || f.Type == schema.Geometry) && sdkretry.Has(ctx, sdkretry.LacksTextTypes):
+		return schemapb.DataType_VarChar
 	}
-	if !slices.Contains(column.ValidData, false) || !sdkretry.Has(ctx, sdkretry.IgnoresValidity) {
-		return nil
-	}
-	texts := make([]schema.Value, len(values))
-	for i, v := range values {
-		text, err := json.Marshal(plainValue(shown(v, f.Type, &c.Schema), f.Type))
-		if err != nil {
-			return invalid("this SDK cannot read the field %q, which has nulls; leave it out of the output fields, or use pymilvus 2.5 or later", f.Name)
+	return f.dataType
+}
+
+// retypedColumn builds a column of VarChar, or of JSON in which each null is spelt out.
+func (out *output) retypedColumn(ctx context.Context, reply *replyBuilder, f *field, as schema.Type, hits []read.Hit) (*schemapb.FieldData, error) {
+	return reply.scalars(ctx, &schema.Field{Type: as, Nullable: f.Nullable}, len(hits), func(i int) (schema.Value, error) {
+		v := shown(out.value(f, hits[i].Row), f.Type, &out.Schema)
+		if as == schema.String {
+			return v, nil
 		}
-		texts[i] = jsonValue(text)
-	}
-	column.Type = schemapb.DataType_JSON
-	column.Field = &schemapb.FieldData_Scalars{Scalars: fieldColumn(texts, &schema.Field{Type: schema.JSON})}
-	return nil
+		text, err := json.Marshal(plainValue(v, f.Type))
+		if err != nil {
+			return v, invalid("this SDK cannot read the field %q, which has nulls; leave it out of the output fields, or use pymilvus 2.5 or later", f.Name)
+		}
+		return jsonValue(text), nil
+	})
 }
 
 // plainValue returns a value in the form that json.Marshal takes.
@@ -40,8 +47,6 @@ func plainValue(v schema.Value, t schema.Type) any {
 	switch {
 	case v.Null():
 		return nil
-	case t == schema.JSON:
-		return json.RawMessage(v.Bytes)
 	case t == schema.Array:
 		elements := []any{}
 		for element := range v.Elements() {

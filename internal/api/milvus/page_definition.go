@@ -2,7 +2,6 @@ package milvus
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -94,11 +93,8 @@ func (s *server) checkPageDefinition(ctx context.Context, c *collection, page *g
 }
 
 // checkShadowed refuses a page with a dynamic field that a field declared since its snapshot would hide.
-func (out *output) checkShadowed(f *field, values []schema.Value) error {
-	shadowed := func(v schema.Value) bool {
-		return !v.Null() && len(filter.SelectMembers(v.Bytes, out.declaredLater)) > len("{}")
-	}
-	if len(out.declaredLater) > 0 && f.dynamic() && slices.ContainsFunc(values, shadowed) {
+func (out *output) checkShadowed(dynamic []byte) error {
+	if len(out.declaredLater) > 0 && len(filter.SelectMembers(dynamic, out.declaredLater)) > len("{}") {
 		return invalid("since this iterator began, one of the dynamic fields that it returns has been declared in %q; start a new iterator", out.Name)
 	}
 	return nil

@@ -105,13 +105,13 @@ func withPairs(old, set []*commonpb.KeyValuePair, drop []string) []*commonpb.Key
 
 func isBanProperty(p *commonpb.KeyValuePair) bool { return p.Key == banProperty }
 
-// takeProperties is applyProperties for a new collection.
+// takeProperties is applyProperties for a new collection. That has no rows to date, so any clock will do.
 func takeProperties(def *catalog.Collection, declared *schemapb.CollectionSchema) error {
-	return applyProperties(def, declared, failpoint.Wall())
+	return applyProperties(def, declared, failpoint.Wall(), failpoint.Wall())
 }
 
 // applyProperties gives a declared schema's properties their effect on a definition. The definition alone records banProperty.
-func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, logTime time.Time) error {
+func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchema, now, logTime time.Time) error {
 	def.Properties.DeletesAreBans = isOn(declared.Properties, banProperty)
 	if def.Properties.DeletesAreBans {
 		declared.Properties = slices.DeleteFunc(declared.Properties, isBanProperty)
@@ -132,7 +132,7 @@ func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchem
 	if err != nil {
 		return err
 	}
-	return def.SetTTL(ttl, failpoint.Wall(), logTime)
+	return def.SetTTL(ttl, now, logTime)
 }
 
 func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
@@ -145,8 +145,14 @@ func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
 	return ttl, err
 }
 
-// showProperties puts banProperty back in a declared schema.
+// showProperties puts banProperty back in a declared schema, and corrects its TTL if a restore has lengthened or removed that.
 func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
+	if ttl, err := ttlIn(declared.Properties); err == nil && ttl != p.TTL && p.TTL.Field == "" {
+		declared.Properties = withPairs(declared.Properties, nil, []string{ttlProperty, ttlFieldProperty})
+		if p.TTL.Seconds > 0 {
+			declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlProperty, Value: fmt.Sprint(p.TTL.Seconds)})
+		}
+	}
 	if p.DeletesAreBans {
 		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}
@@ -171,9 +177,9 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	}
 	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
 	request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
-	logTime := failpoint.Wall()
+	var now, logTime time.Time // needed only if the TTL changes
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, logTime, check) })
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, now, logTime, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
@@ -185,7 +191,7 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 		if err != nil {
 			return nil, err
 		}
-		logTime = newest.Time()
+		now, logTime = s.gateway.FreshExpiryTime(), newest.Time()
 		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 	case isOn(r.Properties, banProperty):
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
@@ -193,14 +199,14 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 }
 
-func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, logTime time.Time, check func(*collection, catalog.Removal) error) error {
+func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, logTime time.Time, check func(*collection, catalog.Removal) error) error {
 	_, setsDynamic := propertyIn(r.Properties, dynamicProperty)
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
 	before, declared := c.Properties, proto.CloneOf(c.declared)
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
-	err := applyProperties(c.Collection, c.declared, logTime)
+	err := applyProperties(c.Collection, c.declared, now, logTime)
 	if err == nil && c.Properties.DeletesAreBans != before.DeletesAreBans {
 		err = check(c, catalog.BanPropertyDrop)
 	}

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/recall"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
@@ -120,6 +122,9 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {
 		return q, err
 	}
+	if o.offset > 0 && (request.Page == nil || request.Page.Size == 0) {
+		q.Recall = paging.TailRecall(cmp.Or(q.Recall, recall.Default), int(o.limit), request.Limit)
+	}
 	if ids := r.GetIds(); ids != nil {
 		q.Requests, err = out.forEachID(ids, request)
 	} else {
@@ -197,9 +202,10 @@ func (out *output) searchResult(ctx context.Context, results []read.Result, page
 	data.Ids = idsOf(out.key.Type, all, keyOf)
 	truncated := o.decimals != unset && sdkretry.Has(ctx, sdkretry.TruncatesScores)
 	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals, truncated) })
-	data.FieldsData, err = out.data(ctx, all)
+	reply := &replyBuilder{schema: &out.Schema}
+	data.FieldsData, err = out.data(ctx, reply, all)
 	if err == nil && page != nil && page.Group != nil {
-		data.GroupByFieldValue, err = out.groupColumn(ctx, page.Group, all, o)
+		data.GroupByFieldValue, err = out.groupColumn(ctx, reply, page.Group, all, o)
 	}
 	return data, err
 }

@@ -53,7 +53,7 @@ const (
 )
 
 var quirks = map[release]Quirk{
-	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresValidity | LacksTextTypes,
+	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes,
 	python25: NeverResendsAsync | LacksTextTypes,
 	go24:     PagesFromLastWrite,
 	go26:     IntegerTimestamps | UnstampedRows,
