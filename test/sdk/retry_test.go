@@ -107,7 +107,13 @@ func TestResentDropsAndReleasesSpareWhatCameSince(t *testing.T) {
 // Requests wait in the sockets of a stopped gateway while their keys are taken down.
 func TestPausedGatewayDoesNotUndoDeletes(t *testing.T) {
 	require(t, python, nodeSDK, goSDK)
-	nodes := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1})
+	for _, layout := range []string{meta.LocalReplica, meta.RemoteReplica} {
+		t.Run(layout, func(t *testing.T) { pauseGatewayDuringDeletes(t, layout) })
+	}
+}
+
+func pauseGatewayDuringDeletes(t *testing.T, layout string) {
+	nodes := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1, ReadReplica: layout})
 	paused := nodes.WithRole(meta.GatewayRole)[0]
 	var sellers []*seller
 	for _, name := range []string{"pymilvus", "node_fast"} {

@@ -91,7 +91,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := s.pace(ctx, &edit.Patches); err != nil {
+			if err := call.pace(ctx, &edit.Patches, &retry); err != nil {
 				return err
 			}
 			paced = true

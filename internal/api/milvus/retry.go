@@ -58,6 +58,7 @@ func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened
 	}
+	call.watchForStall()
 	return call, err
 }
 
@@ -88,6 +89,7 @@ func (c *writeCall) submit(ctx context.Context, write func(shardclient.Retry) er
 		if c.SDK.AnswersChallenges() {
 			c.recall(ctx)
 		}
+		c.carryStall(ctx, err)
 		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.Invalid
 		if !c.challenge.Partial && failure.CodeOf(err) == failure.Unknown {
 			c.challenge.Partial, c.challenge.PartialAttempt = true, c.attempt

@@ -40,6 +40,7 @@ type Gateway interface {
 	CurrentCatalog(ctx context.Context) (*catalog.Catalog, error)
 	Catalog(ctx context.Context) *catalog.Catalog
 	Horizon() time.Duration
+	HasStatelessGateways() bool
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error

@@ -111,7 +111,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		result.SuccIndex[i] = uint32(i)
 	}
 	if since != 0 {
-		if err := s.pace(ctx, &rows); err != nil {
+		if err := call.pace(ctx, &rows, &call.Retry); err != nil {
 			return nil, err
 		}
 		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hashRows(c, &rows), since)
@@ -121,7 +121,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := s.pace(ctx, &rows); err != nil {
+			if err := call.pace(ctx, &rows, &retry); err != nil {
 				return err
 			}
 			paced = true
@@ -145,15 +145,6 @@ func (s *server) checkSchemaTime(c *collection, call *writeCall, schemaTime uint
 	}
 	call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
 	return coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}
-}
-
-// pace waits until the limiter lets some rows in.
-func (s *server) pace(ctx context.Context, rows *schema.Rows) error {
-	err := s.limiter.Pace(ctx, rows)
-	if err == nil {
-		s.limiter.Charge(rows.Len(), time.Now())
-	}
-	return err
 }
 
 func itself(key schema.Key) schema.Key { return key }
@@ -198,6 +189,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	}
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
+	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
 	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
 	if sufficient && options.banImplied && options.unchangedSince == 0 && !pastedByJava {

@@ -64,14 +64,14 @@ func (l *Limiter) bookBulk(bytes int, now time.Time) (time.Duration, error) {
 	return delay, nil
 }
 
-// Pace returns when rows may be written.
-func (l *Limiter) Pace(ctx context.Context, rows *schema.Rows) error {
+// Pace returns when rows may be written, and reports whether they had to wait.
+func (l *Limiter) Pace(ctx context.Context, rows *schema.Rows) (waited bool, _ error) {
 	if rows.Len() < bulkRows {
-		return nil
+		return false, nil
 	}
 	delay, err := l.bookBulk(rows.Size(), time.Now())
 	if delay > 0 && wait.Sleep(ctx, delay) != nil {
-		return errBulkQueueFull
+		return true, errBulkQueueFull
 	}
-	return err
+	return delay > 0, err
 }

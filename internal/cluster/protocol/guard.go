@@ -22,6 +22,9 @@ const MaxRetryLife = 5 * time.Minute
 // deletes that overtook it. Refusing those would fail ordinary concurrent calls.
 const RaceWindow = 200 * time.Millisecond
 
+// MinStall is how long a stateless gateway may take to pass an insert on. One that takes longer has stalled, and races no delete.
+const MinStall = 40 * time.Millisecond
+
 // LateMargin is by how much an insert's send time must precede a delete's for it
 // to count as late. It allows for the skew between two clients that run NTP.
 const LateMargin = 250 * time.Millisecond

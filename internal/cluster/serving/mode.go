@@ -39,11 +39,13 @@ const (
 
 // modeChooser keeps a node's mode. Only choose needs its calls not to overlap.
 type modeChooser struct {
-	gateway bool
-	current atomic.Int32
+	gateway      bool
+	current      atomic.Int32
+	anyStateless atomic.Bool // see Host.HasStatelessGateways
 	// hostUntil is the elapsed time until which other nodes' gateways may be using this node's replicas.
-	hostUntil  atomic.Int64
-	smallSince int64 // when a stateless gateway was first told to embed a replica, or 0
+	hostUntil      atomic.Int64
+	statelessUntil int64 // when the gateways that were last seen stateless will have replicas again
+	smallSince     int64 // when a stateless gateway was first told to embed a replica, or 0
 }
 
 func (m *modeChooser) mode() mode { return mode(m.current.Load()) }
@@ -70,6 +72,10 @@ func (m *modeChooser) choose(layout cluster.ReplicaLayout, self transport.Addr, 
 	} else if m.gateway {
 		next = modeRemote
 	}
+	if len(layout.Hosts) > 0 || next == modeRemote {
+		m.statelessUntil = now + int64(embedAfter+drainTime)
+	}
+	m.anyStateless.Store(now < m.statelessUntil)
 	return mode(m.current.Swap(int32(next))) != next
 }
 
@@ -98,6 +104,9 @@ func (h *Host) awaitMembers() {
 
 // HasReplica reports whether this node is to follow the logs.
 func (h *Host) HasReplica() bool { return h.modes.mode() == modeLocal }
+
+// HasStatelessGateways reports whether some gateway of the cluster may be taking writes with no replica, and so with no lease.
+func (h *Host) HasStatelessGateways() bool { return h.modes.anyStateless.Load() }
 
 // replicaHosts lists the nodes whose replicas this node is to use.
 func (h *Host) replicaHosts() []transport.Addr {

@@ -71,7 +71,11 @@ func (m *Machine) WriteForwarded(now time.Duration, f *Forwarded, done func(hlc.
 	if m.suspendedSince(f.Reading) > 0 { // The gateway took this clock to have kept running.
 		started = min(started, f.Reading)
 	}
-	return m.write(now, started, f.Write, f.Expiries, done)
+	c := m.write(now, started, f.Write, f.Expiries, done)
+	if now-started >= protocol.MinStall {
+		c.stall()
+	}
+	return c
 }
 
 func (m *Machine) checkForwarded(now time.Duration, f *Forwarded) error {

@@ -43,6 +43,7 @@ func (p *part) enterWindow() bool {
 	if w.bytes >= insertWindow {
 		w.blocked = append(w.blocked, p)
 		p.busy = true
+		p.call.stall()
 		return false
 	}
 	w.bytes += p.size

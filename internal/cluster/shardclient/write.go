@@ -62,6 +62,9 @@ var ErrRedefined = errors.New("the collection's definition changed during the wr
 // ErrTwins is the ErrSuperseded of the verdict protocol.SupersededTwins.
 var ErrTwins = fmt.Errorf("%w", ErrSuperseded)
 
+// ErrStalled is the ErrSuperseded of an insert that had to wait before it was sent to its shard.
+var ErrStalled = fmt.Errorf("%w", ErrSuperseded)
+
 // Retry is what is known about a write that may have been delayed, or sent before.
 type Retry struct {
 	// ID, unless zero, makes every write that bears it apply once at most on each
@@ -77,12 +80,17 @@ type Retry struct {
 	// Earliest and ResentSince, unless zero, are the moments on this process's monotonic clock
 	// that become a protocol.Guard's Since and ResentSince.
 	Earliest, ResentSince time.Time
-	Fingerprint           uint64
+	// StallsAt, unless zero, is a moment on that clock. A write that is passed on any later is Strict.
+	StallsAt    time.Time
+	Fingerprint uint64
 	protocol.GuardFlags
 	// CheckFirst is for a write that will be tried again if it is superseded. Every shard is asked before any
 	// applies its part, since a part that had applied might be changed before the next try, and so fail it.
 	CheckFirst bool
 }
+
+// Stalled reports whether StallsAt has come.
+func (r *Retry) Stalled(now time.Time) bool { return !r.StallsAt.IsZero() && !now.Before(r.StallsAt) }
 
 // life returns how long a shard must remember a write that has no Expiry.
 func (r *Retry) life() time.Duration {
@@ -103,6 +111,7 @@ type Call struct {
 	resentAge time.Duration // see Write
 	sentAge   time.Duration
 	dryRun    bool
+	stalled   bool          // see stall
 	time      hlc.Timestamp // the highest that any part was given
 	skipped   []schema.Key
 	banned    []schema.Key // the keys for which shards have refused their parts
@@ -208,6 +217,7 @@ func (c *Call) start(now time.Duration) bool {
 			return true
 		case p.throttled():
 			if now-c.started < maxThrottleWait {
+				c.stall()
 				return false
 			}
 			c.Abandon(p.link.errThrottled())
@@ -221,6 +231,27 @@ func (c *Call) start(now time.Duration) bool {
 	}
 	return true
 }
+
+// stall notes that the call has been held up where deletes are not, so that it no longer merely races them.
+func (c *Call) stall() {
+	c.stalled = true
+	for i := range c.parts {
+		c.parts[i].Guard.Strict = true
+	}
+}
+
+// superseded returns the error of a part that its guard has stopped.
+func (p *part) superseded(kind error) error {
+	if p.call.stalled {
+		kind = stalledError{kind}
+	}
+	return p.link.errSuperseded(kind)
+}
+
+// stalledError makes an error match ErrStalled.
+type stalledError struct{ error }
+
+func (e stalledError) Unwrap() []error { return []error{e.error, ErrStalled} }
 
 func (p *part) throttled() bool {
 	return !p.Guard.DryRun && (p.link.throttled || p.link.largeThrottled && p.size > protocol.SmallInsertBytes)
@@ -298,9 +329,9 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.call.skipped = append(p.call.skipped, outcome.Skipped...)
 		p.end(nil)
 	case protocol.Superseded:
-		p.end(p.link.errSuperseded(ErrSuperseded))
+		p.end(p.superseded(ErrSuperseded))
 	case protocol.SupersededTwins:
-		p.end(p.link.errSuperseded(ErrTwins))
+		p.end(p.superseded(ErrTwins))
 	case protocol.Banned:
 		p.end(p.call.noteBanned(outcome.Skipped))
 	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
@@ -324,6 +355,9 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	default:
 		p.busy, p.resendAt = outcome.Verdict == protocol.Busy, now+busyPause+protocol.TransferTime(p.size)/4
 		p.refused, p.loadingBans = p.refused || p.busy, outcome.Verdict == protocol.LoadingBans
+		if p.busy || p.loadingBans {
+			p.call.stall()
+		}
 		if p.busy && p.largeDelete() {
 			p.resendAt += busyPause << min(p.attempts, 3) // The leader must decode it each time.
 		}
@@ -364,7 +398,7 @@ func PartlyApplied(err error) error {
 type cause struct{ error }
 
 func (c cause) Is(target error) bool {
-	return (target == ErrSuperseded || target == ErrTwins || target == ErrBanned || target == ErrRedefined || target == ErrClosed) && errors.Is(c.error, target)
+	return (target == ErrSuperseded || target == ErrTwins || target == ErrStalled || target == ErrBanned || target == ErrRedefined || target == ErrClosed) && errors.Is(c.error, target)
 }
 
 // As lets callers see a BannedError too.

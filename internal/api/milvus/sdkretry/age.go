@@ -34,6 +34,7 @@ type Age struct {
 	// Retry is the guard that rests on what is certain.
 	shardclient.Retry
 	Arrived  time.Time
+	Received time.Time     // Arrived, or the start of a stall of this process that it may have waited for
 	SendTime hlc.Timestamp // by the client's clock, or 0
 	Client   ClientFacts
 	SDK      SDK // None unless it resends this call by itself
@@ -166,6 +167,13 @@ func (t *Tracker) allowForPause(ctx context.Context, call *Age) {
 		case request.started.Sub(request.notBefore) >= minIdle && !request.notBefore.IsZero():
 			call.mayDateFrom(request.notBefore)
 		}
+	}
+	call.Received = call.Arrived
+	if overREST {
+		call.Received = request.started
+	}
+	if began := t.pauses.justStalled(call.Arrived); !began.IsZero() {
+		call.Received = earlier(call.Received, later(began, request.notBefore))
 	}
 	began, ended := t.pauses.recent(call.Arrived)
 	if began.IsZero() {

@@ -7,17 +7,21 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
 const (
 	// beatEvery is how often the process notes that it is running.
 	beatEvery = 25 * time.Millisecond
-	// minPause is the shortest gap between beats that counts as a pause. It is under protocol.RaceWindow, so a
-	// delete that is acknowledged during a shorter one is concurrent with the inserts that waited.
+	// minPause is the shortest gap between beats that counts as a pause. No client gives up during
+	// a shorter one, and no lease is revoked. Any gap of protocol.MinStall is a stall.
 	minPause = 125 * time.Millisecond
 	// drainBeats is how long the process must run, after a pause, to have read the requests
 	// that reached its sockets meanwhile. It counts beats so that a second pause does not use it up.
 	drainBeats = int(time.Second / beatEvery)
+	// stallDrainBeats is drainBeats for a stall, in which few requests gather. A relisting whose delete applied after the stall comes later.
+	stallDrainBeats = 2
 )
 
 // pauseDetector notices when the process has not been running, as after SIGSTOP, heavy
@@ -28,6 +32,7 @@ type pauseDetector struct {
 	lastBeat time.Time  // zero unless run is running
 	beats    int
 	pauses   []pause // those of the last drainBeats beats, oldest first
+	stalls   []pause // the same, for stallDrainBeats
 }
 
 type pause struct {
@@ -55,7 +60,13 @@ func (d *pauseDetector) beat(now time.Time) {
 	if d.pausedUntil(now) {
 		d.pauses = append(d.pauses, pause{d.lastBeat, now, d.beats})
 	}
+	if d.stalledUntil(now) {
+		d.stalls = append(d.stalls, pause{d.lastBeat, now, d.beats})
+	}
 	d.lastBeat = now
+	if len(d.stalls) > 0 && d.beats >= d.stalls[0].beat+stallDrainBeats {
+		d.stalls = d.stalls[1:]
+	}
 	if len(d.pauses) > 0 && d.beats >= d.pauses[0].beat+drainBeats {
 		d.pauses = d.pauses[1:]
 	}
@@ -63,6 +74,23 @@ func (d *pauseDetector) beat(now time.Time) {
 
 func (d *pauseDetector) pausedUntil(now time.Time) bool {
 	return !d.lastBeat.IsZero() && (now.Sub(d.lastBeat) >= minPause || suspendedBetween(d.lastBeat, now))
+}
+
+func (d *pauseDetector) stalledUntil(now time.Time) bool {
+	return !d.lastBeat.IsZero() && now.Sub(d.lastBeat) >= protocol.MinStall
+}
+
+// justStalled returns the start of the stalls whose requests may still be arriving, or the zero time.
+func (d *pauseDetector) justStalled(now time.Time) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case len(d.stalls) > 0:
+		return d.stalls[0].began
+	case d.stalledUntil(now):
+		return d.lastBeat
+	}
+	return time.Time{}
 }
 
 // suspendedBetween reports whether the machine may have been suspended. Only the wall clock shows that.

@@ -1,0 +1,3 @@
+package milvus
+
+func (*stub) HasStatelessGateways() bool { return false }
