@@ -179,6 +179,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the fixes for bugs 161, 162, 164, 169 and 177 to 181](reviews/review-of-the-last-fixes.md)
 - [A review of the fixes of bugs 185 to 189](reviews/review-of-bugs-185-to-189.md)
 - [What clients send, and the guard that is built on it](api/what-clients-send.md)
+- [Inserts that stall for less than the race window](api/stalled-inserts.md)
 - [Guarding callers that we do not know](api/unknown-callers.md)
 - [Charging a conflict once](api/charging-a-conflict-once.md)
 - [The record of last writes](log/record-of-last-writes.md)

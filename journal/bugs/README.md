@@ -476,7 +476,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | open |
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
-| [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | open |
+| [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
@@ -486,6 +486,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | open |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | open |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | open |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | open |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | open |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | open |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | open |
+| [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | open |
+| [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
+| [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | open |
 
 ### Known items with no number
 
@@ -526,7 +536,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K55 | Not tried by the reviews: a change of gateway layout under faults; bans and iterators across a checkpoint; full disks under direct writes; hours of idleness; erasure of expired rows; TTL with skewed clocks. | not explained yet |
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
 | K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
-| K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | not undone yet |
+| K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | not undone yet |
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |

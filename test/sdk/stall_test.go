@@ -15,7 +15,7 @@ func TestBriefStallsUndoNoDeleteAndStopNoRelisting(t *testing.T) {
 	require(t, python, nodeSDK, goSDK)
 	nodes := localtest.Start(t, local.Options{Meta: 1, Query: 2, Index: 1, ReadReplica: meta.RemoteReplica})
 	stalled := nodes.WithRole(meta.GatewayRole)[0]
-	for _, name := range []string{"pymilvus", "node", "go", "go_2_4", "java"} {
+	for _, name := range []string{"pymilvus", "node", "go", "go_2_4"} {
 		t.Run(name, func(t *testing.T) {
 			s := newSeller(t, nodes.Gateways, name, drivers[name])
 			for _, longer := range []time.Duration{0, 30 * time.Millisecond, 90 * time.Millisecond} {

@@ -27,7 +27,8 @@ const commitWait = protocol.MinStall + 10*time.Millisecond
 // watchForStall says when an attempt that has just arrived will count as stalled.
 func (c *writeCall) watchForStall() {
 	if c.server.gateway.HasStatelessGateways() {
-		c.Earliest, c.StallsAt = earlier(c.Earliest, c.Received), c.Received.Add(protocol.MinStall)
+		received := earlier(c.Received, c.opened)
+		c.Earliest, c.StallsAt = earlier(c.Earliest, received), received.Add(protocol.MinStall)
 	}
 }
 
