@@ -58,7 +58,6 @@ func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened
 	}
-	call.watchForStall()
 	return call, err
 }
 

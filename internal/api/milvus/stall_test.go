@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestAPacedInsertRacesNoDelete(t *testing.T) {
 		_ = s.limiter.Enter(admission.Read, 0, at)
 		s.limiter.Leave(admission.Read, 0, at)
 	}
-	rows := schema.Rows{Keys: make([]schema.Key, 100), Attrs: make([][]byte, 100), Vectors: make([]float32, 16<<20)}
+	rows := schema.Rows{Keys: make([]schema.Key, 100), Attrs: make([][]byte, 100), Vectors: make([]float32, runtime.GOMAXPROCS(0)<<18)}
 	for _, waits := range []bool{false, true} {
 		call, _ := s.beginWrite(t.Context())
 		first := call.WorstCase()

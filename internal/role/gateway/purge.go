@@ -29,6 +29,9 @@ const (
 // partitions. They go as a client's deletes do, so restores and retries leave them down, and compaction erases them.
 func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 	for {
+		if err := g.AwaitTTL(ctx, id); err != nil {
+			return err
+		}
 		def := g.State.Catalog().Get(id)
 		if def == nil || !def.HidesRows() {
 			return nil
@@ -128,6 +131,7 @@ func (Purger) Ready() bool { return true }
 func (p Purger) Run(ctx context.Context) error {
 	g := p.Gateway
 	for wait.Sleep(ctx, purgeInterval) == nil {
+		g.finishAbandonedMoves(ctx)
 		for _, def := range g.State.Catalog().Collections {
 			if !def.HidesRows() || def.Dropping() || def.Restoring() || !g.purges(def.ID) {
 				continue
