@@ -50,7 +50,7 @@ func (c *Collection[K]) Ban(ctx context.Context, reason string, keys ...K) (BanI
 // BanWhere bans the keys of the rows that pass a filter now. It is not retried once an
 // attempt may have applied, since the next would also match newer rows.
 func (c *Collection[K]) BanWhere(ctx context.Context, reason, filter string) (BanID, error) {
-	return c.ban(dated(ctx), once, reason, map[string]any{"filter": filter})
+	return c.ban(c.client.dated(ctx), once, reason, map[string]any{"filter": filter})
 }
 
 func (c *Collection[K]) ban(ctx context.Context, effect effect, reason string, request map[string]any) (BanID, error) {

@@ -65,6 +65,7 @@ const (
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
 	gateways []*gateway
+	clock    *clock
 	database string        // or empty for the default one
 	current  atomic.Uint32 // the gateway that calls try first, until it fails one or is the busier
 }
@@ -89,7 +90,7 @@ func DialTLS(config *tls.Config, token string, gateways ...string) (*Client, err
 		return nil, errors.New("tidewater: no gateway was given")
 	}
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
-	c := &Client{}
+	c := &Client{clock: new(clock)}
 	for _, addr := range gateways {
 		conn, err := grpc.NewClient(addr, append(auth.Caller{TLS: config, Token: token}.DialOptions(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 5 * time.Second}),
@@ -167,7 +168,7 @@ func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Du
 	gateway.flying.Add(1)
 	defer gateway.flying.Add(-1)
 	if method == "DescribeCollection" {
-		ctx = dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
+		ctx = c.dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
 	}
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()

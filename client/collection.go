@@ -114,12 +114,13 @@ func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], e
 	if have := collection.key.GetDataType(); have != keyType[K]() {
 		return nil, refuse("collection %q has keys of type %v, not %v", name, have, keyType[K]())
 	}
+	collection.checkClock(ctx)
 	return collection, nil
 }
 
 // Drop removes a collection, if it exists, and everything in it.
 func (c *Client) Drop(ctx context.Context, name string) error {
-	return c.call(dated(ctx), "DropCollection", once, &milvuspb.DropCollectionRequest{CollectionName: name}, &commonpb.Status{})
+	return c.call(c.dated(ctx), "DropCollection", once, &milvuspb.DropCollectionRequest{CollectionName: name}, &commonpb.Status{})
 }
 
 // Token returns what the session has seen, so that another can Observe it.

@@ -58,7 +58,7 @@ func (c *Collection[K]) Edit(ctx context.Context, options EditOptions, rows ...R
 		request.ProtoReflect().SetUnknown(options.writeCondition())
 	}
 	var reply milvuspb.MutationResult
-	if err := c.client.call(identified(ctx), "Upsert", repeatable, request, &reply); err != nil {
+	if err := c.client.call(c.client.identified(ctx), "Upsert", repeatable, request, &reply); err != nil {
 		return Edited[K]{}, err
 	}
 	c.Observe(Timestamp(reply.Timestamp))

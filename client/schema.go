@@ -81,7 +81,7 @@ func (c *Collection[K]) SetProperties(ctx context.Context, properties map[string
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
 		request.Properties = append(request.Properties, pairs(key, properties[key])...)
 	}
-	return c.client.call(dated(ctx), "AlterCollection", once, request, &commonpb.Status{})
+	return c.client.call(c.client.dated(ctx), "AlterCollection", once, request, &commonpb.Status{})
 }
 
 // CreateIndex indexes a scalar field before any filter needs it.
@@ -91,12 +91,12 @@ func (c *Collection[K]) CreateIndex(ctx context.Context, field string) error {
 
 // CreatePartition makes a partition, unless one has that name.
 func (c *Collection[K]) CreatePartition(ctx context.Context, name string) error {
-	return c.client.call(dated(ctx), "CreatePartition", repeatable, &milvuspb.CreatePartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
+	return c.client.call(c.client.dated(ctx), "CreatePartition", repeatable, &milvuspb.CreatePartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
 }
 
 // DropPartition removes a partition, if it exists, and deletes its rows as Delete would.
 func (c *Collection[K]) DropPartition(ctx context.Context, name string) error {
-	return c.client.call(dated(ctx), "DropPartition", once, &milvuspb.DropPartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
+	return c.client.call(c.client.dated(ctx), "DropPartition", once, &milvuspb.DropPartitionRequest{CollectionName: c.name, PartitionName: name}, &commonpb.Status{})
 }
 
 // Partitions lists the collection's partitions.

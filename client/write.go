@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -42,7 +41,7 @@ func (c *Collection[K]) Insert(ctx context.Context, rows ...Row[K]) (Timestamp, 
 		return 0, err
 	}
 	request := &milvuspb.UpsertRequest{CollectionName: c.name, PartitionName: c.partition, FieldsData: columns, NumRows: uint32(len(rows))}
-	return c.write(identified(ctx), "Upsert", repeatable, request)
+	return c.write(c.client.identified(ctx), "Upsert", repeatable, request)
 }
 
 // InsertNew writes rows without keys to a collection with auto IDs, and returns the keys that they were given, in order.
@@ -63,7 +62,7 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 	columns = slices.DeleteFunc(columns, func(column *schemapb.FieldData) bool { return column.FieldName == c.key.Name })
 	request := &milvuspb.InsertRequest{CollectionName: c.name, PartitionName: c.partition, FieldsData: columns, NumRows: uint32(len(rows))}
 	var reply milvuspb.MutationResult
-	if err := c.client.call(dated(ctx), "Insert", once, request, &reply); err != nil {
+	if err := c.client.call(c.client.dated(ctx), "Insert", once, request, &reply); err != nil {
 		return nil, 0, err
 	}
 	c.Observe(Timestamp(reply.Timestamp))
@@ -75,13 +74,13 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error) {
 	request := &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition}
 	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
-	return c.write(identified(byKey(ctx)), "Delete", repeatable, request)
+	return c.write(c.client.identified(byKey(ctx)), "Delete", repeatable, request)
 }
 
 // DeleteWhere removes the rows that pass a filter. It is not retried once an
 // attempt may have applied, since the next would also match newer rows.
 func (c *Collection[K]) DeleteWhere(ctx context.Context, filter string) (Timestamp, error) {
-	return c.write(dated(ctx), "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition, Expr: filter})
+	return c.write(c.client.dated(ctx), "Delete", once, &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition, Expr: filter})
 }
 
 func (c *Collection[K]) write(ctx context.Context, method string, effect effect, request proto.Message) (Timestamp, error) {
@@ -94,18 +93,18 @@ func (c *Collection[K]) write(ctx context.Context, method string, effect effect,
 }
 
 // dated gives a call its send time, which lets a gateway tell a delayed call from a new one.
-func dated(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.FormatInt(time.Now().UnixMilli(), 10))
+func (c *Client) dated(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.FormatInt(c.now(ctx).UnixMilli(), 10))
 }
 
 // identified gives all attempts at one write the same ID, so that a late one
 // cannot undo whatever came after the first.
-func identified(ctx context.Context) context.Context {
+func (c *Client) identified(ctx context.Context) context.Context {
 	var id [16]byte
 	rand.Read(id[:])
-	return metadata.AppendToOutgoingContext(dated(ctx),
+	return metadata.AppendToOutgoingContext(c.dated(ctx),
 		"tidewater-retry-id", hex.EncodeToString(id[:]),
-		"tidewater-retry-expiry", strconv.FormatInt(time.Now().Add(writeLife).UnixMilli(), 10))
+		"tidewater-retry-expiry", strconv.FormatInt(c.now(ctx).Add(writeLife).UnixMilli(), 10))
 }
 
 // byKey marks a call that has a keyFilter. The collection's name may have passed to one whose key is called something else.
