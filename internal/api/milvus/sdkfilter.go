@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -36,25 +37,32 @@ func mayOmitEmptyIDs(ctx context.Context) bool {
 }
 
 // checkIDs refuses a filter that may have been made from a list of ids, if one of those is live and the filter would miss it.
-// It reads the collection only if the filter has an escape or names a former key, so other takedowns need no query node.
+// It fails for want of a read only if the filter has an escape or names a former key, so other takedowns need no query node.
 func (s *server) checkIDs(ctx context.Context, c *collection, source string, which *filter.Expr, freshness shardclient.Freshness) error {
 	name, list, found := strings.Cut(source, " in [")
 	if _, isGRPC := grpc.Method(ctx); !found || !isGRPC || !strings.HasSuffix(list, "]") {
 		return nil
 	}
 	renamed := slices.Contains(c.FormerKeys, name)
-	if !renamed && (name != c.key.Name || !strings.Contains(list, `\`)) {
+	if !renamed && name != c.key.Name {
+		return nil
+	}
+	list = strings.TrimSuffix(list, "]")
+	quote := `"`
+	if sdkretry.IsPython(ctx) || strings.HasPrefix(list, `'`) {
+		quote = `'`
+	}
+	if s.joinsLiveKey(ctx, c, list, quote, freshness) {
+		return invalid("the SDK does not escape a list of ids, and a live key has quotes that would be read as several of these; %s", c.templateAdvice())
+	}
+	if !renamed && !strings.Contains(list, `\`) {
 		return nil
 	}
 	if err := callOf(ctx).reserve(int64(2*len(list) + min(strings.Count(list, ",")+1, filter.MaxValues)*2*filter.ValueBytes)); err != nil {
 		return err
 	}
-	quote := `"`
-	if sdkretry.IsPython(ctx) || strings.HasPrefix(list, `'`) {
-		quote = `'`
-	}
 	listed, _, _ := which.Keys()
-	missed := c.pastedIDs(strings.TrimSuffix(list, "]"), quote)
+	missed := c.pastedIDs(list, quote)
 	if !renamed {
 		missed = slices.DeleteFunc(missed, func(id schema.Value) bool {
 			_, found := slices.BinarySearchFunc(listed, string(id.Bytes), func(k schema.Key, id string) int { return strings.Compare(k.Str, id) })
@@ -64,7 +72,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 	if len(missed) == 0 {
 		return nil
 	}
-	advice := "give the ids in a template, as in \"" + c.key.Name + " in {ids}\", or put a filter that was written by hand in parentheses"
+	advice := c.templateAdvice()
 	live, err := s.anyLive(ctx, c, missed, freshness, advice)
 	switch {
 	case !live:
@@ -73,6 +81,54 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return invalid("%s was the key of an earlier collection named %q, and an SDK may keep that name for lists of ids until its process restarts; %s", name, c.Name, advice)
 	}
 	return invalid("the SDK does not escape a list of ids, and a backslash in this one is part of a live key but would be read as an escape; %s", advice)
+}
+
+func (c *collection) templateAdvice() string {
+	return "give the ids in a template, as in \"" + c.key.Name + " in {ids}\", or put a filter that was written by hand in parentheses"
+}
+
+const (
+	// joinedPatience is the most that looking for a key with quotes may delay a call.
+	joinedPatience = 500 * time.Millisecond
+	// maxJoinedBytes is roughly the most memory that the keys which are looked for may take. It holds every run of 25,000 ids
+	// of 30 bytes under a max_length of 100, or of 100 such ids under any.
+	maxJoinedBytes = 8 << 20
+)
+
+// joinsLiveKey reports whether adjacent strings in a list, with the quotes between them, are known to spell a live key.
+// Every takedown of several string keys has that form, so one that cannot be checked is taken as it is written.
+func (s *server) joinsLiveKey(ctx context.Context, c *collection, list, quote string, freshness shardclient.Freshness) bool {
+	separator := quote + "," + quote
+	inside, quoted := strings.CutPrefix(list, quote)
+	if c.key.Type != schema.String || !quoted || !strings.Contains(inside, separator) {
+		return false
+	}
+	runs, bytes := joinedIDs(strings.TrimSuffix(inside, quote), separator, c.key.MaxLength)
+	if len(runs) == 0 || callOf(ctx).reserveScratch(int64(bytes)) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinedPatience)
+	defer cancel()
+	live, _ := s.anyLive(ctx, c, convert(runs, stringValue), freshness, "")
+	return live
+}
+
+// joinedIDs returns the runs of two or more ids in a list that are short enough to be a key, and the memory that they would take
+// in a filter. Runs of fewer ids come first, and there are no more than maxJoinedBytes allows.
+func joinedIDs(list, separator string, maxLength int) (runs []string, bytes int) {
+	starts := []int{0} // of each id, and of one that would follow the last
+	for id := range strings.SplitSeq(list, separator) {
+		starts = append(starts, starts[len(starts)-1]+len(id)+len(separator))
+	}
+	for width, fits := 2, true; fits; width++ {
+		fits = false
+		for i := 0; i+width < len(starts) && bytes < maxJoinedBytes; i++ {
+			if run := list[starts[i] : starts[i+width]-len(separator)]; len(run) <= maxLength {
+				runs, bytes, fits = append(runs, run), bytes+len(run)+filter.ValueBytes, true
+			}
+		}
+	}
+	return runs, bytes
 }
 
 // anyLive reports whether a row has one of the keys that a filter may have meant. If that cannot be told, its error ends with the advice.

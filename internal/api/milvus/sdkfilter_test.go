@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // queryStream makes a context that of a gRPC call.
@@ -110,6 +113,44 @@ func TestOnlyAnSDKNeedsAFilterOrALimit(t *testing.T) {
 		reply, err := api.Query(ctx, &milvuspb.QueryRequest{CollectionName: "items"})
 		if err != nil || (reply.Status.Code == 0) != (strings.HasPrefix(name, "plain") || name == "Golang") { // That SDK writes "id in []".
 			t.Errorf("%s: a query for every row gave %v, %v", name, reply, err)
+		}
+	}
+}
+
+// Bug 223.
+func TestJoinedIDs(t *testing.T) {
+	runs, _ := joinedIDs(`a','b','c','toolong`, `','`, 9)
+	if want := []string{`a','b`, `b','c`, `a','b','c`}; !slices.Equal(runs, want) {
+		t.Errorf("the runs are %q, want %q", runs, want)
+	}
+	id := strings.Repeat("x", 30)
+	for _, c := range []struct{ ids, maxLength, runs int }{{25_000, 100, 2*25_000 - 3}, {100, 65535, 100 * 99 / 2}} {
+		if runs, _ := joinedIDs(strings.Repeat(id+`','`, c.ids-1)+id, `','`, c.maxLength); len(runs) != c.runs {
+			t.Errorf("%+v: there are %d runs", c, len(runs))
+		}
+	}
+	if _, bytes := joinedIDs(strings.Repeat(`a','`, 100_000), `','`, 65535); bytes > 2*maxJoinedBytes {
+		t.Errorf("the runs of a long list take %d bytes", bytes)
+	}
+}
+
+// silent is a gateway whose query nodes never answer.
+type silent struct{ *stub }
+
+func (silent) Read(ctx context.Context, _ catalog.ID, _ gateway.Query) (gateway.Answer, error) {
+	<-ctx.Done()
+	return gateway.Answer{}, ctx.Err()
+}
+
+func TestATakedownOfSeveralStringKeysNeedsNoQueryNode(t *testing.T) {
+	g, s, _ := withStringKeys(t)
+	g.hits = oneHit(`{}`)
+	ctx := grpc.NewContextWithServerTransportStream(t.Context(), queryStream{})
+	for _, through := range []Gateway{g, unreadable{g}, silent{g}} {
+		s.gateway, g.mutation = through, nil
+		_, err := s.delete(ctx, &milvuspb.DeleteRequest{CollectionName: "named", Expr: `id in ["a","b"]`})
+		if refused := through == Gateway(g); (err != nil) != refused || (g.mutation == nil) != refused {
+			t.Errorf("through %T, it wrote %v and gave %v", through, g.mutation, err)
 		}
 	}
 }
