@@ -309,8 +309,10 @@ def test_own_client_drops_after_its_clock_is_set_back(up):
 @pytest.mark.minutes(2)
 def test_own_client_deletes_after_its_clock_is_set_back(up):
     create((k := up()).client(1))
-    said = own_client_with_its_clock_set_back(k, 30)("delete 1")
-    assert said == "<nil>", f"a new takedown failed: {said}"
+    send = own_client_with_its_clock_set_back(k, 30)
+    assert (said := send("delete 1")) == "<nil>", f"a new takedown failed: {said}"
+    for call in "restart", "delete 1", "insert 1", "drop":
+        assert (said := send(call)) == "<nil>", f"{call} failed in a client whose clock was slow from the start: {said}"
 
 
 @bug(206)

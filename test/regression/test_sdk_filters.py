@@ -45,6 +45,16 @@ def test_takedown_of_a_key_that_looks_like_two(up):
     client = with_string_keys(up(), keys := ["a", "a','b", "b"])
     attempt(client.delete, "c", ids=["a','b"])
     assert keys_of(client) in (keys, ["a", "b"]), f"the takedown of one key left {keys_of(client)}"
+    client.delete("c", filter="id in {ids}", filter_params={"ids": ["a','b"]})
+    client.delete("c", ids=["a", "b"])
+    assert keys_of(client) == [], "an ordinary takedown of two keys did not remove them"
+
+
+@bug(570)
+def test_takedown_of_an_absent_key_that_looks_like_two(up):
+    client = with_string_keys(up(), keys := ["a", "b"])
+    attempt(client.delete, "c", ids=["a','b"])
+    assert keys_of(client) == keys, f"the takedown of an absent key left {keys_of(client)}"
 
 
 @bug(224)

@@ -33,6 +33,9 @@ func main() {
 			_, err = listings.DeleteWhere(ctx, arg)
 		case "get":
 			_, err = listings.Get(ctx, []int64{key}, client.Options{})
+		case "restart":
+			c, _ = client.Dial(os.Args[1:]...)
+			listings, err = client.Open[int64](ctx, c, "c")
 		case "drop":
 			err = c.Drop(ctx, "c")
 		}
