@@ -80,10 +80,11 @@ type Contact struct {
 // NewContact returns the Contact of a node that has just read the store.
 func NewContact() *Contact { return &Contact{began: time.Now()} }
 
-// CutOff reports whether the node has lost both the store and etcd, so that force-recover may soon take it for gone.
+// CutOff reports whether the node has lost the store, so that force-recover may soon take it for gone.
+// A lease in etcd does not show otherwise, since etcd may be cut off with it.
 func (n Node) CutOff() bool {
 	c := n.Contact
-	return c != nil && time.Since(c.began)-time.Duration(c.last.Load()) >= cutOffAfter && !n.Meta.Connected()
+	return c != nil && time.Since(c.began)-time.Duration(c.last.Load()) >= cutOffAfter
 }
 
 // AnswerRollCalls answers for this node until ctx ends.

@@ -264,7 +264,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 			cutOff = !cutOff
 			log.SetCutOff(cutOff)
 			if cutOff {
-				r.log.Warn("this node has lost both the object store and etcd, so it leads only while it hears from every replica")
+				r.log.Warn("this node has lost the object store, so it leads only while it hears from every replica")
 			}
 		}
 		for _, e := range events {

@@ -175,7 +175,7 @@ func (r *Replica) NotePause() (note func(Record)) {
 	}
 }
 
-// SetCutOff says whether the node has lost both the object store and etcd, for so long that force-recover may take it for
+// SetCutOff says whether the node has lost the object store for so long that force-recover may take it for
 // gone. The shard could then be forced to go on from any replica that this one does not hear, and nothing would say so.
 // So while it is cut off, a replica leads only if it hears from every voter.
 func (r *Replica) SetCutOff(cutOff bool) {

@@ -314,7 +314,7 @@ func TestPausedMajorityCommitsNothingAfterAForce(t *testing.T) {
 	}
 }
 
-// Bug 131. The nodes have lost the store and etcd. They go on while they are all in touch, and only then.
+// Bug 131. The nodes have lost the store. They go on while they are all in touch, and only then.
 func TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter(t *testing.T) {
 	c := running(t, 0, 3, 0)
 	leader, follower, survivor := c.roles()
@@ -324,7 +324,7 @@ func TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter(t *testing.T) {
 	}
 	c.run(2 * cutOffSilence)
 	if c.commit(1); leader.Status().Term != term {
-		c.fail("an outage of the store and etcd cost an election")
+		c.fail("an outage of the store cost an election")
 	}
 	for _, mended := range []string{"the link", "the store"} {
 		c.isolate(survivor)
