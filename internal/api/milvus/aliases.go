@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -22,6 +23,7 @@ type Names interface {
 	DropAlias(ctx context.Context, alias string, call gateway.CatalogCall) error
 	Rename(ctx context.Context, from, to string, call gateway.CatalogCall) error
 	SetSuccessor(ctx context.Context, name, successor string, call gateway.CatalogCall) error
+	ForwardAgain(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr) error
 	ChangeDatabases(ctx context.Context, edit func(*catalog.Catalog) error) error
 }
 
@@ -129,6 +131,27 @@ func (s *server) alterSuccessor(ctx context.Context, r *milvuspb.AlterCollection
 	})
 }
 
+// forwardAgain ends a delete by filter. If the filter has no meaning in the successor, a forward that was lost is left to the switch.
+func (s *server) forwardAgain(ctx context.Context, c *collection, r *milvuspb.DeleteRequest) error {
+	if c.Naming.Successor == 0 {
+		return nil
+	}
+	return s.gateway.ForwardAgain(ctx, c.Collection, func(def *catalog.Collection) *filter.Expr {
+		next, err := s.collections.get(def, newCollection)
+		if err == nil && r.PartitionName != "" {
+			next, err = next.writing(r.PartitionName)
+		}
+		if err != nil {
+			return nil
+		}
+		which, err := next.filter(ctx, r.Expr, r.ExprTemplateValues)
+		if err != nil {
+			return nil
+		}
+		return next.inTarget(which)
+	})
+}
+
 // describedProperties adds successorProperty, which is stored as an ID, to the declared ones.
 func (s *server) describedProperties(ctx context.Context, c *collection) []*commonpb.KeyValuePair {
 	if c.Naming.Successor == 0 {
@@ -142,16 +165,17 @@ func (s *server) describedProperties(ctx context.Context, c *collection) []*comm
 }
 
 // writeTarget is what a write's request says about where it goes.
-type writeTarget struct{ name, namespace, partition string }
+type writeTarget struct {
+	name, namespace, partition string
+	rows                       *sentRows // nil for a delete
+}
 
 // writeTo runs a write against the collection that has a name. If the name passes to another collection
 // meanwhile, or the definition changes, it decodes and runs the write again, as an attempt of the same age.
 func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context.Context, *collection, writeCall) (*milvuspb.MutationResult, error)) (*milvuspb.MutationResult, error) {
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
-	if err != nil {
-		return nil, err
-	}
+	defer call.leave()
 	forgetAttempt, partly := callOf(ctx).checkpoint(), false
 	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult
@@ -159,6 +183,9 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 		result, err = write(ctx, c, call)
 		if err == nil {
 			return result, nil
+		}
+		if isUnfit(err) {
+			err = cmp.Or(s.checkCurrent(ctx, c), err)
 		}
 		moved := errors.Is(err, gateway.ErrNameMoved) && moves < maxMoves
 		if moved {
@@ -175,5 +202,14 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
 		err = failure.Unknown.Errorf("some of the write may have applied before %q was altered or passed to another collection, and then: %v", to.name, err)
 	}
-	return nil, err
+	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
+}
+
+// checkCurrent returns errRedefined if c has been replaced. It is for a refusal, which never reaches the logs.
+func (s *server) checkCurrent(ctx context.Context, c *collection) error {
+	current, err := s.described(ctx, c.Name)
+	if err == nil && (current.ID != c.ID || current.Epoch != c.Epoch) {
+		return errRedefined
+	}
+	return err
 }

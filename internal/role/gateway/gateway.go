@@ -7,6 +7,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -26,6 +27,8 @@ type Gateway struct {
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
 	lodged      lodgedRequests
+
+	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter
 }
 
 // These are the types of a gateway's reads.
