@@ -198,7 +198,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
 | [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | fixed |
-| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | shown impossible |
+| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | partly fixed |
 | [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
 | [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
@@ -279,7 +279,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |
 | [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | fixed |
 | [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
-| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | open |
+| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | partly fixed |
 | [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
 | [225](bug-225-node-template-truncates-fractions.md) | The Node SDK truncates the fractions in a template's list that begins with an integer | shown impossible |
 | [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
@@ -300,7 +300,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | partly fixed |
 | [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | fixed |
 | [261](bug-261-load-refused-beside-a-create-index.md) | A new load was refused if a create_index ran beside it | fixed |
-| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | open |
+| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | fixed |
 | [263](bug-263-escaped-cursor-was-refused.md) | A correctly escaped page of a plain gRPC client's iterator was refused | fixed |
 | [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | fixed |
 | [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
@@ -522,6 +522,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
+| [570](bug-570-absent-id-that-looks-like-a-filter.md) |  | An id with quotes that is not live can name other rows | open |
+| [571](bug-571-node-iterator-that-no-gateway-follows.md) |  | The Node SDK's iterator can skip rows silently if no gateway sees all of it | open |
+| [572](bug-572-every-replica-cut-off-during-a-force.md) |  | A shard whose replicas are all cut off goes on after force-recover | open |
 
 ### Known items with no number
 

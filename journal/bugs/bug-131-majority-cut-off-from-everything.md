@@ -1,6 +1,6 @@
 # Bug 131: a majority that is cut off from everything goes on after force-recover
 
-State: partly fixed; the rest is shown impossible
+State: partly fixed. The rest is [bug 572](bug-572-every-replica-cut-off-during-a-force.md).
 
 Found by: the independent [review of the log](../reviews/review-of-the-log.md).
 
@@ -17,35 +17,25 @@ No message reaches them, so nothing can tell them to stop. No message leaves the
 
 The command must go on when the machines are really gone, so only the old replicas can prevent this, by stopping by themselves.
 
-A node that has not reached the store for 8 s, and has no lease in etcd, is now *cut off*. Its replicas lead only while they hear from every other voter.
+A node that has not reached the store for 8 s is now *cut off*. At first it also had to have lost etcd, which left out a side that had a majority of the meta nodes. Its replicas lead only while they hear from every other voter.
 The command takes 9 s to give a node up, and forces a replica that the others do not hear. So they have stopped by then. That closes the history above.
-
-These are left. In each, the old replicas see exactly what they see when writes are promised to go on.
-
-| The side that is cut off | To it, that looks like |
-|---|---|
-| Has every replica of the shard ([bug 61](bug-061-every-replica-gone.md)) | An outage of the store and the meta nodes |
-| Has a majority of the meta nodes, as two of three all-role machines do | An outage of the store, during which one machine is down or restarts |
-
-A node that reaches the store between the command's two roll calls, and at no other time, can also go on for a few seconds too long.
 
 The command's help and the runbook say to stop the missing nodes first. It refuses if they can reach the store, and those that
 were only paused are [fenced](bug-129-paused-majority-after-a-force.md).
 
 ## Tests
 
-`test_force_recover_beside_a_majority_that_keeps_etcd` is expected to fail. The case `stays away` of `test_force_recover_beside_a_majority_that_is_cut_off` must now pass, as must
+`test_force_recover_beside_a_majority_that_keeps_etcd` and the case `stays away` of `test_force_recover_beside_a_majority_that_is_cut_off` must now pass, as must
 `TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter`.
 
 ## Cost
 
-While the store, etcd's majority and one of a shard's replicas are **all** down, that shard has no leader, so it refuses takedowns too. It resumes when any of the three returns.
+While the store has been out for 8 s **and** one of a shard's replicas is down, that shard has no leader, so it refuses takedowns too. It resumes when either returns. An outage of the store alone stops nothing.
 No format changed.
 
 ## Review
 
-An independent review agrees with the argument for the two cases in the table: the old side's view is the same in both histories, for any length of time. It found that the
-first version of this page claimed too much. That weighed only a rule that ignores etcd, which would refuse takedowns whenever a stream node is down during an outage of the store.
-The reviewer wrote the narrower rule above.
+An independent review agrees that the old side cannot tell a forced recovery from an outage of the store during which one replica is down.
+The reviewer wrote the first rule, which spared that outage. Its cost was accepted later, since the other choice loses acknowledged takedowns.
 
 See also [the second review](../reviews/review-of-identical-calls.md).

@@ -1,6 +1,6 @@
 # Bug 162: the Node SDK's iterator stops early if rows are inserted meanwhile
 
-State: shown impossible
+State: partly fixed. The rest is [bug 571](bug-571-node-iterator-that-no-gateway-follows.md).
 
 Found by: the independent [promise check](../testing/promise-checks.md).
 
@@ -15,7 +15,10 @@ The SDK counts the matching rows first, and stops once it has returned that many
 
 ## Fix
 
-None is possible in the server. Take the keys 10, 20, 30 and 40, a batch size of 2, and two programs that use only the SDK's own calls.
+A gateway follows each iteration from its count, and notes the greatest key that matched then. If the last page would leave out a row up to that key, it fails, and the SDK throws.
+Rows that are added after that key fail nothing.
+
+No server can give the right rows instead. Take the keys 10, 20, 30 and 40, a batch size of 2, and two programs that use only the SDK's own calls.
 
 | | Program A | Program B |
 |---|---|---|
@@ -47,11 +50,11 @@ It also puts the last key into the filter without escaping it, so a key with a b
 
 ## Tests
 
-`test_node_iterator_under_inserts`, which is expected to fail. `test/sdk/node.test.js` runs both programs with the stock SDK and checks that their requests are equal, and runs the documented function under inserts.
+`test_node_iterator_under_inserts` and `test_node_iterator_under_appends`. `test/sdk/node.test.js` runs both programs with the stock SDK and checks that their requests are equal, and runs the documented function under inserts.
 
 ## Cost
 
-None.
+For a minute after a Node client describes a collection, each Node count of it also scans for the greatest key. An iteration can also fail when the rows that it would leave out are all new.
 
 ## Review
 
@@ -59,4 +62,4 @@ An [independent review](../reviews/review-of-the-last-fixes.md) checked the argu
 so any replies give them the same rows. The test compares only the requests' bodies, but the headers do not tell the programs apart either. The iterator's calls are left out of the SDK's telemetry, which is optional and is sent later.
 
 What is shown is that no server can give both programs the right rows. It is not shown that the skip must be silent: an error in place of the last page would protect A, at the price of failing B.
-That has not been tried. To do it only where needed, the gateways would have to share every client's counts for as long as the client lives. Without that, they would have to fail nearly every iteration over a collection that is taking inserts.
+The fix does that by the last count alone, so B does not fail, and A, which counts again, is not protected.

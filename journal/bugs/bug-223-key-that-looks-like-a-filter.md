@@ -1,6 +1,6 @@
 # Bug 223: an id that an SDK does not escape can name other rows
 
-State: open
+State: partly fixed. The rest is [bug 570](bug-570-absent-id-that-looks-like-a-filter.md).
 
 Found by: an independent tester of the clients.
 
@@ -14,32 +14,18 @@ The SDKs put quotes round each id and do not escape it, so an id can end its str
 
 ## Fix
 
-None is possible in the server. These two histories have the same rows, `a` and `b`, and send the same bytes, `id in ['a','b']`.
-
-| | Call | What is right |
-|---|---|---|
-| A | `delete(ids=["a", "b"])` | Both rows go |
-| B | `delete(ids=["a','b"])` | Both rows stay |
-
-A is the commonest takedown there is, so it cannot be refused. The same holds for an id with backslashes that is not live: `a\\b` as an id, and a filter that properly escapes the live key `a\b`, are the same bytes.
-
-Two partial measures were weighed. The check of [bug 222](bug-222-takedown-of-a-key-with-a-backslash.md) could look for a live key among all the runs of adjacent ids. Every takedown of several string keys would then
-need the query nodes, and a lookup for each run. Refusing to store keys with quotes would refuse rows that are valid today. Neither helps B, whose key was never stored.
+A delete or a get of several string ids looks up the runs of adjacent ids, with the quotes between them, that fit the key's `max_length`. It is refused if one is live.
+If that read fails or takes 0.5 s, the call goes on as written, so no ordinary takedown needs the query nodes.
 
 The caller can avoid it by giving the ids in a template: `filter="id in {ids}", filter_params={"ids": ids}`. Tidewater's own client does so.
 
 ## Tests
 
-`test_takedown_of_a_key_that_looks_like_two`, which is expected to fail.
+`test_takedown_of_a_key_that_looks_like_two`, `TestJoinedIDs` and `TestATakedownOfSeveralStringKeysNeedsNoQueryNode`.
 
 ## Cost
 
-None.
-
-## Review
-
-An independent tester found that the argument holds only if the key that the caller meant is not live. A live one could be detected, at least in collections that have stored a key with a quote. That has not been tried.
-The tester also found that Node's `delete({ids: []})` sends `id in [""]`, and so removes a row whose key is the empty string.
+Such a call makes one more read by key, and takes up to 0.5 s longer while that cannot be answered. While `a','b` is live, `delete(ids=["a", "b"])` is refused too, and needs a template.
 
 ## A partial closure that was not taken
 

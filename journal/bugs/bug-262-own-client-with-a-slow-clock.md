@@ -1,6 +1,6 @@
 # Bug 262: the Go client's writes fail while its clock is about 30 s slow
 
-State: open
+State: fixed
 
 Found by: an independent tester of the fixes of bugs 249 to 252.
 
@@ -15,12 +15,15 @@ The client gives each write a retry ID that expires 30 s later by its own clock,
 
 ## Fix
 
-None was tried. The client could take the cluster's time from its replies. Until then, correct the clock.
+The client compares its wall clock with its monotonic one, and undoes a step back. It first asks a gateway for the time, and keeps a step that has put a fast clock right.
+`Open` also corrects a clock that is over 10 s behind both a gateway's and the collection's logs'. A gateway's alone is not trusted, since it may be the wrong one.
+
+Other clients are unchanged. After their clocks step back, a drop of a collection that has just changed looks late, and is refused as a cost of bug 250.
 
 ## Tests
 
-`test_own_client_deletes_after_its_clock_is_set_back` and `test_own_client_drops_after_its_clock_is_set_back` are expected to fail.
+`test_own_client_deletes_after_its_clock_is_set_back`, `test_own_client_drops_after_its_clock_is_set_back` and `TestOnlyAStepThatSpoilsTheClockIsUndone`.
 
 ## Cost
 
-None.
+`Open`, and the first call after a step, take one more round trip.

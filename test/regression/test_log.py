@@ -566,6 +566,30 @@ def test_force_recover_beside_a_majority_that_keeps_etcd(up):
     assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
 
 
+@bug(572)
+def test_force_recover_beside_every_replica(up):
+    """As above, but all three replicas are cut off, so to them only the store and etcd seem to be down."""
+    k = up(stream=6)
+    client, replicas = one_sealed_row(k)
+    assert live(k, gateway=1) == [1], "set-up: the row is not there"
+    far = [*replicas, "gateway-2"]
+    near = k.nodes.keys() - far
+    meta = k.nodes["meta-1"]["argv"]
+    host, port = meta[meta.index("--addr") + 1].split(":")
+
+    def cut(action):
+        set_links(k, far, near, action)
+        for name in "blob/read", f"link/to/{host}:{int(port) + 2}":
+            k.failpoint(far, name, action)
+
+    cut("fail")
+    time.sleep(5)
+    forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False).returncode == 0
+    deleted = forced and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
+    cut("")
+    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
+
+
 @bug(130)
 def test_reads_after_two_of_three_machines_are_lost(up):
     """Two machines of three are lost for good, each with its stream, meta and query node. They held both copies of a region.

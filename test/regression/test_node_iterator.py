@@ -51,6 +51,26 @@ def test_node_iterator_under_inserts(up):
     assert end != "ok" or not skipped, f"the iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows that existed throughout"
 
 
+def test_node_iterator_under_appends(up):
+    """Rows are deleted ahead of the iterator, and others are added after the last. It skips none, so it must not fail."""
+    def append(k, client):
+        client.delete("c", ids=[500])
+        client.insert("c", [row(key) for key in range(1000, 1100)])
+    skipped, end = iterate(up, append)
+    assert end == "ok" and skipped == {500}, f"the iterator ended with {end}, and skipped {skipped}"
+
+
+@bug(571)
+def test_node_iterator_under_inserts_across_a_restart(up):
+    def insert_and_restart(k, client):
+        insert(k, client)
+        k.kill("gateway-1")
+        k.start("gateway-1")
+        assert eventually(lambda: live_keys(k), 30), "set-up: the gateway did not come back"
+    skipped, end = iterate(up, insert_and_restart)
+    assert end != "ok" or not skipped, f"the iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows that existed throughout"
+
+
 @bug(181)
 def test_node_search_iterator_returns_every_row(up):
     skipped, end = iterate(up, insert, "searchIterator")

@@ -60,6 +60,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err != nil {
 		return nil, err
 	}
+	if len(o.groupBy) == 0 && page == nil && s.iterations.mayBegin(ctx, c, r) {
+		return s.countForIterator(ctx, c, q, which, r, o)
+	}
 	if len(o.groupBy) > 0 || slices.ContainsFunc(r.OutputFields, isAggregate) {
 		return s.aggregate(ctx, c, q, which, r.OutputFields, o)
 	}
@@ -71,12 +74,12 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err != nil {
 		return nil, err
 	}
-	return s.scan(ctx, c, q, request, r.OutputFields, o)
+	return s.scan(ctx, c, q, request, r, o)
 }
 
 // scan returns every row that the request selects, up to any limit.
-func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, request read.Request, fields []string, o options) (*milvuspb.QueryResults, error) {
-	out, err := c.output(fields)
+func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, request read.Request, r *milvuspb.QueryRequest, o options) (*milvuspb.QueryResults, error) {
+	out, err := c.output(r.OutputFields)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +99,9 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	for most := int(read.MaxBytes / out.size(1)); ; request.Limit = min(scanGrowth*request.Limit, most) {
 		q.Requests = []read.Request{request}
 		answer, err := s.read(ctx, c, q)
+		if err == nil && o.limit != unset {
+			err = s.followIterator(ctx, c, q, r.Expr, o.limit, answer.Results[0].Hits)
+		}
 		switch {
 		case err != nil:
 			return nil, err

@@ -96,6 +96,8 @@ type server struct {
 	challenged challengedRequests
 	restarts   sdkretry.Restarts
 
+	iterations nodeIterations
+
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec
 	pages    paging.Memory
