@@ -115,6 +115,7 @@ func (c *writeCall) takeSteps(ctx context.Context, write func(shardclient.Retry)
 		if c.SDK.AnswersChallenges() {
 			c.recall(ctx)
 		}
+		c.carryStall(ctx, err)
 		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.Invalid
 		if !c.challenge.Partial && failure.CodeOf(err) == failure.Unknown {
 			c.challenge.Partial, c.challenge.PartialAttempt = true, c.attempt

@@ -137,7 +137,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		result.SuccIndex[i] = uint32(i)
 	}
 	if since != 0 {
-		if err := s.pace(ctx, &rows); err != nil {
+		if err := call.pace(ctx, &rows, &call.Retry); err != nil {
 			return nil, err
 		}
 		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hash, since)
@@ -147,7 +147,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := s.pace(ctx, &rows); err != nil {
+			if err := call.pace(ctx, &rows, &retry); err != nil {
 				return err
 			}
 			paced = true
@@ -174,20 +174,12 @@ func (s *server) checkSchemaTime(ctx context.Context, c *collection, call *write
 	return unfit{coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}}
 }
 
-// pace waits until the limiter lets some rows in.
-func (s *server) pace(ctx context.Context, rows *schema.Rows) error {
-	err := s.limiter.Pace(ctx, rows)
-	if err == nil {
-		s.limiter.Charge(rows.Len(), time.Now())
-	}
-	return err
-}
-
 func itself(key schema.Key) schema.Key { return key }
 
 func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
 	call, err := s.beginWrite(ctx)
 	if err == nil {
+		call.watchForStall()
 		err = call.applyHorizon(s.gateway.Horizon())
 	}
 	if err == nil && namespace != "" {
@@ -226,6 +218,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	anywhere := which
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
+	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
 	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
 	if sufficient && options.unchangedSince != 0 && s.stickyIDs.Spent(&call.Age, keys) {
