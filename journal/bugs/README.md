@@ -401,23 +401,23 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [412](bug-412-retry-undoes-later-write-if.md) | C10 | A retry undoes a later write if the collection was altered in between | fixed |
 | [413](bug-413-write-applied-called-refused-if.md) | C14 | A write that applied is called refused if the collection was altered before its retry | fixed |
 | [414](bug-414-bans-leak-into-an-old-name.md) | O11 | A renamed collection's bans and lifts leak into its old name, which can empty a live collection | fixed |
-| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | open |
+| [415](bug-415-write-condition-revives-deleted-key.md) | M10 | `write_condition` revives a deleted key after a renamed collection is made anew | fixed |
 | [416](bug-416-restore-misses-bans-after-a-rename.md) | O14 | A restore in another cluster lacks the bans that were made after a rename | fixed |
 | [417](bug-417-first-backup-after-alias-switch.md) | O17 | The first backup after an alias switch copies no deletes | fixed |
 | [418](bug-418-restore-of-an-alias-is-stale.md) | O1 | `restore ALIAS` can take a stale backup for the newest | fixed |
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
-| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | open |
-| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
-| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | open |
+| [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
+| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
+| [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
 | [426](bug-426-large-row-spoils-a-backup.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | fixed |
-| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | open |
-| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | open |
-| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | open |
-| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | open |
-| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | open |
+| [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | fixed |
+| [428](bug-428-after-forced-recovery-dropped-partition.md) | O18 | After a forced recovery, a dropped partition's rows return and cannot be dropped again | fixed |
+| [429](bug-429-operators-commands-fail-hang-when.md) | O21 | Operators' commands fail or hang when another gateway fails | fixed |
+| [430](bug-430-short-fault-late-restore-fails.md) | K23 | A short fault late in a restore fails it | fixed |
+| [431](bug-431-one-held-row-dropped-partition.md) | O8 | One held row of a dropped partition blocks a release | fixed |
 | [432](bug-432-exports-imported-together-store-their.md) | O4 | Exports that are imported together store their hidden columns as dynamic fields | fixed |
 | [433](bug-433-import-create-works-only-default.md) | O5 | `import --create` works only in the default database | fixed |
 | [434](bug-434-import-dry-run-passes-files.md) | O9 | `import --dry-run` passes files that the import refuses | fixed |
@@ -432,21 +432,21 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [443](bug-443-copy-skips-row-moved-another.md) | M3 | A copy skips a row that has moved to another partition | fixed |
 | [444](bug-444-guide-relisting-undo-forwarded-takedown.md) | M9 | The guide's relisting can undo a forwarded takedown | fixed |
 | [445](bug-445-conditional-delete-cut-short-never.md) | M11 | A conditional delete that is cut short is never forwarded | fixed |
-| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | open |
-| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | open |
-| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | open |
-| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | open |
-| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | open |
-| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | open |
-| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | open |
-| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | open |
+| [446](bug-446-under-ttl-iterator-leaves-out.md) | M6, A1 | Under a TTL, an iterator leaves out rows that were renewed in time, or shows an expired one | fixed |
+| [447](bug-447-delete-filter-counts-expired-rows.md) | M7, A11 | A delete by filter counts expired rows, and bans them | fixed |
+| [448](bug-448-first-ttl-set-through-gateway.md) | D1 | A first TTL that is set through a gateway with a fast clock keeps older rows too long | fixed |
+| [449](bug-449-lengthening-ttl-through-gateway-slow.md) | D2 | Lengthening a TTL through a gateway with a slow clock revives expired rows | fixed |
+| [450](bug-450-after-stream-nodes-clocks-were.md) | D3 | After the stream nodes' clocks were ahead, new rows outlive their TTL | fixed |
+| [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | fixed |
+| [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | fixed |
+| [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | fixed |
 | [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | open |
 | [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | open |
-| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | open |
-| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | open |
-| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | open |
-| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | open |
-| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | open |
+| [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | fixed |
+| [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | fixed |
+| [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | fixed |
+| [459](bug-459-collection-shapes-fail-contain-point.md) | A9 | A collection of shapes can fail to contain a point inside its polygon | fixed |
+| [460](bug-460-st-dwithin-misjudges-inside-shape.md) | K21 | `st_dwithin` misjudges the inside of a shape across the 180th meridian | fixed |
 | [461](bug-461-sticky-retry-id.md) | C11 | pymilvus 2.4 reused a retry ID, and later writes were dropped | fixed |
 | [462](bug-462-node-edit-wipes-fields.md) | C13 | A Node edit whose rows named different fields wiped the others | fixed |
 | [463](bug-463-insert-pymilvus-up-2-6.md) | C17 | `insert` in pymilvus up to 2.6.2 drops `if_unchanged_since` | open |
@@ -461,10 +461,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [472](bug-472-own-client-counts-one-group.md) | C18 | The Go client's Count and Query were wrong with a Group | fixed |
 | [473](bug-473-older-async-client-cannot-relist.md) | C16 | An older AsyncMilvusClient could not list a deleted key again | fixed |
 | [474](bug-474-after-gateway-stalls-new-creates.md) | K34 | After a gateway stalls, new creates, renames and switches are refused as retries | fixed |
-| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | open |
-| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | open |
-| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | open |
-| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | open |
+| [475](bug-475-one-small-search-take-gateway.md) | X1, X2, X3 | One small search can take a gateway past 5 GB | fixed |
+| [476](bug-476-one-costly-shape-filter-holds.md) | X4, X5 | One costly shape in a filter holds up other callers' searches and deletes | fixed |
+| [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
+| [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | fixed |
 | [479](bug-479-web-page-evicts-an-etcd-member.md) | G1 | A web page of another site could evict an etcd member | fixed |
 | [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
 | [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
@@ -485,6 +485,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
 | [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
 | [522](bug-522-ban-by-filter-bans-spared-rows.md) |  | A ban by filter bans, in the successor, rows that it spared | fixed |
@@ -499,13 +500,15 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 | [536](bug-536-ban-of-no-ids-and-a-filter.md) |  | A ban with an empty list of ids and a filter banned every matching row | fixed |
 | [537](bug-537-mistyped-bans-command.md) |  | A mistyped `bans` command exited with 0 | fixed |
-| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | open |
-| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | open |
-| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | open |
-| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | open |
-| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | open |
-| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | open |
-| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | open |
+| [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
+| [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
+| [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
+| [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
+| [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |
+| [563](bug-563-restore-lacks-bans-imported-after-rename.md) |  | A restore lacks the bans that its collection imported after a rename | fixed |
+| [564](bug-564-name-freed-before-the-upgrade.md) |  | A name that 9c5d3a5 freed still gets a renamed collection's later bans and lifts | fixed |
+| [565](bug-565-retire-refuses-an-alias.md) |  | `retire` refuses the alias that `backup` and `restore` take | fixed |
+| [566](bug-566-ignore-deletes-by-present-name.md) |  | `--ignore-deletes-in` misses a copy that is named by an alias, or was renamed | fixed |
 | [567](bug-567-first-create-raises-the-version.md) |  | The first create in a half-upgraded cluster makes every old node exit | fixed |
 | [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
 | [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |

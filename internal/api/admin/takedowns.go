@@ -35,15 +35,19 @@ type Relative struct {
 	Root catalog.GlobalID `json:",omitempty"`
 	// Namesakes is that of its catalog.Origin.
 	Namesakes *catalog.Namesakes `json:",omitempty"`
-	// FormerNames, AllAliases and Predecessors are those of its catalog.Naming.
+	// Aliases, FormerNames, AllAliases and Predecessors are those of its catalog.Naming. Older programs leave out the first.
+	Aliases      []string           `json:",omitempty"`
 	AllAliases   []string           `json:",omitempty"`
 	FormerNames  []string           `json:",omitempty"`
 	Predecessors []catalog.GlobalID `json:",omitempty"`
+	// Settings are its last. They are nil if it was never altered, or if an older program recorded it.
+	Settings *Settings `json:",omitempty"`
 }
 
 // Named returns r with a collection's names.
 func (r Relative) Named(def *catalog.Collection) Relative {
 	r.Name, r.FormerNames, r.AllAliases, r.Predecessors = def.Name, def.Naming.FormerNames, def.Naming.AllAliases, def.Naming.Predecessors
+	r.Aliases = def.Naming.Aliases
 	return r
 }
 
@@ -134,6 +138,9 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 		}
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Created: def.Created(), Root: def.Root(s.ClusterID)}.Named(def)
 		r.Dropped, r.DroppedAt = current.Dropped(def.ID), def.DroppedAt()
+		if def.ChangedIn != 0 {
+			r.Settings = &Settings{def.Properties, def.Expired, def.Naming.Successor}
+		}
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes
 		}

@@ -60,7 +60,7 @@ func (c *collection) rowsOf(ctx context.Context, r putRequest, upsert bool) (row
 	data, err := columnsFor(ctx, c, r.GetFieldsData())
 	keyed = upsert || !c.Schema.AutoID || c.takesGivenKeys(data)
 	if err == nil {
-		rows, err = c.rows(data, int(r.GetNumRows()), keyed)
+		rows, err = c.rows(ctx, data, int(r.GetNumRows()), keyed)
 	}
 	return rows, keyed, markUnfit(err)
 }
@@ -253,6 +253,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
 		defer start.stop()
 	}
+	if !sufficient && c.Origin != nil {
+		s.gateway.NoteDeleteByFilter(ctx, c.Collection, which)
+	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)
 	write := func(m gateway.Mutation) error {
@@ -286,9 +289,12 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
-		return result, nil
+		err = nil
 	}
-	if call.stopped && pastedByJava {
+	if err == nil && !sufficient {
+		return result, s.forwardAgain(ctx, c, r)
+	}
+	if err != nil && call.stopped && pastedByJava {
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
 	}
 	return result, err

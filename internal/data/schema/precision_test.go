@@ -62,3 +62,30 @@ func TestALoweredLimitBindsOnlyNewValues(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeThatSummerTimeSkipsMovesForward(t *testing.T) {
+	for _, c := range []struct{ zone, text, want string }{
+		{"America/Santiago", "2026-09-06", "2026-09-06T01:00:00-03:00"},
+		{"Atlantic/Azores", "2026-03-29", "2026-03-29T01:00:00Z"},
+		{"America/New_York", "2026-03-08 02:15:00", "2026-03-08T03:15:00-04:00"},
+		{"America/New_York", "2026-03-08 02:15:00-04", "2026-03-08T01:15:00-05:00"},
+		{"America/New_York", "2026-11-01 01:15:00", "2026-11-01T01:15:00-04:00"},
+		{"Europe/Paris", "2026-03-29 02:15:00", "2026-03-29T03:15:00+02:00"},
+	} {
+		zone := (&Schema{Timezone: c.zone}).Zone()
+		if v, err := ParseTimestamp(c.text, zone); err != nil || string(FormatTimestamp(v, zone)) != c.want {
+			t.Errorf("%s in %s is shown as %s, %v", c.text, c.zone, FormatTimestamp(v, zone), err)
+		}
+	}
+}
+
+func TestADoubleIsRoundedOnlyOnce(t *testing.T) {
+	for p, step := range map[Precision]float64{Float16Vector: 0x1p-10, BFloat16Vector: 0x1p-7} {
+		for x, want := range map[float64]float64{1 + step/2 + 1e-12: 1 + step, 1 + 1.5*step - 1e-12: 1 + step, 1 + step/2: 1, 1e-60: 0} {
+			got := []float32{p.Narrow(x), p.Narrow(-x)}
+			if err := p.Round(got); err != nil || float64(got[0]) != want || float64(got[1]) != -want {
+				t.Errorf("a %v holds ±%v as %v, %v", p, x, got, err)
+			}
+		}
+	}
+}
