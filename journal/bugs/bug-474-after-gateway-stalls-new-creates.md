@@ -15,7 +15,7 @@ A gateway dates a call from the start of its stall, and a change from when it sa
 ## Fix
 
 A call that only the stall has held up goes ahead, once it is shown to be no retry and its caller is still waiting. It overlaps any change that came after it was sent, so it may follow that change.
-A call with an ID (Node's, or a retry ID) takes no challenge. Unless it is marked as a first attempt, one that waited through a stall is still refused if the collection changed during that stall.
+A call with an ID (Node's, or a retry ID) takes no challenge. Unless it is marked as a first attempt, one that waited through a stall is still refused if the collection changed during that stall (bug 510).
 
 ## Tests
 

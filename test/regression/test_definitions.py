@@ -10,7 +10,8 @@ from pymilvus import DataType
 
 from conftest import attempt, bug, eventually, ids, row
 from scenarios import rest_call, s3  # noqa: F401
-from test_market_finds import FORWARD, after, rest_connection
+from test_clients_finds import retry_id
+from test_market_finds import FORWARD, after, rest_connection, sent_to_a_paused_gateway
 from test_one_node_cut_off import cut, own_mount
 from test_retries import Relay
 
@@ -204,3 +205,21 @@ def test_new_write_of_a_field_that_has_since_been_declared(up, case):
     admin.delete("c", ids=[1]), add_field(admin, "c")
     time.sleep(0.5)
     assert attempt(caller.upsert, "c", [row(1, stock=1 if case == "repeat" else 2)]) and ids(admin) == [1], "a new call was taken for a retry"
+
+
+def switch_at_a_stalled_gateway(k, options):
+    admin, caller = k.client(0), k.client(1)
+    create_listings(admin, "a"), create_listings(caller, "b")
+    switch = lambda: caller.alter_alias("b", "c", timeout=20, **options())
+    outcome = sent_to_a_paused_gateway(k, lambda: admin.create_alias("a", "c"), switch, wait=0.5)
+    assert outcome is True, f"a new call was taken for a retry: {outcome}"
+
+
+@bug(474)
+def test_pymilvus_switch_that_waits_for_a_stalled_gateway(up):
+    switch_at_a_stalled_gateway(up(), dict)
+
+
+@bug(510)
+def test_switch_with_a_retry_id_that_waits_for_a_stalled_gateway(up):
+    switch_at_a_stalled_gateway(up(), lambda: {"client_request_id": retry_id()})
