@@ -101,6 +101,7 @@ func NewHost(node cluster.Node) *Host {
 	}, func() float64 { return float64(h.replicas.Replicas()) })
 	node.Metrics.MustRegister(recallCollector{h})
 	protocol.PinSnapshotMethod.Serve(node.Net, maxPinCalls, h.servePin)
+	protocol.FindSnapshotMethod.Serve(node.Net, maxPinCalls, h.serveFindSnapshot)
 	protocol.AvailableMethod.Serve(node.Net, maxAvailableCalls, h.serveAvailable)
 	protocol.UpToDateMethod.Serve(node.Net, maxAvailableCalls, h.serveUpToDate)
 	protocol.NewCollectionsMethod.Serve(node.Net, maxAvailableCalls, h.serveNewCollections)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -23,6 +25,8 @@ const (
 	// pinCallTimeout is how long a first page waits for the other replicas to pin its snapshot.
 	// One that misses it may have to forward the later pages.
 	pinCallTimeout = 250 * time.Millisecond
+	// findSnapshotTimeout is how long a page waits to hear of any node that has its snapshot.
+	findSnapshotTimeout = 2 * time.Second
 	// pinAttempts is how many snapshots a first page tries, if some other replica is past each.
 	pinAttempts = 3
 	// maxPinCalls bounds the calls from other replicas that are handled at once.
@@ -116,7 +120,52 @@ func (c *Collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 // forwardPage has another replica answer a page whose snapshot this one lacks, as it does after a restart or a gap in its
 // feeds. That replica checks its own leases, so the page honours every delete. It returns lacking if no other has the snapshot.
 func (c *Collection) forwardPage(ctx context.Context, q Query, lacking error) (Answer, error) {
-	others := c.host.otherReplicas()
+	if holders := c.findSnapshot(ctx, q.Page.Snapshot); len(holders) > 0 {
+		return c.visit(ctx, holders, q, lacking)
+	}
+	if c.remote != nil { // It has asked the layout's replicas already.
+		return Answer{}, lacking
+	}
+	return c.visit(ctx, c.host.otherReplicas(), q, lacking)
+}
+
+// findSnapshot returns the other nodes that have pinned a snapshot. It does not poll them, since that would start replicas on them all.
+func (c *Collection) findSnapshot(ctx context.Context, at hlc.Timestamp) []transport.Addr {
+	h, pin := c.host, protocol.SnapshotPin{Collection: c.Def().ID, Snapshot: at}
+	if !h.State.Catalog().Allows(compat.Fenced) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, findSnapshotTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	nodes := h.possibleHolders()
+	for i, addr := range nodes {
+		calls.Go(func() {
+			if has, err := protocol.FindSnapshotMethod.Call(ctx, h.Net, addr, pin); err != nil || !has {
+				nodes[i] = ""
+			} else {
+				time.AfterFunc(pinCallTimeout, cancel) // Further holders are only spares.
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(nodes, func(addr transport.Addr) bool { return addr == "" })
+}
+
+// possibleHolders lists the other nodes that may have pins. A node keeps its pins after it has left the layout.
+func (h *Host) possibleHolders() []transport.Addr {
+	nodes := h.otherReplicas()
+	for _, m := range h.Meta.Members() {
+		if (m.Serves(meta.GatewayRole) || m.Serves(meta.StreamRole)) && m.Addr != h.Net.Self() {
+			nodes = append(nodes, m.Addr)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// visit has one of some other nodes answer a page. It returns lacking if none is ready.
+func (c *Collection) visit(ctx context.Context, others []transport.Addr, q Query, lacking error) (Answer, error) {
 	if len(others) == 0 {
 		return Answer{}, lacking
 	}
@@ -150,11 +199,19 @@ func (h *Host) servePin(ctx context.Context, m protocol.SnapshotPin) (none struc
 	return none, c.pin(m.Snapshot)
 }
 
+// serveFindSnapshot handles protocol.KindFindSnapshot.
+func (h *Host) serveFindSnapshot(_ context.Context, m protocol.SnapshotPin) (bool, error) {
+	c := h.localReplica(m.Collection)
+	h.pins.mu.Lock()
+	defer h.pins.mu.Unlock()
+	return h.pins.find(c, m.Snapshot) != nil, nil
+}
+
 // renewPin records that a later page has been served, and now and then tells the other replicas.
 func (c *Collection) renewPin(at hlc.Timestamp, finished bool) {
 	announce := c.host.pins.renew(c, at, finished, time.Now())
 	if announce {
-		c.host.tell(c.host.otherReplicas(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
+		c.host.tell(c.host.possibleHolders(), protocol.KindRenewSnapshot, protocol.SnapshotPin{Collection: c.def.Load().ID, Snapshot: at, Finished: finished})
 	}
 }
 
