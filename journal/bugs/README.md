@@ -522,6 +522,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
+| [600](bug-600-changes-of-different-properties.md) |  | Changes of different properties refuse each other | open |
+| [601](bug-601-iterator-loses-moved-rows.md) |  | An iterator loses rows that left a partition before its drop | open |
+| [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | open |
+| [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | open |
+| [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | open |
 
 ### Known items with no number
 
