@@ -1,6 +1,6 @@
 # Bug 603: Rows that are written under a longer TTL are deleted by the old one
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of definitions, expiry and shapes.
 
@@ -9,10 +9,19 @@ Found by: an independent test of the fixes of definitions, expiry and shapes.
 A TTL of 4 s was raised to a day, and the store failed between the two writes of the catalog. The call ended as unknown, and both gateways described the TTL as a day.
 A row was then inserted. It was gone when the store returned 6 s later. 9c5d3a5 keeps it.
 
-## Likely cause
+## Cause
 
-Since the fix of bug 404, `endTTL` takes its cutoff when it succeeds, however late that is. A description shows the new TTL meanwhile.
+Since the fix of bug 404, a longer TTL takes effect at the second write of the catalog. Descriptions showed it from the first.
+
+## Fix
+
+A description shows the old TTL until the change has taken effect, and the call's error says that rows expire as before until then.
+A cutoff from the time of the first write was ruled out by reading: it would revive rows that a gateway hid before it was fenced.
 
 ## Tests
 
-`test_row_written_under_a_longer_ttl_outlives_the_old_one`.
+`test_row_written_under_a_longer_ttl_outlives_the_old_one` and `TestATTLIsDescribedUntilItHasEnded`.
+
+## Cost
+
+Rows still expire by the old TTL while the store is away, as they would if it had failed before the first write. 9c5d3a5 needed only that write.

@@ -148,14 +148,31 @@ func ttlIn(properties []*commonpb.KeyValuePair) (ttl catalog.TTL, err error) {
 // showProperties puts banProperty back in a declared schema, and corrects its TTL if a restore has lengthened or removed that.
 func showProperties(declared *schemapb.CollectionSchema, p catalog.Properties) {
 	if ttl, err := ttlIn(declared.Properties); err == nil && ttl != p.TTL && p.TTL.Field == "" {
-		declared.Properties = withPairs(declared.Properties, nil, []string{ttlProperty, ttlFieldProperty})
-		if p.TTL.Seconds > 0 {
-			declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlProperty, Value: fmt.Sprint(p.TTL.Seconds)})
-		}
+		declareTTL(declared, p.TTL)
 	}
 	if p.DeletesAreBans {
 		declared.Properties = append(slices.DeleteFunc(declared.Properties, isBanProperty), &commonpb.KeyValuePair{Key: banProperty, Value: "true"})
 	}
+}
+
+func declareTTL(declared *schemapb.CollectionSchema, ttl catalog.TTL) {
+	declared.Properties = withPairs(declared.Properties, nil, []string{ttlProperty, ttlFieldProperty})
+	if ttl.Seconds > 0 {
+		declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlProperty, Value: fmt.Sprint(ttl.Seconds)})
+	} else if ttl.Field != "" {
+		declared.Properties = append(declared.Properties, &commonpb.KeyValuePair{Key: ttlFieldProperty, Value: ttl.Field})
+	}
+}
+
+// withTTLInForce returns c as it is described. Rows expire by an EndingTTL until it has ended, so no client is shown the next one before then.
+func (c *collection) withTTLInForce() *collection {
+	if !c.TTLIsEnding() {
+		return c
+	}
+	described := *c
+	described.declared = proto.CloneOf(c.declared)
+	declareTTL(described.declared, c.EndingTTL)
+	return &described
 }
 
 // takesGivenKeys reports whether an insert to a collection with auto IDs brings its own keys, and may.

@@ -58,6 +58,7 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 	if err != nil {
 		return restReply{}, err
 	}
+	c = c.withTTLInForce()
 	fields := make([]record, len(c.declared.Fields))
 	for i, f := range c.declared.Fields {
 		fields[i] = record{
