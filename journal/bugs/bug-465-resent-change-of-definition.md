@@ -14,7 +14,7 @@ Neither call had a guard.
 
 ## Fix
 
-A create is checked against the last drop of a partition, and a change of a field against the last such change. A call that changes nothing is not checked.
+A create is checked against the last drop of that partition, and a change of a field against the last change of the same property (see bug 604). A call that changes nothing is not checked.
 
 ## Tests
 
@@ -22,4 +22,4 @@ A create is checked against the last drop of a partition, and a change of a fiel
 
 ## Cost
 
-New calls of these kinds may be challenged. A definition's `LastRemovals` gains the key `last_field_change`.
+New calls of these kinds may be challenged. A definition's `LastRemovals` gains keys that begin with `last_field_change`.

@@ -133,10 +133,15 @@ func (s *server) alterCollectionField(ctx context.Context, r *milvuspb.AlterColl
 	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
 			before := proto.CloneOf(c.declaredField(r.FieldName))
-			if err := c.alterField(r); err != nil || proto.Equal(before, c.declaredField(r.FieldName)) {
+			if err := c.alterField(r); err != nil {
 				return err
 			}
-			return attempt.record(c, catalog.FieldChange)
+			after := c.declaredField(r.FieldName)
+			keys := changedProperties(before.TypeParams, after.TypeParams)
+			if before.Description != after.Description {
+				keys = append(keys, fieldDescription)
+			}
+			return c.checkEach(catalog.FieldChange.Of(r.FieldName), keys, attempt.record)
 		})
 	})
 }

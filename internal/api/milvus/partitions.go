@@ -92,7 +92,7 @@ func (s *server) createPartition(ctx context.Context, r *milvuspb.CreatePartitio
 			if err := c.CreatePartition(r.PartitionName, failpoint.Wall()); err != nil || existed {
 				return err
 			}
-			return attempt.checkLast(c, catalog.PartitionDrop)
+			return attempt.check(c.DropsOfPartition(r.PartitionName))
 		})
 	})
 }
@@ -112,6 +112,7 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 			if !found {
 				return err
 			}
+			c.RecordPartitionDrop(r.PartitionName)
 			return attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn)
 		})
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.

@@ -230,8 +230,12 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, lo
 	if err == nil && c.Properties.TTL != before.TTL {
 		err = check(c, catalog.TTLChange)
 	}
-	if err == nil && !sameProperties(c.declared, declared) {
-		err = check(c, catalog.PropertyChange)
+	if err == nil {
+		keys := changedProperties(declared.Properties, c.declared.Properties)
+		if declared.Description != c.declared.Description {
+			keys = append(keys, descriptionProperty)
+		}
+		err = c.checkEach(catalog.PropertyChange, keys, check)
 	}
 	if err != nil {
 		return err
@@ -239,13 +243,26 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, lo
 	return c.saveDeclared()
 }
 
-// sameProperties leaves out banProperty, which only the definition records.
-func sameProperties(a, b *schemapb.CollectionSchema) bool {
-	return a.Description == b.Description && !slices.ContainsFunc(slices.Concat(a.Properties, b.Properties), func(p *commonpb.KeyValuePair) bool {
-		inA, _ := propertyIn(a.Properties, p.Key)
-		inB, _ := propertyIn(b.Properties, p.Key)
-		return inA != inB && !isBanProperty(p)
-	})
+// changedProperties names the properties whose values differ. It leaves out banProperty, which only the definition records.
+func changedProperties(a, b []*commonpb.KeyValuePair) (keys []string) {
+	for _, p := range slices.Concat(a, b) {
+		inA, _ := propertyIn(a, p.Key)
+		inB, _ := propertyIn(b, p.Key)
+		if inA != inB && !isBanProperty(p) && !slices.Contains(keys, p.Key) {
+			keys = append(keys, p.Key)
+		}
+	}
+	return keys
+}
+
+// checkEach checks the change of each property against that property's own record, so changes of others do not stop it.
+func (c *collection) checkEach(kind catalog.Removal, keys []string, check func(*collection, catalog.Removal) error) error {
+	for _, key := range keys {
+		if err := check(c, kind.Of(key)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *server) restAlterProperties(ctx context.Context, r struct {

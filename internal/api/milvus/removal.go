@@ -101,7 +101,7 @@ func (r removal) onlyWaitedForStall(sent time.Time) bool {
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.
 // The definition has only the last such call. It stands for all of them, and none is later than the last change.
 func (r removal) record(c *collection, kind catalog.Removal) error {
-	if kind == catalog.FieldChange || kind == catalog.PropertyChange { // These can undo only a change of their own kind.
+	if kind.Narrows(catalog.FieldChange) || kind.Narrows(catalog.PropertyChange) { // These can undo only a change of the same property.
 		return r.recordOf(c, kind, max(uint64(c.ID), c.LastRemovals[kind].Version))
 	}
 	return r.recordOf(c, kind, max(uint64(c.ID), c.ChangedIn))

@@ -41,3 +41,19 @@ func TestFormerKeys(t *testing.T) {
 		t.Errorf("the former keys are %s", got)
 	}
 }
+
+func TestDropsOfPartitionsAreKeptByName(t *testing.T) {
+	c := Collection{LastRemovals: map[Removal]Drop{}}
+	for version := uint64(1); version <= maxPartitionDrops+5; version++ {
+		name := fmt.Sprint("p", version)
+		if got := c.DropsOfPartition(name); version <= maxPartitionDrops && got != nil {
+			t.Fatalf("%s was never dropped, but has the drops %v", name, got)
+		}
+		c.RecordPartitionDrop(name)
+		c.LastRemovals[PartitionDrop.Of(name)] = Drop{Version: version}
+	}
+	got := slices.Concat(c.DropsOfPartition("p1"), c.DropsOfPartition("p6"))
+	if len(c.LastRemovals) != maxPartitionDrops+1 || !slices.Equal(got, []Drop{{Version: 5}, {Name: "p6", Version: 6}}) {
+		t.Errorf("the definition has %d records, and says of a forgotten name and a kept one: %v", len(c.LastRemovals), got)
+	}
+}
