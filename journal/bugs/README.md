@@ -504,6 +504,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
 | [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
 | [538](bug-538-stale-catalog-not-reported.md) |  | A gateway that missed a drop did not report its stale catalog | fixed |
+| [539](bug-539-backup-and-a-brief-outage.md) |  | One failed write to the store ended a backup | fixed |
 | [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
 | [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
 | [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |

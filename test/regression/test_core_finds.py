@@ -196,3 +196,14 @@ def test_a_conditional_delete_by_filter_survives_a_change_of_definition(up, case
         other.create_partition("c", "unused")
     assert pending.result()["code"] == 0, f"set-up: {pending.result()}"
     assert count(other) == 0, f"the delete was acknowledged with {pending.result()['data']}, and {count(other)} of its {len(keys)} rows still show"
+
+
+@bug(539)
+def test_export_outlasts_a_brief_outage_of_the_store(up, tmp_path):
+    k = up(gateways=1)
+    sealed_rows(k)
+    k.failpoint(["gateway-1"], "blob/write", "fail")
+    export = background(k.cli, "export", "c", tmp_path / "rows.parquet", check=False)
+    time.sleep(2)
+    k.failpoint(["gateway-1"], "blob/write", "")
+    assert "Exported 2000 rows" in export.result().stdout

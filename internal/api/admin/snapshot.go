@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -25,6 +27,8 @@ const (
 	sealPatience = time.Minute
 	// regionsAtOnce share one pass over the deltas, and are in memory together.
 	regionsAtOnce = 4
+	// holdPatience is the longest outage of the store that a backup waits out before it reads its rows.
+	holdPatience = 5 * time.Second
 	// chunkBytes is about the most rows that one chunk carries.
 	chunkBytes = 32 << 20
 )
@@ -166,8 +170,14 @@ func (h *hold) renew(ctx context.Context) error {
 		return nil
 	}
 	file := view.WithTerm(view.HoldFile(h.collection, time.Now().Add(holdLife), rand.Uint64()), holdLife)
-	if err := h.server.Store.Put(ctx, file, nil); err != nil {
-		return err
+	for began := time.Now(); ; {
+		err := h.server.Store.Put(ctx, file, nil)
+		if err == nil || errors.Is(err, blob.ErrExists) { // An attempt that seemed to fail may have stored it.
+			break
+		}
+		if time.Since(began) > holdPatience || wait.Sleep(ctx, pause) != nil {
+			return err
+		}
 	}
 	// The one before is left to expire: a listing under way might miss both.
 	h.files, h.renewed = append(h.files, file), time.Now()
