@@ -1,0 +1,19 @@
+# Bug 580: A forward that lands after the switch deletes a later listing
+
+State: open
+
+Found by: an independent test of the fixes of a change of model and of import.
+
+## How it showed
+
+A delete of `state == "sold"` applies in the old collection, and its gateway stalls before the forward. The key is seen gone, listed again as on sale, and copied. The switch passes. The gateway wakes, and deletes the new listing, which never matched.
+
+Promises broken: P127.
+
+## Likely cause
+
+`takeDownIn` sends a plain delete, with no condition, no retry guard if the delete had a filter, and no check that the name is still the old collection's.
+
+## Tests
+
+`test_forward_that_lands_after_the_switch_spares_a_later_listing`.
