@@ -524,6 +524,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [582](bug-582-reused-name-turns-off-the-check.md) |  | A switch is not checked if the new collection has had a former name of the old one | open |
 | [583](bug-583-switch-loses-a-new-partition.md) |  | A switch moves rows to the default partition if the new collection lacks theirs | open |
 | [584](bug-584-copy-fails-on-a-banned-key.md) |  | A batch of copies fails if one key is banned only in the new collection | open |
+| [585](bug-585-late-copy-after-a-lost-forward.md) |  | A copy that lands after the switch undoes a takedown whose forward was lost | open |
+| [586](bug-586-late-copy-shows-an-ended-listing.md) |  | A copy that lands after the switch shows a listing that was ended before it | open |
+| [587](bug-587-switch-back-is-refused.md) |  | A switch back is refused if the copies changed a field | open |
 
 ### Known items with no number
 

@@ -6,7 +6,7 @@ import pytest
 
 from conftest import attempt, bug, eventually, ids, row
 from scenarios import background, rest_call
-from test_market_finds import FORWARD, begin_change_of_model, create_listings
+from test_market_finds import FORWARD, after, begin_change_of_model, create_listings
 
 
 def copy(client, *rows, to="v2"):
@@ -105,3 +105,48 @@ def test_copy_skips_a_banned_key(up, name):
     client.upsert("c", rows)
     k.rest("bans/create", {"collectionName": name, "id": [1], "reason": "counterfeit"})
     assert attempt(copy, client, *rows) and ids(client, "v2") == [2], "a batch of copies failed because one of its keys is banned"
+
+
+@bug(585)
+@pytest.mark.parametrize("killed", [True, False], ids=["forward_lost", "control"])
+def test_copy_that_lands_after_the_switch_does_not_undo_a_takedown(up, killed):
+    """The listing's copy() is still embedding when it is taken down, and when the name moves."""
+    k = up()
+    client = k.client()
+    begin_change_of_model(client)
+    listing = row(1, version=1, seller=9)
+    client.upsert("c", [dict(listing)])
+    if killed:
+        delete_up_to_its_forward(k, filter="seller == 9")
+        k.kill("gateway-2")
+    client.delete("c", filter="seller == 9")
+    client.alter_alias("v2", "c")
+    time.sleep(1)
+    copy(client, listing)
+    assert ids(client) == [], "a conditional copy undid an acknowledged takedown"
+
+
+@bug(586)
+@pytest.mark.parametrize("late", [True, False], ids=["copies_under_way", "control"])
+def test_listing_that_was_ended_stays_hidden_after_the_switch(up, late):
+    """A listing is made and ended at once. Its two copies land in order."""
+    client = up().client()
+    begin_change_of_model(client, ttl_field="ends")
+    listed, ended = row(1, version=1, ends=after(3600)), row(1, version=2, ends=after(-1))
+    for each in listed, ended:
+        client.upsert("c", [dict(each)]) if late else list_and_copy(client, each)
+    assert ids(client) == [], "set-up: the listing did not end"
+    attempt(client.alter_alias, "v2", "c")
+    copy(client, listed)
+    assert ids(client) == [], "a listing that was ended before the switch shows again"
+
+
+@bug(587)
+@pytest.mark.parametrize("extra", [{"model": "new"}, {}], ids=["copies_change_a_field", "control"])
+def test_switch_back_before_any_later_write(up, extra):
+    client = up().client()
+    begin_change_of_model(client)
+    client.alter_collection_properties("v2", {FORWARD: "v1"})
+    client.upsert("c", [row(1, version=1)]), copy(client, row(1, version=1, **extra))
+    client.alter_alias("v2", "c")
+    assert attempt(client.alter_alias, "v1", "c"), "the switch back was refused, though no row has changed since the switch"
