@@ -522,14 +522,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
-| [580](bug-580-late-forward-deletes-a-later-listing.md) |  | A forward that lands after the switch deletes a later listing | open |
-| [581](bug-581-second-alias-revives-a-takedown.md) |  | The switch of a second alias revives an acknowledged takedown | open |
-| [582](bug-582-reused-name-turns-off-the-check.md) |  | A switch is not checked if the new collection has had a former name of the old one | open |
-| [583](bug-583-switch-loses-a-new-partition.md) |  | A switch moves rows to the default partition if the new collection lacks theirs | open |
-| [584](bug-584-copy-fails-on-a-banned-key.md) |  | A batch of copies fails if one key is banned only in the new collection | open |
-| [585](bug-585-late-copy-after-a-lost-forward.md) |  | A copy that lands after the switch undoes a takedown whose forward was lost | open |
-| [586](bug-586-late-copy-shows-an-ended-listing.md) |  | A copy that lands after the switch shows a listing that was ended before it | open |
-| [587](bug-587-switch-back-is-refused.md) |  | A switch back is refused if the copies changed a field | open |
+| [580](bug-580-late-forward-deletes-a-later-listing.md) |  | A forward that lands after the switch deletes a later listing | fixed |
+| [581](bug-581-second-alias-revives-a-takedown.md) |  | The switch of a second alias revives an acknowledged takedown | fixed |
+| [582](bug-582-reused-name-turns-off-the-check.md) |  | A switch is not checked if the new collection has had a former name of the old one | fixed |
+| [583](bug-583-switch-loses-a-new-partition.md) |  | A switch moves rows to the default partition if the new collection lacks theirs | fixed |
+| [584](bug-584-copy-fails-on-a-banned-key.md) |  | A batch of copies fails if one key is banned only in the new collection | fixed |
+| [585](bug-585-late-copy-after-a-lost-forward.md) |  | A copy that lands after the switch undoes a takedown whose forward was lost | fixed |
+| [586](bug-586-late-copy-shows-an-ended-listing.md) |  | A copy that lands after the switch shows a listing that was ended before it | fixed |
+| [587](bug-587-switch-back-is-refused.md) |  | A switch back is refused if the copies changed a field | fixed |
 
 ### Known items with no number
 

@@ -1,6 +1,6 @@
 # Bug 580: A forward that lands after the switch deletes a later listing
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ A delete of `state == "sold"` applies in the old collection, and its gateway sta
 
 Promises broken: P127.
 
-## Likely cause
+## Cause
 
 `takeDownIn` sends a plain delete, with no condition, no retry guard if the delete had a filter, and no check that the name is still the old collection's.
+
+## Fix
+
+A forward carries the successor's epoch, which the last step of a switch raises. One that is refused for that deletes only the keys that still have no original.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 581: The switch of a second alias revives an acknowledged takedown
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ The old collection has the aliases `c` and `canary`, and `canary` is switched fi
 
 Promises broken: P127, P201.
 
-## Likely cause
+## Cause
 
 Forwarding second relies on the switch to make up for a lost forward, but `AwaitsSwitchTo` is false once any name has passed. 9c5d3a5 forwarded such a delete first.
+
+## Fix
+
+While the old collection has any alias, a delete by filter ends by deleting the successor's matching rows whose keys it has taken down.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 582: A switch is not checked if the new collection has had a former name of the old one
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ Each new collection is built as `next`, and renamed once it is in use. From the 
 
 Promises broken: P127.
 
-## Likely cause
+## Cause
 
 `AwaitsSwitchTo` takes any name that the old collection ever gave up, and the new one ever had, for a switch that is already done, even if that came before the forwarding was set. `OriginalOf` is then nil too, so copies are ordinary edits.
+
+## Fix
+
+Setting a successor marks the switch as owed, whatever names the two have had. The mark needs the cluster's version to have been raised.
 
 ## Tests
 

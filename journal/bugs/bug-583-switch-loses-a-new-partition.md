@@ -1,6 +1,6 @@
 # Bug 583: A switch moves rows to the default partition if the new collection lacks theirs
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ The application makes the partition `seller9` through the alias during the backf
 
 Promises broken: P127, P132, and the guide's word that the switch compares partitions.
 
-## Likely cause
+## Cause
 
 `pairOf` leaves such a partition unmapped. `completed` then writes partition 0, and `sameFields` compares nothing.
+
+## Fix
+
+A row differs if the new collection lacks its partition, so the switch is refused. Once the partition exists, a copy with `gte` moves the row there.
 
 ## Tests
 

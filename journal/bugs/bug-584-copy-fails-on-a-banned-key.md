@@ -1,6 +1,6 @@
 # Bug 584: A batch of copies fails if one key is banned only in the new collection
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ A key is banned in the new collection by its own name. Each `copy()` of a batch 
 
 Promises broken: P125.
 
-## Likely cause
+## Cause
 
 `copyCall.write` cannot tell a key that was skipped for a ban from one that changed, and fails after 16 tries.
+
+## Fix
+
+The key is reported as skipped. The switch names it.
 
 ## Tests
 

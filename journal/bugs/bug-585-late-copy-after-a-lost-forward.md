@@ -1,6 +1,6 @@
 # Bug 585: A copy that lands after the switch undoes a takedown whose forward was lost
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ A listing's `copy()` is still embedding. A delete by filter takes the listing do
 
 Promises broken: P127, P201.
 
-## Likely cause
+## Cause
 
 Neither collection has the row, so the switch finds them alike, and the new one gets no record of the delete. 9c5d3a5 forwarded such a delete first.
+
+## Fix
+
+A conditional write under the successor's own name creates no row whose key the old collection has taken down, even after the switch. It needs that collection until the property is dropped.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 586: A copy that lands after the switch shows a listing that was ended before it
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ A listing is made, and then ended by setting its `ttl_field` to the past, while 
 
 Promises broken: P127.
 
-## Likely cause
+## Cause
 
 `compare` calls a key alike if neither row shows, so the switch does not wait for the copy of a hidden original.
+
+## Fix
+
+As for bug 585, such a write creates no row whose original has expired.
 
 ## Tests
 

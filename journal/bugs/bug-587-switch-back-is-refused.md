@@ -1,6 +1,6 @@
 # Bug 587: A switch back is refused if the copies changed a field
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of a change of model and of import.
 
@@ -10,9 +10,13 @@ The copies add a field such as `model`, and both collections forward, as in step
 
 Promises broken: step 5 of docs/guide/aliases.md.
 
-## Likely cause
+## Cause
 
 `pair.compares` reads only the target's `VersionField`, which the old collection gets with its first conditional copy.
+
+## Fix
+
+A collection with no recorded version field is compared by the other's.
 
 ## Tests
 

@@ -28,7 +28,7 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (hlc.Timestam
 	}
 	original, version := current.OriginalOf(def), def.Schema.Attrs[e.Ops[e.Version.Op].Attr].Name
 	if original == nil {
-		return g.edit(ctx, id, e)
+		return g.editAfterSwitch(ctx, def, e)
 	}
 	if def.Naming.VersionField == "" && current.Allows(compat.Fenced) {
 		if err := g.editNaming(ctx, id, func(n *catalog.Naming) { n.VersionField = version }); err != nil {
@@ -40,6 +40,52 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (hlc.Timestam
 		return g.edit(ctx, id, e)
 	}
 	return (&copyCall{p, e, version}).run(ctx)
+}
+
+// editAfterSwitch allows for a copy that was under way when def took over an alias. Such a write has def's own name.
+func (g *Gateway) editAfterSwitch(ctx context.Context, def *catalog.Collection, e Edit) (hlc.Timestamp, []schema.Key, error) {
+	for _, old := range g.State.Catalog().Collections {
+		if old.Naming.Successor != def.ID || old.AwaitsSwitchTo(def) || attemptOf(ctx).name != def.Name {
+			continue
+		}
+		if p, err := g.pairOf(old.ID, def.ID); err == nil {
+			return p.editUnlessEnded(ctx, e)
+		}
+	}
+	return g.edit(ctx, def.ID, e)
+}
+
+// editUnlessEnded is an ordinary edit of the successor, except that it creates no row whose original was taken down
+// or has expired. The successor may have no record of that.
+func (p *pair) editUnlessEnded(ctx context.Context, e Edit) (at hlc.Timestamp, skipped []schema.Key, _ error) {
+	keys := sortedKeys(e.Patches.Keys)
+	originals, copies, err := p.readBoth(ctx, keys)
+	keys = slices.DeleteFunc(keys, func(key schema.Key) bool { return copies.rows[key] != nil || p.old.shows(originals.rows[key]) })
+	var recorded []schema.Key
+	if err == nil && len(keys) > 0 {
+		recorded, err = p.takenDown(ctx, keys)
+	}
+	if err != nil {
+		return 0, nil, errNotRead(err)
+	}
+	ended := keySet(recorded)
+	for _, key := range keys {
+		ended[key] = ended[key] || originals.rows[key] != nil
+	}
+	left := slices.DeleteFunc(slices.Clone(e.Patches.Keys), func(key schema.Key) bool { return !ended[key] })
+	e.Edit = e.Select(func(key schema.Key) bool { return !ended[key] })
+	if e.Patches.Len() > 0 {
+		at, skipped, err = p.g.edit(ctx, p.next.ID, e)
+	}
+	return at, append(skipped, left...), err
+}
+
+// errNotRead makes a refusal of the failure of a read that precedes a write.
+func errNotRead(err error) error {
+	if failure.CodeOf(err) == failure.Internal {
+		return failure.Unavailable.Errorf("cannot read the rows to compare: %v", err)
+	}
+	return err
 }
 
 func (e *Edit) editsArrays() bool {
@@ -63,7 +109,7 @@ func (c *copyCall) run(ctx context.Context) (at hlc.Timestamp, skipped []schema.
 	current, others := keySet(rows.Keys), c.edit
 	others.Edit = c.edit.Select(func(key schema.Key) bool { return !current[key] })
 	if others.Patches.Len() > 0 { // These go first, since their guard may refuse the call.
-		at, skipped, err = c.g.edit(ctx, c.next.ID, c.replacing(others))
+		at, skipped, err = c.editUnlessEnded(ctx, c.replacing(others))
 	}
 	written := map[schema.Key]bool{}
 	if err == nil {
@@ -95,11 +141,9 @@ func keySet(keys []schema.Key) map[schema.Key]bool {
 }
 
 // write stores some current copies, and judges again those whose keys have changed in the successor since it was read.
+// A key that is banned there, or keeps changing, stays unwritten. The switch names it.
 func (c *copyCall) write(ctx context.Context, rows schema.Rows, readAt hlc.Timestamp, written map[schema.Key]bool) (at hlc.Timestamp, _ error) {
-	for reads := 1; rows.Len() > 0; reads++ {
-		if reads > maxEditReads {
-			return at, failure.Unavailable.Errorf("these keys keep changing in collection %q, or are banned only there: %s", c.next.Name, schema.NameKeys(rows.Keys))
-		}
+	for reads := 1; rows.Len() > 0 && reads <= maxEditReads; reads++ {
 		m := Mutation{Rows: rows, SkipBanned: true, dated: true}
 		t, changed, err := c.g.WriteIf(c.ownWrites(ctx), c.next.ID, m, protocol.Condition{UnchangedSince: readAt})
 		if err != nil {
@@ -129,11 +173,8 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 	}
 	keys = sortedKeys(keys)
 	originals, copies, err := c.readBoth(ctx, keys)
-	if err != nil && failure.CodeOf(err) == failure.Internal {
-		err = failure.Unavailable.Errorf("cannot read the rows to compare: %v", err)
-	}
 	if err != nil {
-		return rows, 0, err
+		return rows, 0, errNotRead(err)
 	}
 	newest := make(map[schema.Key]schema.Row, len(keys))
 	for i, key := range c.edit.Patches.Keys {

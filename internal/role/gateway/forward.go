@@ -33,7 +33,7 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	_, keys := keysOf(&w)
 	records := slices.Concat(w.Bans...)
 	at, skipped, err := sendUnder(ctx, c, def, w)
-	if errors.Is(err, shardclient.ErrSuperseded) && len(keys) > 0 {
+	if errors.Is(err, shardclient.ErrSuperseded) && len(keys) > 0 && slices.ContainsFunc(targets, def.AwaitsSwitchTo) {
 		// The caller acknowledges a repeat whose rows are gone, though its first attempt may have stopped halfway.
 		among := func(next *catalog.Collection) *filter.Expr {
 			return (*filter.Expr)(nil).Among(&next.Schema, sortedKeys(keys))
@@ -57,7 +57,7 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	ctx, cancel := outliveCaller(ctx)
 	defer cancel()
 	for _, target := range targets {
-		if err := g.takeDownIn(ctx, target, keys, records, &w); err != nil && !g.State.Catalog().Closed(target.ID) {
+		if err := g.forwardTo(ctx, def, target, at, keys, records, &w); err != nil && !g.State.Catalog().Closed(target.ID) {
 			return at, skipped, errNotForwarded(def, target, err)
 		}
 	}
@@ -88,8 +88,32 @@ func (g *Gateway) forwardTargets(def *catalog.Collection, w *shardclient.Write) 
 	return targets
 }
 
+// forwardTo forwards a takedown that def applied at some time. A delete that is held up can erase the copy of a later listing, and
+// only a switch that has yet to compare that key would notice. So one that a switch has overtaken is judged by the originals again.
+func (g *Gateway) forwardTo(ctx context.Context, def, target *catalog.Collection, at hlc.Timestamp, keys []schema.Key, records []ban.Record, w *shardclient.Write) error {
+	var before catalog.Epoch
+	if w.Bans == nil && def.AwaitsSwitchTo(target) && len(def.Naming.Aliases) > 0 {
+		before = epochAfter(target)
+	}
+	err := g.takeDownIn(ctx, target, before, keys, records, w)
+	if !errors.Is(err, shardclient.ErrRedefined) {
+		return err
+	}
+	if err := g.Refresh(ctx); err != nil {
+		return err
+	}
+	p, err := g.pairOf(def.ID, target.ID)
+	if err != nil {
+		return err
+	}
+	if moves := g.State.Catalog().MovesOf(attemptOf(ctx).name); len(moves) > 0 && !p.old.HasName(attemptOf(ctx).name) {
+		return p.repeatDeletes(ctx, keys, max(at, moves[len(moves)-1].At))
+	}
+	return p.deleteTakenDown(ctx, (*filter.Expr)(nil).Among(&p.next.Schema, sortedKeys(keys)))
+}
+
 // takeDownIn gives another collection some of w's deletes and records of bans.
-func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, keys []schema.Key, records []ban.Record, w *shardclient.Write) error {
+func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, before catalog.Epoch, keys []schema.Key, records []ban.Record, w *shardclient.Write) error {
 	if err := failpoint.Hit("takedown/forward"); err != nil {
 		return err
 	}
@@ -102,6 +126,7 @@ func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, ke
 	if !w.Condition.Set() {
 		copied.Retry = w.Retry
 	}
+	copied.Retry.BeforeEpoch = before
 	if w.Bans != nil {
 		copied.Bans = make([][]ban.Record, shards)
 		for _, record := range records {
@@ -125,7 +150,7 @@ func (g *Gateway) repeatBans(ctx context.Context, from, to *catalog.Collection) 
 // of a takedown that may have found nothing to do, since an earlier attempt may have applied in def and gone no further.
 func (g *Gateway) ForwardAgain(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)
-	if err != nil || !p.old.AwaitsSwitchTo(p.next.Collection) {
+	if err != nil || !p.old.AwaitsSwitchTo(p.next.Collection) && len(p.old.Naming.Aliases) == 0 {
 		return nil // There is no successor, or it has taken over.
 	}
 	if matching := which(p.next.Collection); matching != nil {

@@ -79,7 +79,7 @@ func (g *Gateway) renewSuccessor(ctx context.Context, before *catalog.Catalog, f
 		return failure.Invalid.Errorf("collection %q forwards its takedowns to a collection that has been dropped; "+
 			"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", from.Name)
 	}
-	return cmp.Or(g.forward(ctx, before, from, to, func(n *catalog.Naming) { n.Successor = to.ID }), errOvertaken)
+	return cmp.Or(g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID)), errOvertaken)
 }
 
 // errNotCompared makes a refusal of any error that came before the name could move.
@@ -110,7 +110,7 @@ func (h *handover) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if h.g.State.Catalog().Allows(compat.Fenced) {
-		h.pausedIn, err = h.g.pauseWrites(ctx, h.from)
+		h.pausedIn, err = h.g.pauseWrites(ctx, h.from, h.to)
 		if err == nil {
 			err = h.awaitLastCopies(ctx)
 		}
@@ -251,7 +251,7 @@ func (h *handover) awaitLastCopies(ctx context.Context) error {
 
 func (h *handover) refusal(keys []schema.Key) error {
 	return failure.Invalid.Errorf("the name has not moved, because %[1]q does not have the same rows as %[2]q, which forwards its takedowns there. "+
-		"Copy these keys from %[2]q, or delete them from %[1]q if it alone has them, and switch again. At least %[3]d differ: %[4]s",
+		"Create any partition that it lacks, copy these keys from %[2]q, or delete them from %[1]q if it alone has them, and switch again. At least %[3]d differ: %[4]s",
 		h.pair.next.Name, h.pair.old.Name, len(keys), schema.NameKeys(sortedKeys(keys)))
 }
 
@@ -261,7 +261,7 @@ func (h *handover) conclude(c *catalog.Catalog) error {
 	if from == nil || to == nil || from.Naming.PausedIn != h.pausedIn || !from.DecodesLike(h.pair.old.Collection) || !to.DecodesLike(h.pair.next.Collection) {
 		return errOvertaken
 	}
-	from.Naming.PausedIn = 0
+	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false
 	return nil
 }
 

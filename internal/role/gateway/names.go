@@ -295,7 +295,7 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 				return err
 			}
 		}
-		return g.forward(ctx, before, from, to, func(n *catalog.Naming) { n.Successor = to.ID })
+		return g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID))
 	})
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
@@ -106,12 +107,14 @@ func (p *pair) sharesAge() bool {
 // Without a version, only the fields show whether a row is outdated.
 func (p *pair) sameFields(original, copied *schema.Row) bool {
 	partition, mapped := p.partitions[p.old.field(original, schema.PartitionField).Int]
-	if mapped && partition != p.next.field(copied, schema.PartitionField).Int {
+	if len(p.partitions) > 0 && (!mapped || partition != p.next.field(copied, schema.PartitionField).Int) {
 		return false
 	}
-	if version, known := p.old.version(original, p.next.Naming.VersionField); known {
+	field := cmp.Or(p.next.Naming.VersionField, p.old.Naming.VersionField)
+	version, known := p.old.version(original, field)
+	if copiedVersion, alsoKnown := p.next.version(copied, field); known && alsoKnown {
 		ends := p.old.Properties.TTL.Field
-		return sameValue(version, p.next.field(copied, p.next.Naming.VersionField)) &&
+		return sameValue(version, copiedVersion) &&
 			(ends != p.next.Properties.TTL.Field || sameValue(p.old.field(original, ends), p.next.field(copied, ends)))
 	}
 	return !slices.ContainsFunc(p.shared, func(attrs [2]int) bool {

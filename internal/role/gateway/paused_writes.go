@@ -22,15 +22,16 @@ const (
 )
 
 // pauseWrites returns once no new write of rows can apply. It returns the pause's mark even if it fails.
-func (g *Gateway) pauseWrites(ctx context.Context, id catalog.ID) (pausedIn uint64, err error) {
+func (g *Gateway) pauseWrites(ctx context.Context, id, successor catalog.ID) (pausedIn uint64, err error) {
 	err = g.change(ctx, func(c *catalog.Catalog) error {
 		def := c.Get(id)
-		if c.Closed(id) {
+		if c.Closed(id) || c.Closed(successor) {
 			return ErrDropped
 		}
 		if def.Naming.PausedIn == 0 || g.isOverdue(def.Naming.PausedIn) { // Two calls that overlap share one pause.
 			def.Naming.PausedIn = c.Version
 			c.Reroute(def)
+			c.Reroute(c.Get(successor)) // See forwardTo.
 		}
 		pausedIn = def.Naming.PausedIn
 		return nil
@@ -38,7 +39,7 @@ func (g *Gateway) pauseWrites(ctx context.Context, id catalog.ID) (pausedIn uint
 	if err != nil {
 		return pausedIn, err
 	}
-	return pausedIn, g.fenceChanged(ctx, id)
+	return pausedIn, g.fenceChanged(ctx, id, successor)
 }
 
 // isOverdue reports whether this gateway has known of a pause for maxPause.

@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/compat"
+)
 
 // In a change of model, an application copies one collection's rows to its successor, and then switches an alias.
 // The original decides each key's fate until then. See journal/api/change-of-model.md.
@@ -11,10 +15,20 @@ func (c *Collection) hasHad(name string) bool {
 }
 
 // AwaitsSwitchTo reports whether next is c's successor, and has yet to take over any name from c.
+// After a switch back, or if 9c5d3a5 set the successor, only the names that they have had can tell.
 func (c *Collection) AwaitsSwitchTo(next *Collection) bool {
 	passed := func(name string) bool { return !c.HasName(name) && next.hasHad(name) }
 	return c.Naming.Successor == next.ID && !c.Dropping() &&
-		!slices.ContainsFunc(c.Naming.AllAliases, passed) && !slices.ContainsFunc(c.Naming.FormerNames, passed)
+		(c.Naming.SwitchOwed || !slices.ContainsFunc(c.Naming.AllAliases, passed) && !slices.ContainsFunc(c.Naming.FormerNames, passed))
+}
+
+// SettingSuccessor returns the edit that gives a collection a successor, or none if id is zero.
+func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
+	return func(n *Naming) {
+		if n.Successor != id {
+			n.Successor, n.SwitchOwed = id, id != 0 && c.Allows(compat.Fenced)
+		}
+	}
 }
 
 // OriginalOf returns the collection whose rows def's are only copies of, or nil. That is known
