@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -17,7 +18,7 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 	m := &moderator{session: r.newSession(), episode: r.newEpisode(Aliases)}
 	e, alias := m.episode, m.episode.collection
 	m.collection = alias
-	names := [...]string{1: alias + "_blue", 2: alias + "_green"}
+	names := [...]string{1: alias + "_blue", 2: alias + green}
 	for _, name := range names[1:] {
 		m.insist(ctx, name, createCollection)
 		m.insist(ctx, name, addRevision)
@@ -51,6 +52,7 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 				for i, kind := range []Kind{Delete, Ban, Delete} {
 					e.overREST(ctx, Call{Kind: kind, Gateway: g, Keys: keys[4*g+i:][:1]})
 					e.once(ctx, Call{Kind: Get, Gateway: other, Keys: keys, Level: level})
+					e.once(ctx, Call{Kind: Get, Collection: names[2], Gateway: other, Keys: keys, Level: level})
 				}
 			})
 		}
@@ -59,6 +61,9 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 		}
 	}
 }
+
+// green ends the name of the second collection, which is also read by that name.
+const green = "_green"
 
 // neverListed is a key that is deleted in both collections, so that no copy of it applies.
 const neverListed = -1
@@ -105,7 +110,7 @@ func (e *episode) switchAlias(ctx context.Context, gateway int, to string, numbe
 	})
 }
 
-// checkAliases requires that no read through the alias shows a row that was taken down through it, or comes from a collection that it had left.
+// checkAliases requires that no read shows a row that was taken down through the alias, and that none through it comes from a collection that it had left.
 func checkAliases(calls []*Call) []Violation {
 	takenDown := map[int64]time.Duration{}
 	switches := []*Call{{Kind: Switch, Version: 1, Outcome: OK}}
@@ -124,7 +129,7 @@ func checkAliases(calls []*Call) []Violation {
 				f.report(Takedowns, c, "returned key %d, whose takedown was acknowledged at %v", row.Key, at)
 			}
 		}
-		if len(c.Rows) > 0 && !mayHaveNamed(switches, c.Rows[0].Version, c) {
+		if len(c.Rows) > 0 && !strings.HasSuffix(c.Collection, green) && !mayHaveNamed(switches, c.Rows[0].Version, c) {
 			f.report(Definitions, c, "was answered from collection %d, which the alias had left", c.Rows[0].Version)
 		}
 	}
