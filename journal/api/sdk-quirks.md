@@ -12,6 +12,9 @@ An independent test of the clients found a dozen silent losses and wrong answers
 | `DropsUnknownFields`, `IgnoresJSONValidity` | Java | Seen in tests. `VectorService` refreshes its schema on a mismatch |
 | `PadsEditsWithNulls`, `UnmarkedPages`, `TruncatesScores` | Node | `_insert`, `queryIterator`, `formatNumberPrecision` |
 | `IntegerTimestamps` | Go 2.6.2 | `column/columns.go` |
+| `UnstampedRows` | Go 2.6.2 | `rowBasedDataOption` in `write_options.go` |
+| `IgnoresValidity`, `IgnoresJSONValidity` | pymilvus 2.4 | Seen in tests |
+| `LacksTextTypes` | pymilvus up to 2.6.2 | Seen in tests, for Timestamptz |
 
 ## Options
 

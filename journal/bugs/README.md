@@ -198,7 +198,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
 | [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
 | [161](bug-161-node-iterator-with-a-failed-page.md) | The Node SDK's iterator ends as if it were complete when a page fails | fixed |
-| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | shown impossible |
+| [162](bug-162-node-iterator-under-inserts.md) | The Node SDK's iterator stops early if rows are inserted meanwhile | partly fixed |
 | [163](bug-163-records-lost-as-a-copy-opens.md) | A restored copy never serves reads if its takedown records are lost as it opens | fixed |
 | [164](bug-164-undeletable-file-of-a-dropped-collection.md) | One file that could not be deleted kept every dropped collection in the store | fixed |
 | [165](bug-165-damaged-copy-of-the-last-writes.md) | A damaged local copy of the record of last writes forgot takedowns | fixed |
@@ -279,7 +279,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [242](bug-242-files-of-a-role-given-up.md) | A node that was restarted without the stream or query role kept deleted rows' bytes for ever | fixed |
 | [243](bug-243-needed-log-without-the-stream-role.md) | A log that may still be needed keeps deleted rows on a node without the stream role | fixed |
 | [222](bug-222-takedown-of-a-key-with-a-backslash.md) | A takedown of a live key with a backslash was confirmed and removed nothing | fixed |
-| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | open |
+| [223](bug-223-key-that-looks-like-a-filter.md) | An id that an SDK does not escape can name other rows | partly fixed |
 | [224](bug-224-iterator-after-a-key-with-a-backslash.md) | An iterator repeated or skipped rows after a key with a backslash | fixed |
 | [225](bug-225-node-template-truncates-fractions.md) | The Node SDK truncates the fractions in a template's list that begins with an integer | shown impossible |
 | [226](bug-226-takedown-by-a-former-name-of-the-key.md) | A takedown by a cached name of the key was confirmed and removed nothing | partly fixed |
@@ -300,7 +300,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [253](bug-253-lost-copy-in-another-cluster.md) | A copy that a rollback had lost removed live rows from a restore in another cluster | partly fixed |
 | [254](bug-254-undone-drop-in-another-cluster.md) | A restore in another cluster does not warn of a copy whose drop a rollback undid | fixed |
 | [261](bug-261-load-refused-beside-a-create-index.md) | A new load was refused if a create_index ran beside it | fixed |
-| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | open |
+| [262](bug-262-own-client-with-a-slow-clock.md) | The Go client's writes fail while its clock is about 30 s slow | fixed |
 | [263](bug-263-escaped-cursor-was-refused.md) | A correctly escaped page of a plain gRPC client's iterator was refused | fixed |
 | [264](bug-264-undone-backup-loses-a-relisting.md) | After a rollback of whole machines, a restore can leave out a row that was listed again | fixed |
 | [265](bug-265-async-takedown-after-a-clock-step.md) | After a client's clock is set back, its takedowns with a retry ID and `_async=True` can fail | open |
@@ -375,7 +375,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [329](bug-329-backfill-pymilvus-before-3-0.md) | K5 | A backfill by pymilvus before 3.0.5, which drops `write_condition`, revives deleted rows | fixed |
 | [330](bug-330-row-whose-collection-ttl-seconds.md) | K3 | A row whose `collection.ttl.seconds` ends during a backfill shows again at the switch | fixed |
 | [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
-| [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | open |
+| [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | fixed |
 | [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
@@ -440,8 +440,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [451](bug-451-gateway-slow-clock-shows-expired.md) | K21 | A gateway with a slow clock shows expired rows | fixed |
 | [452](bug-452-date-whose-midnight-skipped-summer.md) | A2 | A date whose midnight is skipped by summer time is read as the day before | fixed |
 | [453](bug-453-two-equal-json-lists-unequal.md) | A5 | Two equal JSON lists are unequal in a filter | fixed |
-| [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | open |
-| [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | open |
+| [454](bug-454-later-pages-search-miss-recall.md) | A4 | Later pages of a search miss the recall | fixed |
+| [455](bug-455-rare-kind-search-misses-recall.md) | K14 | A rare kind of search misses the recall | fixed |
 | [456](bug-456-facets-split-equal-json-lists.md) | A6 | Facets split equal JSON lists or objects | fixed |
 | [457](bug-457-search-id-one-partition-refuses.md) | A7 | A search by ID in one partition refuses a live row of another | fixed |
 | [458](bug-458-rest-does-not-always-round.md) | A8 | REST does not always round to the nearest Float16 | fixed |
@@ -469,14 +469,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
 | [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
 | [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | open |
-| [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | open |
-| [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | open |
-| [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | open |
-| [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | open |
-| [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | open |
+| [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | fixed |
+| [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | fixed |
+| [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | fixed |
+| [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | fixed |
+| [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | fixed |
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
-| [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | open |
+| [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
@@ -485,6 +485,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
+| [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
 | [521](bug-521-lifts-are-not-forwarded.md) |  | A key that is lifted and listed again during a change of model is lost | fixed |
@@ -502,6 +503,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [537](bug-537-mistyped-bans-command.md) |  | A mistyped `bans` command exited with 0 | fixed |
 | [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
 | [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
+| [538](bug-538-stale-catalog-not-reported.md) |  | A gateway that missed a drop did not report its stale catalog | fixed |
 | [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
 | [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
 | [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |
@@ -513,14 +515,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [568](bug-568-javas-resent-delete-after-an-unban.md) |  | Java's resent delete erases a later listing where deletes are bans | open |
 | [569](bug-569-status-with-no-query-node.md) |  | `tidewater status` exits with 0 while every query node is dead | fixed |
 | [550](bug-550-java-write-after-a-change-of-schema.md) |  | Java's first write after a change of schema fails if it relists a key or repeats an earlier write | fixed |
-| [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | open |
-| [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | open |
-| [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | open |
+| [551](bug-551-retry-ids-of-pymilvus-2-4.md) |  | pymilvus 2.4's retry IDs no longer bind, and its conditions stick | fixed |
+| [552](bug-552-made-time-of-pymilvus-2-5.md) |  | a retry ID's time does not date a write by pymilvus 2.5, which can undo a takedown | fixed |
+| [553](bug-553-iterator-across-other-changes.md) |  | iterators still end silently or misread after some changes of definition | fixed |
 | [554](bug-554-auto-ids-twice-after-a-field-is-declared.md) |  | a resent insert with auto IDs applies twice once one of its dynamic fields is declared | fixed |
-| [555](bug-555-resent-delete-that-is-a-ban.md) |  | a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone | open |
+| [555](bug-555-resent-delete-that-is-a-ban.md) |  | a resent delete that is a ban undoes a lift or a relisting, or fails though its row is gone | fixed |
 | [556](bug-556-resent-change-of-a-property.md) |  | a resent change of a property undoes a later one | fixed |
-| [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | open |
-| [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | open |
+| [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | fixed |
+| [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | fixed |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
 | [580](bug-580-late-forward-deletes-a-later-listing.md) |  | A forward that lands after the switch deletes a later listing | fixed |
 | [581](bug-581-second-alias-revives-a-takedown.md) |  | The switch of a second alias revives an acknowledged takedown | fixed |
@@ -530,6 +532,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [585](bug-585-late-copy-after-a-lost-forward.md) |  | A copy that lands after the switch undoes a takedown whose forward was lost | fixed |
 | [586](bug-586-late-copy-shows-an-ended-listing.md) |  | A copy that lands after the switch shows a listing that was ended before it | fixed |
 | [587](bug-587-switch-back-is-refused.md) |  | A switch back is refused if the copies changed a field | fixed |
+| [575](bug-575-go-sdk-loses-an-added-field.md) |  | the Go SDK's structs lost a field that had been added | fixed |
+| [576](bug-576-leftover-condition-refuses-a-takedown.md) |  | after a conditional write, pymilvus 2.4's plain delete of another key can be refused | open |
+| [570](bug-570-absent-id-that-looks-like-a-filter.md) |  | An id with quotes that is not live can name other rows | open |
+| [571](bug-571-node-iterator-that-no-gateway-follows.md) |  | The Node SDK's iterator can skip rows silently if no gateway sees all of it | open |
+| [572](bug-572-every-replica-cut-off-during-a-force.md) |  | A shard whose replicas are all cut off goes on after force-recover | open |
 
 ### Known items with no number
 
@@ -570,7 +577,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K55 | Not tried by the reviews: a change of gateway layout under faults; bans and iterators across a checkpoint; full disks under direct writes; hours of idleness; erasure of expired rows; TTL with skewed clocks. | not explained yet |
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
 | K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
-| K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | not undone yet |
+| K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | not undone yet |
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |

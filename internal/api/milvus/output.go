@@ -24,6 +24,8 @@ type output struct {
 	*collection
 	columns []*field
 	members []string // the dynamic fields, if only some are wanted
+	// declaredLater has the fields that have taken over dynamic fields' names since the snapshot of an iterator.
+	declaredLater map[string]bool
 
 	wantAttrs, wantVector bool
 }
@@ -91,22 +93,25 @@ func (out *output) size(hits int64) int64 {
 func (out *output) data(ctx context.Context, reply *replyBuilder, hits []read.Hit) ([]*schemapb.FieldData, error) {
 	columns := make([]*schemapb.FieldData, len(out.columns))
 	for i, f := range out.columns {
-		data, err := out.column(ctx, reply, f, hits)
+		as := out.replyType(ctx, f, hits)
+		data, err := out.column(ctx, reply, f, as, hits)
 		if err != nil {
 			return nil, err
 		}
-		data.Type, data.FieldName, data.FieldId, data.IsDynamic = f.dataType, f.Name, int64(f.ID), f.dynamic()
+		data.Type, data.FieldName, data.FieldId, data.IsDynamic = as, f.Name, int64(f.ID), f.dynamic()
 		columns[i] = data
 	}
 	return columns, nil
 }
 
-func (out *output) column(ctx context.Context, reply *replyBuilder, f *field, hits []read.Hit) (*schemapb.FieldData, error) {
+func (out *output) column(ctx context.Context, reply *replyBuilder, f *field, as schemapb.DataType, hits []read.Hit) (*schemapb.FieldData, error) {
 	switch {
 	case f == out.vector:
 		return reply.vectors(ctx, hits)
 	case f.dynamic():
 		return out.dynamicColumn(ctx, reply, f, hits)
+	case as != f.dataType:
+		return out.retypedColumn(ctx, reply, f, fieldTypes[as], hits)
 	}
 	return reply.scalars(ctx, &f.Field, len(hits), func(i int) (schema.Value, error) { return out.value(f, hits[i].Row), nil })
 }
@@ -131,6 +136,9 @@ func (out *output) dynamicColumn(ctx context.Context, reply *replyBuilder, f *fi
 		}
 		if len(wanted) > 0 {
 			v.Bytes = filter.SelectMembers(v.Bytes, wanted)
+		}
+		if err := out.checkShadowed(v.Bytes); err != nil {
+			return v, err
 		}
 		if len(declared) > 0 {
 			v.Bytes = filter.DropMembers(v.Bytes, declared)

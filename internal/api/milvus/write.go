@@ -66,7 +66,7 @@ func (c *collection) rowsOf(ctx context.Context, r putRequest, upsert bool) (row
 }
 
 func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r putRequest, upsert bool, sent *sentRows) (*milvuspb.MutationResult, error) {
-	mismatch := s.checkSchemaTime(c, &call, r.GetSchemaTimestamp())
+	mismatch := s.checkSchemaTime(ctx, c, &call, r)
 	if err := c.reserveRows(ctx, int(r.GetNumRows())); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	if since != 0 && !keyed {
 		return nil, invalid("an insert with auto IDs has no keys for %s to check", conditionKey)
 	}
-	if err == nil && !sdkretry.Has(ctx, sdkretry.DropsUnknownFields) {
+	if err == nil && !mayHaveDroppedFields(ctx, r) {
 		// Rows that fit are written whatever schema they were made for. Told of a mismatch, an SDK would make a new call that hides this one's age.
 		mismatch = nil
 	}
@@ -137,7 +137,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		result.SuccIndex[i] = uint32(i)
 	}
 	if since != 0 {
-		if err := s.pace(ctx, &rows); err != nil {
+		if err := call.pace(ctx, &rows, &call.Retry); err != nil {
 			return nil, err
 		}
 		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hash, since)
@@ -147,7 +147,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := s.pace(ctx, &rows); err != nil {
+			if err := call.pace(ctx, &rows, &retry); err != nil {
 				return err
 			}
 			paced = true
@@ -165,21 +165,13 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 }
 
 // checkSchemaTime returns a schema mismatch if a call's rows were made for another schema, and guards the call accordingly.
-func (s *server) checkSchemaTime(c *collection, call *writeCall, schemaTime uint64) error {
-	if schemaTime == 0 || hlc.Timestamp(schemaTime) == c.schemaTime() {
+func (s *server) checkSchemaTime(ctx context.Context, c *collection, call *writeCall, r putRequest) error {
+	stated := hlc.Timestamp(r.GetSchemaTimestamp())
+	if stated == c.schemaTime() || stated == 0 && !s.requireRefresh(ctx, c, call, r.GetFieldsData()) {
 		return nil
 	}
 	call.AllowForRecreation(func(t time.Time) bool { return uint64(c.ID) >= s.gateway.FirstVersionAfter(t) })
 	return unfit{coded{invalid("collection schema mismatch: %q has been altered or created anew", c.Name), schemaMismatch}}
-}
-
-// pace waits until the limiter lets some rows in.
-func (s *server) pace(ctx context.Context, rows *schema.Rows) error {
-	err := s.limiter.Pace(ctx, rows)
-	if err == nil {
-		s.limiter.Charge(rows.Len(), time.Now())
-	}
-	return err
 }
 
 func itself(key schema.Key) schema.Key { return key }
@@ -187,6 +179,7 @@ func itself(key schema.Key) schema.Key { return key }
 func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
 	call, err := s.beginWrite(ctx)
 	if err == nil {
+		call.watchForStall()
 		err = call.applyHorizon(s.gateway.Horizon())
 	}
 	if err == nil && namespace != "" {
@@ -225,10 +218,15 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	anywhere := which
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
+	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
 	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
-	if sufficient && options.banImplied && options.unchangedSince == 0 && !pastedByJava {
-		at, err := s.banGuarded(ctx, c, &call, keys, options.ban)
+	if sufficient && options.unchangedSince != 0 && s.stickyIDs.Spent(&call.Age, keys) {
+		options.unchangedSince = 0
+	}
+	// Java's delete by ids cannot answer a challenge, so a guard would refuse an ordinary takedown.
+	if sufficient && options.banImplied && options.unchangedSince == 0 && (!pastedByJava || !javaIDs.MatchString(r.Expr)) {
+		at, err := s.banGuarded(ctx, c, &call, which, options.ban)
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
 	}
 	if sufficient && options != (deleteOptions{}) {

@@ -101,6 +101,7 @@ func NewHost(node cluster.Node) *Host {
 	}, func() float64 { return float64(h.replicas.Replicas()) })
 	node.Metrics.MustRegister(recallCollector{h})
 	protocol.PinSnapshotMethod.Serve(node.Net, maxPinCalls, h.servePin)
+	protocol.FindSnapshotMethod.Serve(node.Net, maxPinCalls, h.serveFindSnapshot)
 	protocol.AvailableMethod.Serve(node.Net, maxAvailableCalls, h.serveAvailable)
 	protocol.UpToDateMethod.Serve(node.Net, maxAvailableCalls, h.serveUpToDate)
 	protocol.NewCollectionsMethod.Serve(node.Net, maxAvailableCalls, h.serveNewCollections)
@@ -190,6 +191,9 @@ func (h *Host) Problems() []protocol.Problem {
 		return nil
 	}
 	problems := h.outageProblems()
+	if h.State.CatalogBehind() && h.State.CatalogWait(time.Now()) > staleDefinitionAfter { // A dropped collection's logs may go before they tell of it.
+		problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: "the catalog has changed, and this gateway cannot read it"})
+	}
 	for _, c := range *h.open.Load() {
 		problems = append(problems, c.catchUpProblems()...)
 		since := c.supersededAt.Load()

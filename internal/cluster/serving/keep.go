@@ -99,6 +99,9 @@ func (h *Host) keepViews(ctx context.Context) {
 			}
 		}
 		leased = next
+		for _, c := range h.pins.collections() {
+			c.logs.Wake() // An idle replica skips writes, and a pin that may have missed a delete is dropped.
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ type pin struct {
 	renewed           time.Time // when the gateways last told one another of that
 }
 
-// pinTable holds a gateway's pins. The caller holds mu for all its methods but renew and hasOlder.
+// pinTable holds a gateway's pins. The caller holds mu for all its methods but renew, hasOlder and collections.
 type pinTable struct {
 	// mu guards the pins. It is also held while a collection lets go of views, so that
 	// a view that is found in collection.views under it has its writes in the mirrors.
@@ -81,6 +81,18 @@ func (t *pinTable) hasOlder(c *Collection, moment time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.pins, func(p *pin) bool { return p.collection == c && p.created.Before(moment) })
+}
+
+// collections lists those that have pins.
+func (t *pinTable) collections() (pinned []*Collection) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.pins {
+		if !slices.Contains(pinned, p.collection) {
+			pinned = append(pinned, p.collection)
+		}
+	}
+	return pinned
 }
 
 // add pins the snapshot at, and returns nil if the gateway no longer holds a view that is old enough.

@@ -162,10 +162,12 @@ func (p Purger) Run(ctx context.Context) error {
 	defer panics.WaitOrExit(&chores)
 	chores.Go(func() {
 		filtersErased := map[catalog.ID]bool{}
-		for wait.Sleep(ctx, purgeInterval) == nil {
-			p.Gateway.finishAbandonedMoves(ctx)
-			p.Gateway.eraseOldFilters(ctx, filtersErased)
-		}
+		p.Gateway.Panics.Supervise(ctx, "", "the clearing of abandoned moves and old filters", func() {
+			for wait.Sleep(ctx, purgeInterval) == nil {
+				p.Gateway.finishAbandonedMoves(ctx)
+				p.Gateway.eraseOldFilters(ctx, filtersErased)
+			}
+		})
 	})
 	purgeInRounds(ctx, p.due, p.takeTurn)
 	return nil
