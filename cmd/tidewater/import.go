@@ -56,11 +56,7 @@ func importCommand() *cobra.Command {
 }
 
 func runImport(cmd *cobra.Command, x backup.Import) error {
-	var banned, deleted int64
-	x.Deleted = func(key schema.Key) {
-		deleted++
-		say(cmd, "Left out the row with the deleted key %v.", key)
-	}
+	banned := int64(0)
 	x.Banned = func(key schema.Key) {
 		banned++
 		say(cmd, "Left out the row with the banned key %v.", key)
@@ -82,12 +78,9 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 		say(cmd, "All %d rows fit. Nothing was changed.", done.Rows-x.Skip.Rows)
 		return nil
 	}
-	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-banned-deleted)
+	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-banned)
 	if banned > 0 {
 		say(cmd, "Left out %d more, whose keys are banned.", banned)
-	}
-	if deleted > 0 {
-		say(cmd, "Left out %d more, which were deleted after an unfinished run of this import began. Importing the files again would bring them back.", deleted)
 	}
 	if x.Skip.Rows > 0 && !x.Skip.Checked() {
 		say(cmd, "Left out the first %d, without checking that they were ever imported.", x.Skip.Rows)

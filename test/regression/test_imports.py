@@ -78,7 +78,7 @@ def test_held_batch_of_an_import_undoes_no_takedown(held_import, case):
     release(proxy, "lost" if case == "resent" else "delivered")
     output = command.communicate(timeout=30)[0]
     assert ids(client) == KEYS[1:], "the import undid a takedown"
-    assert case == "killed" or command.returncode and "may have been deleted meanwhile" in output, f"the import did not say what had happened: {output}"
+    assert case == "killed" or command.returncode and "brings back" in output, f"the import did not say what had happened: {output}"
 
 
 @bug(209)

@@ -90,8 +90,6 @@ func (s *Server) Handler() http.Handler {
 	route("create", s.Gateway != nil, decoded(s.create))
 	route("clock", s.Gateway != nil, decoded(s.readClock))
 	route("write", s.Gateway != nil, decoded(s.write))
-	route("begin-import", s.Gateway != nil, decoded(s.beginImport))
-	route("end-import", s.Gateway != nil, decoded(s.endImport))
 	route("insert", s.Gateway != nil, decoded(s.insert))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))

@@ -35,8 +35,6 @@ type Import struct {
 	Created func(*catalog.Collection)
 	// Banned is told the key of each row that is left out because it is banned.
 	Banned func(schema.Key)
-	// Deleted is told the key of each row that is left out because it was deleted after an unfinished run began.
-	Deleted func(schema.Key)
 }
 
 // Creation is what files cannot say about a new collection.
@@ -67,8 +65,8 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 	if isNew {
 		x.Created(def)
 	}
-	run := &importRun{Importer: admin.Importer{Client: x.Gateway, Name: x.Collection}}
-	done, err := x.write(ctx, run, def, options)
+	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection}
+	done, err := x.write(ctx, importer, def, options)
 	for err != nil && !x.DryRun {
 		changed, lookup := x.Gateway.Describe(ctx, x.Collection)
 		if errors.Is(lookup, failure.NotFound) || lookup == nil && changed.ID != def.ID {
@@ -78,23 +76,20 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 			break
 		}
 		def = changed
-		done, err = x.resumeUnder(ctx, run, def, options, done)
-	}
-	if err == nil {
-		err = run.end(ctx)
+		done, err = x.resumeUnder(ctx, importer, def, options, done)
 	}
 	return done, err
 }
 
 // resumeUnder builds the rows that are not done for a new definition of their collection.
-func (x Import) resumeUnder(ctx context.Context, run *importRun, def *catalog.Collection, options record.Options, done ResumePoint) (_ ResumePoint, err error) {
+func (x Import) resumeUnder(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, done ResumePoint) (_ ResumePoint, err error) {
 	x.Skip = ResumePoint{Rows: done.Rows} // The checksum is of the rows as they were built before.
 	options.Check = rowCheck(def)
 	options.Defaults, err = milvus.Defaults(def)
 	if err != nil {
 		return x.Skip, err
 	}
-	return x.write(ctx, run, def, options)
+	return x.write(ctx, importer, def, options)
 }
 
 // rowCheck has the rules that a gateway adds to the schema's.
@@ -171,29 +166,16 @@ func (x Import) records(share *float64) record.Source {
 	}
 }
 
-func (x Import) write(ctx context.Context, run *importRun, def *catalog.Collection, options record.Options) (ResumePoint, error) {
-	send := func(ctx context.Context, def *catalog.Collection, rows *schema.Rows) ([]schema.Key, error) {
-		rows = run.withoutDeleted(rows, x.Deleted)
-		if rows.Len() == 0 {
-			return nil, nil
-		}
-		return run.Write(ctx, def, rows)
-	}
+func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options) (ResumePoint, error) {
+	send := importer.Write
 	if x.DryRun {
 		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
 	} else if options.WithoutKeys {
-		send = run.Insert
+		send = importer.Insert
 	}
 	progress := newImportProgress(def.ID, x.Skip)
 	source := func(write func(*schema.Rows) error) error {
-		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error {
-			if !x.DryRun && !options.WithoutKeys {
-				if err := run.begin(ctx, def, rows); err != nil {
-					return err
-				}
-			}
-			return progress.read(rows, write)
-		})
+		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, write) })
 		return cmp.Or(err, progress.end())
 	}
 	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
