@@ -1,0 +1,134 @@
+"""Finds in imports that are run again, and in restores beside other collections. Each case asserts what is right."""
+import json
+import signal
+
+import pytest
+
+import restores
+from conftest import BINARY, bug, create, eventually, ids, row
+
+
+def filled(client, name):
+    create(client, name)
+    client.insert(name, [row(key, seller=key % 2) for key in range(6)])
+
+
+def total(client):
+    return client.query("c", "", ["count(*)"], consistency_level="Strong")[0]["count(*)"]
+
+
+def import_and_mend(k, file, rows, bad_row="{}\n"):
+    """Imports a file whose last row is bad, and then takes that row out of it."""
+    good = "".join(json.dumps(row(key, source="feed")) + "\n" for key in range(rows))
+    file.write_text(good + bad_row)
+    assert bool(k.cli("import", "c", file, check=False).returncode) == bool(bad_row), "set-up"
+    file.write_text(good)
+
+
+@pytest.mark.parametrize("case", ["during", "control_before"])
+@bug(620)
+def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_path, case):
+    """The command is paused only so that the delete certainly comes before its row's batch is read."""
+    k, file = up(), tmp_path / "rows.jsonl"
+    client = k.client()
+    create(client)
+    import_and_mend(k, file, 400_000)
+    key = total(client) - 1
+    client.upsert("c", [row(0, source="edit")])
+    if case != "during":
+        client.delete("c", [key])
+    command = k.spawn([BINARY, "import", "c", file, "--node", k.dir])
+    assert eventually(lambda: client.query("c", "id == 0 and source == 'feed'", consistency_level="Strong"), every=0.005), "set-up"
+    command.send_signal(signal.SIGSTOP)
+    client.delete("c", [key])
+    command.send_signal(signal.SIGCONT)
+    command.wait(60)
+    assert ids(client, among=[key]) == [], "a row of the first run was taken down, and the second run brought it back"
+
+
+@pytest.mark.parametrize("case", ["failed", "control_finished"])
+@bug(621)
+def test_import_fills_a_collection_that_was_truncated_after_a_failed_run(up, tmp_path, case):
+    k, file = up(), tmp_path / "rows.jsonl"
+    client = k.client()
+    create(client)
+    import_and_mend(k, file, 100_000, "{}\n" if case == "failed" else "")
+    client.truncate_collection("c")
+    done = k.cli("import", "c", file, check=False)
+    assert done.returncode or total(client) == 100_000, f"the import exited with 0, and the collection has {total(client)} of its 100000 rows"
+
+
+@pytest.mark.parametrize("case", ["dropped", "control_property_dropped"])
+@bug(622)
+def test_restored_predecessor_deletes_nothing_in_the_collection_that_replaced_it(up, tmp_path, case):
+    """Clients move to v2 by its own name, and v1 is dropped. Later it is restored, looked at and cleared."""
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "v1")
+    create(client, "v2")
+    client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
+    client.insert("v2", [row(key, seller=key % 2) for key in range(6)])
+    k.cli("backup", "v1", place)
+    if case != "dropped":
+        client.drop_collection_properties("v1", ["tidewater.forward_takedowns_to"])
+    client.drop_collection("v1")
+    k.cli("restore", "v1", place)
+    client.delete("v1", filter="id >= 0")
+    assert ids(client, "v2") == list(range(6)), "a delete in the restored v1 removed the live rows of v2"
+
+
+@pytest.mark.parametrize("case", ["alias", "control"])
+@bug(623)
+def test_damaged_manifest_of_a_copy_does_not_stop_the_originals_restore(up, tmp_path, case):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    if case == "alias":
+        client.create_alias("c", "listings")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    k.cli("backup", "staging", place)
+    k.cli("backup", "c", place)
+    manifest = max(place.glob("staging/*/manifest.json"))
+    manifest.write_bytes(manifest.read_bytes()[:-20])
+    done = k.cli("restore", "c", place, "--as", "restored", check=False)
+    assert done.returncode == 0, f"every backup of c is whole, and its restore is refused: {done.stdout}"
+
+
+@pytest.mark.parametrize("case", ["filter", "control_keys"])
+@bug(624)
+def test_release_after_a_second_restore_undoes_no_ban_by_filter(up, tmp_path, case):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    client.delete("staging", ids=[0, 1, 2, 3])
+    client.drop_collection("c")
+    restores.restore_holding(k, "c", place)
+    if case == "filter":
+        k.rest("bans/create", {"collectionName": "c", "filter": "seller == 1", "reason": "fraud"})
+    else:
+        client.delete("c", ids=[1, 3, 5])
+    client.drop_collection("c")
+    restores.restore_holding(k, "c", place)
+    k.cli("restore", "c", place, "--release-deleted-in", "staging")
+    assert ids(client) == [0, 2, 4], "rows of a seller who was taken down under this name are back"
+
+
+@pytest.mark.parametrize("case", ["alias_moved", "control"])
+@bug(625)
+def test_restore_reports_the_bans_that_only_a_staging_copys_alias_brought(up, tmp_path, case):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    filled(client, "fixtures")
+    client.create_alias("fixtures", "qa")
+    k.cli("ban", "qa", "1", "--reason=test")
+    if case == "alias_moved":
+        client.alter_alias("staging", "qa")
+    client.drop_collection("c")
+    done = k.cli("restore", "c", place, "--ignore-deletes-in", "staging", check=False)
+    assert 1 in ids(client) or done.returncode == restores.HELD_FOR_OTHERS, f"a test's ban removed a live row, with no warning: {done.stdout}"
