@@ -1,11 +1,13 @@
 """Finds in imports that are run again, and in restores beside other collections. Each case asserts what is right."""
 import json
 import signal
+import time
 
 import pytest
 
 import restores
-from conftest import BINARY, bug, create, eventually, ids, row
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from scenarios import s3  # noqa: F401
 
 
 def filled(client, name):
@@ -132,3 +134,81 @@ def test_restore_reports_the_bans_that_only_a_staging_copys_alias_brought(up, tm
     client.drop_collection("c")
     done = k.cli("restore", "c", place, "--ignore-deletes-in", "staging", check=False)
     assert 1 in ids(client) or done.returncode == restores.HELD_FOR_OTHERS, f"a test's ban removed a live row, with no warning: {done.stdout}"
+
+
+@pytest.mark.parametrize("case", ["failed", "control_finished"])
+@bug(626)
+def test_import_writes_the_rows_that_expired_after_a_failed_run(up, tmp_path, case):
+    """The TTL is lengthened so that the purge comes at once, and the new rows last."""
+    k, file = up(), tmp_path / "rows.jsonl"
+    client = k.client()
+    create(client)
+    client.alter_collection_properties("c", {"collection.ttl.seconds": 2})
+    import_and_mend(k, file, 100_000, "{}\n" if case == "failed" else "")
+    time.sleep(3)
+    client.alter_collection_properties("c", {"collection.ttl.seconds": 9999})
+    time.sleep(10)
+    k.cli("import", "c", file, check=False)
+    assert total(client) == 100_000, "nobody deleted a row, and the import left some out"
+
+
+@pytest.mark.parametrize("case", ["switched", "restored", "control"])
+@bug(627)
+def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
+    k, file, place = up(), tmp_path / "rows.jsonl", tmp_path / "backups"
+    client = k.client()
+    create(client, "v1" if case == "switched" else "c")
+    if case == "switched":
+        client.create_alias("v1", "c")
+    import_and_mend(k, file, 100_000)
+    client.delete("c", [1])
+    if case == "switched":
+        create(client, "v2")
+        client.alter_alias("v2", "c")
+    elif case == "restored":
+        k.cli("backup", "c", place)
+        client.drop_collection("c")
+        k.cli("restore", "c", place)
+    k.cli("import", "c", file, check=False)
+    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+
+
+@pytest.mark.parametrize("case", ["ttl_removed", "control"])
+@bug(628)
+def test_second_restore_revives_no_expired_row(up, tmp_path, case):
+    """It passes by luck if the original purges the row just before it is dropped."""
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    create(client)
+    client.alter_collection_properties("c", {"collection.ttl.seconds": 5})
+    client.insert("c", [row(1)])
+    assert "has 1 row" in k.cli("backup", "c", place).stdout, "set-up"
+    first = next((place / "c").iterdir()).name
+    assert eventually(lambda: ids(client) == []), "set-up"
+    k.cli("backup", "c", place)
+    client.drop_collection("c")
+    k.cli("restore", "c", place)
+    assert ids(client) == [], "set-up"
+    if case == "ttl_removed":
+        client.drop_collection_properties("c", ["collection.ttl.seconds"])
+    time.sleep(12)  # for the purge
+    client.drop_collection("c")
+    k.cli("restore", "c", place, "--backup", first)
+    assert ids(client) == [], "a row that expired before its TTL was removed is back"
+
+
+@pytest.mark.parametrize("case", ["outage", "control"])
+@bug(630)
+def test_import_goes_on_while_the_store_takes_no_writes(up, s3, tmp_path, case):  # noqa: F811
+    def hang_up(_name, _data):
+        raise ConnectionError
+
+    k, file = up(store=s3.url), tmp_path / "rows.jsonl"
+    client = k.client()
+    filled(client, "c")
+    if case == "outage":
+        s3.on_the_way = hang_up
+    client.upsert("c", [row(40)])
+    file.write_text(json.dumps(row(50)))
+    status = attempt(k.spawn([BINARY, "import", "c", file, "--node", k.dir]).wait, 15)
+    assert status == 0 and ids(client, among=[50]) == [50], "the log takes writes, but the import does not finish"
