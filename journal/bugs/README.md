@@ -544,15 +544,15 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | open |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | open |
 | [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | open |
-| [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | open |
+| [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | open |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | open |
 | [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | open |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | open |
-| [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | open |
+| [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | open |
-| [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | open |
+| [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 
 ### Known items with no number
 

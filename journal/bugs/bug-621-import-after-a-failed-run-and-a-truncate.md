@@ -1,6 +1,6 @@
 # Bug 621: After a failed import and a truncate, the next import leaves most rows out and exits with 0
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -13,6 +13,14 @@ An import stopped at a bad row, the collection was truncated, and the mended fil
 
 The fix of bug 498 takes a truncate for takedowns, and `runImport` has no status for rows that it leaves out, as a restore has.
 
+## Fix
+
+The fix of bug 498, which caused this, was undone before any release had it.
+
 ## Tests
 
 The case of bug 621 in `test_reruns_and_restores_finds.py`.
+
+## Cost
+
+Bug 498 is open again.

@@ -1,6 +1,6 @@
 # Bug 626: An import that follows a failed run leaves out the rows that only expired
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -13,6 +13,14 @@ In a collection with a TTL, the rows of a failed import expired and were purged.
 
 `readDeletes` in internal/api/backup/rerun.go (bug 498) cannot tell a purge from a takedown.
 
+## Fix
+
+The fix of bug 498, which caused this, was undone before any release had it.
+
 ## Tests
 
 The case of bug 626 in `test_reruns_and_restores_finds.py`.
+
+## Cost
+
+Bug 498 is open again.

@@ -1,6 +1,6 @@
 # Bug 630: An import fails while the object store takes no writes
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -13,6 +13,14 @@ With the store refusing writes, an upsert succeeded but an import of one row did
 
 `beginImport` in internal/api/admin/import_runs.go (bug 498) must store its note first. The bug's cost does not say so.
 
+## Fix
+
+The fix of bug 498, which caused this, was undone before any release had it.
+
 ## Tests
 
 The case of bug 630 in `test_reruns_and_restores_finds.py`.
+
+## Cost
+
+Bug 498 is open again.
