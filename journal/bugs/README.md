@@ -484,7 +484,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
-| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
+| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
@@ -504,6 +504,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [531](bug-531-panic-in-a-chore.md) |  | A panic in a chore ends each coordinator in turn | fixed |
 | [532](bug-532-stalled-purge-delays-others.md) |  | One stalled collection delays the deletion of others' expired rows | fixed |
 | [538](bug-538-stale-catalog-not-reported.md) |  | A gateway that missed a drop did not report its stale catalog | fixed |
+| [539](bug-539-backup-and-a-brief-outage.md) |  | One failed write to the store ended a backup | fixed |
 | [560](bug-560-free-names-bans-across-releases.md) |  | Bans that are imported under a free name are lost during a rolling upgrade | fixed |
 | [561](bug-561-restore-lacks-bans-synced-by-alias.md) |  | A restore lacks the bans that were synced through an alias | fixed |
 | [562](bug-562-damaged-backup-behind-an-alias.md) |  | `restore ALIAS` takes an older backup if the newest one's manifest is damaged | fixed |
@@ -524,6 +525,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [557](bug-557-node-iterator-offset-with-string-keys.md) |  | Node's query iterator with an offset skips rows if the keys are strings | fixed |
 | [558](bug-558-older-pymilvus-misreads-fields.md) |  | older pymilvus releases read nulls as values, and timestamps as nulls | fixed |
 | [559](bug-559-older-pymilvus-drops-partial-update.md) |  | a partial update by pymilvus 2.4 or 2.5 revives deleted rows and wipes other fields | open |
+| [580](bug-580-late-forward-deletes-a-later-listing.md) |  | A forward that lands after the switch deletes a later listing | fixed |
+| [581](bug-581-second-alias-revives-a-takedown.md) |  | The switch of a second alias revives an acknowledged takedown | fixed |
+| [582](bug-582-reused-name-turns-off-the-check.md) |  | A switch is not checked if the new collection has had a former name of the old one | fixed |
+| [583](bug-583-switch-loses-a-new-partition.md) |  | A switch moves rows to the default partition if the new collection lacks theirs | fixed |
+| [584](bug-584-copy-fails-on-a-banned-key.md) |  | A batch of copies fails if one key is banned only in the new collection | fixed |
+| [585](bug-585-late-copy-after-a-lost-forward.md) |  | A copy that lands after the switch undoes a takedown whose forward was lost | fixed |
+| [586](bug-586-late-copy-shows-an-ended-listing.md) |  | A copy that lands after the switch shows a listing that was ended before it | fixed |
+| [587](bug-587-switch-back-is-refused.md) |  | A switch back is refused if the copies changed a field | fixed |
 | [575](bug-575-go-sdk-loses-an-added-field.md) |  | the Go SDK's structs lost a field that had been added | fixed |
 | [576](bug-576-leftover-condition-refuses-a-takedown.md) |  | after a conditional write, pymilvus 2.4's plain delete of another key can be refused | open |
 | [570](bug-570-absent-id-that-looks-like-a-filter.md) |  | An id with quotes that is not live can name other rows | open |
@@ -534,6 +543,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | open |
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | fixed |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | fixed |
+| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | open |
+| [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
+| [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | open |
+| [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | open |
+| [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | open |
+| [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | open |
+| [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
+| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
+| [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | open |
+| [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 
 ### Known items with no number
 
