@@ -54,6 +54,25 @@ def test_clients_change_different_fields_or_partitions(up, change, case):
     check_unrelated_changes(up(), change, case == "together")
 
 
+@pytest.mark.parametrize("properties", [{}, {TTL: 3600}], ids=["plain", "ttl"])
+@bug(601)
+def test_iterator_passes_over_dropped_rows_and_keeps_moved_ones(up, properties):
+    client, level = up().client(), {"consistency_level": "Strong"}
+    client.create_collection("c", len(row(0)["vector"]), properties=properties)
+    client.create_partition("c", "old")
+    client.insert("c", [row(key) for key in range(90)], partition_name="old")
+    iterators = client.query_iterator("c", 10, **level), client.search_iterator("c", [row(0)["vector"]], 10, **level)
+    firsts = [{r["id"] for r in pages.next()} for pages in iterators]
+    moved = set(range(0, 90, 3))
+    client.upsert("c", [row(key) for key in moved], partition_name="_default")
+    client.drop_partition("c", "old")
+    for pages, first in zip(iterators, firsts):
+        later = []
+        while page := pages.next():
+            later += [r["id"] for r in page]
+        assert sorted(later) == sorted(moved - first)
+
+
 @pytest.mark.parametrize("case", ["dropped", "control"])
 @pytest.mark.parametrize("kind", ["query", "search"])
 @bug(601)

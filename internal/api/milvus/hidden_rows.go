@@ -17,8 +17,8 @@ import (
 
 // This file keeps hidden rows out of clients' calls: those that have expired, and those of dropped partitions.
 //
-// An iterator's later pages read old versions of rows, whose expiry a write may have moved since, either way. So such a page
-// takes the rows that were live at its snapshot, and then leaves out the keys whose newest versions are not live now.
+// An iterator's later pages read old versions of rows, whose expiry or partition a write may have changed since. So such a page
+// takes the rows that had not expired at its snapshot, and then leaves out the keys whose newest versions are not live now.
 
 const (
 	// A page that meets expired rows asks again for twice as many, up to maxWidenedPage.
@@ -27,7 +27,7 @@ const (
 	maxExpiredInPage = 1 << 16
 )
 
-// readLaterPage answers a query of one request, which has a limit, without the keys that have expired since its snapshot.
+// readLaterPage answers a query of one request, which has a limit, without the keys that have been hidden since its snapshot.
 func (s *server) readLaterPage(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
 	request := &q.Requests[0]
 	which, wanted := request.Filter, request.Limit
@@ -51,29 +51,29 @@ func (s *server) readLaterPage(ctx context.Context, c *collection, q gateway.Que
 		request.Filter = which.And((*filter.Expr)(nil).Among(&c.Schema, expired).Not())
 		request.Limit = max(wanted, min(2*request.Limit, maxWidenedPage))
 	}
-	return gateway.Answer{}, failure.Unavailable.Errorf("over %d of the iterator's next rows have expired, and are still being deleted; ask for this page again", maxExpiredInPage)
+	return gateway.Answer{}, failure.Unavailable.Errorf("over %d of the iterator's next rows have expired or been dropped, and are still being deleted; ask for this page again", maxExpiredInPage)
 }
 
-// liveAtSnapshot returns a filter for the rows that were live when an iterator began. If in doubt, it passes a row.
-func (s *server) liveAtSnapshot(ctx context.Context, c *collection, page *gateway.Page) (*filter.Expr, error) {
-	if page.Snapshot <= c.RedefinedAt(schema.WrittenField).Add(maxChangeLead) {
-		return c.Undropped(), nil // Another TTL may have been in force.
+// unexpiredAtSnapshot returns a filter for the rows that had not expired when an iterator began. If in doubt, it passes a row.
+func (s *server) unexpiredAtSnapshot(ctx context.Context, c *collection, page *gateway.Page) (*filter.Expr, error) {
+	if !c.StampsRows() || page.Snapshot <= c.RedefinedAt(schema.WrittenField).Add(maxChangeLead) {
+		return nil, nil // There was no TTL, or another may have been in force.
 	}
 	logTime, err := s.gateway.Now(ctx, c.ID)
 	began, now := page.Snapshot.Time(), s.gateway.ExpiryTime(c.Collection)
 	if logTime.Time().Sub(now) > time.Second { // A log that is ahead of the clocks runs at half speed, or faster.
 		began = now.Add(-2 * logTime.Time().Sub(began))
 	}
-	return c.Visible(began), err
+	return c.Unexpired(began), err
 }
 
 // readLive answers a query without the rows that c's definition hides.
 func (s *server) readLive(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
-	later := q.Page != nil && q.Page.Snapshot != 0 && c.StampsRows() && c.HidesRows() && q.Requests[0].Limit > 0
+	later := q.Page != nil && q.Page.Snapshot != 0 && c.HidesRows() && q.Requests[0].Limit > 0
 	if !later {
 		return s.readCurrent(ctx, c, limitedTo(q, c.Visible(s.gateway.ExpiryTime(c.Collection))))
 	}
-	live, err := s.liveAtSnapshot(ctx, c, q.Page)
+	live, err := s.unexpiredAtSnapshot(ctx, c, q.Page)
 	if err != nil {
 		return gateway.Answer{}, err
 	}

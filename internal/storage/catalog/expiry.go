@@ -87,7 +87,10 @@ func (c *Collection) HidesRows() bool {
 
 // Visible returns a filter for the rows that have neither expired nor been dropped with their partition.
 // It is true or false of every row, so its negation gives the rows to purge. It is nil unless c HidesRows.
-func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
+func (c *Collection) Visible(now time.Time) *filter.Expr { return c.Unexpired(now).And(c.undropped()) }
+
+// Unexpired returns a filter for the rows that have not expired, or nil for all.
+func (c *Collection) Unexpired(now time.Time) (visible *filter.Expr) {
 	s := &c.Schema
 	if field, through := c.Properties.TTL.cutoff(now); field != "" {
 		visible = filter.NullOrAbove(s, through, s.Attr(field))
@@ -95,11 +98,11 @@ func (c *Collection) Visible(now time.Time) (visible *filter.Expr) {
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
 		visible = visible.And(filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField)))
 	}
-	return visible.And(c.Undropped())
+	return visible
 }
 
-// Undropped returns a filter for the rows that have not been dropped with their partition, or nil for all.
-func (c *Collection) Undropped() *filter.Expr {
+// undropped returns a filter for the rows that have not been dropped with their partition, or nil for all.
+func (c *Collection) undropped() *filter.Expr {
 	if len(c.DroppedPartitions) == 0 {
 		return nil
 	}
