@@ -531,7 +531,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [572](bug-572-every-replica-cut-off-during-a-force.md) |  | A shard whose replicas are all cut off goes on after force-recover | open |
 | [600](bug-600-changes-of-different-properties.md) |  | Changes of different properties refuse each other | open |
 | [601](bug-601-iterator-loses-moved-rows.md) |  | An iterator loses rows that left a partition before its drop | fixed |
-| [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | open |
+| [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | fixed |
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | open |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | open |
 

@@ -159,6 +159,7 @@ func TestACollectionIsTheUnionOfItsParts(t *testing.T) {
 		{"LINESTRING (4 2, 6 2)", "POINT (4 2)", false},
 		{"GEOMETRYCOLLECTION (LINESTRING (1 1, 2 2))", "MULTIPOINT ((1 1), (2 2))", true},
 		{"POLYGON ((2 2, 6 2, 6 6, 2 2))", "POINT (2 2)", true},
+		{"MULTIPOLYGON (((9 9, 9 8, 8 8, 9 9)), ((2 2, 6 2, 6 6, 2 2)))", "MULTIPOINT ((2 2), (8.8 8.2))", true},
 		{"POLYGON ((4 0, 8 0, 8 4, 4 4, 4 0))", "POINT (4 2)", true},
 		{"POLYGON ((-1 -1, 5 -1, 5 5, -1 5, -1 -1), (1 1, 3 1, 3 3, 1 3, 1 1))", "POINT (2 2)", true},
 	} {

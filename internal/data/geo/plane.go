@@ -60,7 +60,7 @@ func dissolve(g geom.Geometry, spend Spend) (geom.Geometry, error) {
 	if !g.IsGeometryCollection() {
 		return g, nil
 	}
-	area, err := union(polygonsOf(g), spend)
+	area, err := areaOf(polygonsOf(g), spend)
 	if err != nil {
 		return g, err
 	}
@@ -84,6 +84,31 @@ func endsInside(line geom.LineString, area geom.Geometry) bool {
 	return slices.ContainsFunc(line.Boundary().Dump(), func(end geom.Point) bool {
 		return geom.Intersects(end.AsGeometry(), area) && !geom.Intersects(end.AsGeometry(), area.Boundary())
 	})
+}
+
+// areaOf returns the union of some polygons. One that meets no other needs no overlay.
+func areaOf(polygons []part, spend Spend) (geom.Geometry, error) {
+	var apart, meeting []part
+	for i, p := range polygons {
+		if own := polygons[i : i+1]; intersects(own, meeting, spend) || intersects(own, polygons[i+1:], spend) {
+			meeting = append(meeting, p)
+		} else {
+			apart = append(apart, p)
+		}
+	}
+	joined, err := union(meeting, spend)
+	if err != nil || len(apart) == 0 {
+		return joined, err
+	}
+	return multiPolygon(append(apart, polygonsOf(joined)...)), nil
+}
+
+func multiPolygon(parts []part) geom.Geometry {
+	polygons := make([]geom.Polygon, len(parts))
+	for i, p := range parts {
+		polygons[i] = p.MustAsPolygon()
+	}
+	return geom.NewMultiPolygon(polygons).AsGeometry()
 }
 
 // union joins parts two at a time. Given all at once, the library keeps a hole that another polygon covers.

@@ -60,6 +60,21 @@ func TestWorkIsChargedAsItIsDone(t *testing.T) {
 	}
 }
 
+func TestSeparatePolygonsAreNotJoined(t *testing.T) {
+	for relation, shape := range map[Relation]string{Within: circle(0, 4), Contains: "POINT (0 0)"} {
+		q, err := NewQuery(relation, parse(t, shape), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		const polygons, vertices = 8, 12
+		row, total := "GEOMETRYCOLLECTION ("+listed(polygons, func(i int) string { return circle(3*float64(i), vertices) })+")", 0
+		_, err = q.Match(parse(t, row), func(work int) bool { total += work; return true })
+		if twoOverlays := 2 * overlayWork * polygons * (vertices + 1); err != nil || total >= twoOverlays {
+			t.Errorf("a comparison with %s cost %d, want under %d: %v", shape, total, twoOverlays, err)
+		}
+	}
+}
+
 func BenchmarkWork(b *testing.B) {
 	for name, w := range workloads {
 		q, _ := NewQuery(w.relation, parse(b, w.shape), 0)
