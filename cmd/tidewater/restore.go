@@ -214,18 +214,14 @@ func ttlText(ttl catalog.TTL) string {
 }
 
 func describeForwarding(cmd *cobra.Command, p *backup.Plan, target string) {
-	ended := p.Settings.Last.Successor != 0
 	for _, f := range p.Settings.Resumed {
 		say(cmd, "%s forwards its takedowns to %s again.", f.From, f.To)
-		if f.From == target {
-			ended = false
-		} else {
-			say(cmd, "WARNING: the deletes made in %s while there was no %s were not forwarded. Repeat them in %[2]s.", f.From, f.To)
-		}
+		say(cmd, "WARNING: the deletes made in %s while there was no %s were not forwarded. Repeat them in %[2]s.", f.From, f.To)
 	}
 	if p.Settings.NotResumed != nil {
 		say(cmd, "WARNING: if takedowns were forwarded to or from %s, set tidewater.forward_takedowns_to again: %v.", target, p.Settings.NotResumed)
-	} else if ended {
+	}
+	if p.Settings.Last.Successor != 0 {
 		say(cmd, "WARNING: the collection that was backed up forwarded its takedowns, and %s does not. Set tidewater.forward_takedowns_to if it should.", target)
 	}
 }

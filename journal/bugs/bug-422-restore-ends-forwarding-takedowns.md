@@ -1,6 +1,6 @@
 # Bug 422: A restore ends the forwarding of takedowns
 
-State: fixed
+State: open
 
 Found by: an independent test of the operator's tools (O7).
 
@@ -14,8 +14,13 @@ Forwarding names its successor by ID, and a restored collection has a new ID and
 
 ## Fix
 
-A collection that is restored in a dropped one's place takes over its end of the forwarding, unless the successor has already taken a name from it. Otherwise the restore warns that it does not forward.
+A successor that is restored in a dropped one's place gets the forwarded takedowns again.
 Deletes that were made while the successor did not exist are not replayed, and the restore says so.
+
+## What remains
+
+A restored predecessor forwards nothing until `tidewater.forward_takedowns_to` is set again, and the restore only warns of that. A row that is deleted in it meanwhile shows again at the switch.
+Resuming that end was tried, and let a restored predecessor empty its live replacement (bug 622).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 622: A restored predecessor's deletes remove the rows of the collection that replaced it
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -9,10 +9,18 @@ Found by: an independent test of the fixes of imports and restores.
 Clients moved to v2 by its own name, and v1 was dropped while it still forwarded. Later v1 was restored and cleared by a filter, which emptied v2. The restore prints one line about forwarding, and exits with 0.
 9c5d3a5 passes the case.
 
-## Likely cause
+## Cause
 
-`resumeForwarding` in internal/api/admin/settings.go (bug 422) counts only a moved name as a takeover.
+The fix of bug 422 resumed a restored collection's forwarding unless its successor had taken a name from it. Clients that move to the successor's own name leave no such trace.
+
+## Fix
+
+A restored collection never forwards, and the restore warns if its original did. Forwarding to a restored successor still resumes.
 
 ## Tests
 
 The case of bug 622 in `test_reruns_and_restores_finds.py`.
+
+## Cost
+
+The predecessor's half of bug 422 is open again: at the restore, the catalog is the same in both stories.

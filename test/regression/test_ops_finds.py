@@ -171,7 +171,9 @@ def test_O6_restore_counts_no_expired_row_as_restored(up, tmp_path):
 
 
 @pytest.mark.parametrize("restored", ["v1", "v2", "control"])
-@bug(422)
+@bug(422, case="v1")
+@bug(422, case="control")
+@bug(622, case="v2")  # Its fix must keep the forwarding to a restored successor.
 def test_O7_takedowns_are_still_forwarded_after_a_restore(up, tmp_path, restored):
     """One collection of a change of model is dropped and restored, from a backup that was made while takedowns were forwarded."""
     k, place = up(), tmp_path / "backups"

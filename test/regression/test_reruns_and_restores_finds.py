@@ -72,9 +72,10 @@ def test_restored_predecessor_deletes_nothing_in_the_collection_that_replaced_it
     if case != "dropped":
         client.drop_collection_properties("v1", ["tidewater.forward_takedowns_to"])
     client.drop_collection("v1")
-    k.cli("restore", "v1", place)
+    printed = k.cli("restore", "v1", place).stdout
     client.delete("v1", filter="id >= 0")
     assert ids(client, "v2") == list(range(6)), "a delete in the restored v1 removed the live rows of v2"
+    assert case != "dropped" or "and v1 does not" in printed, f"the restore did not warn that forwarding has ended: {printed}"
 
 
 @pytest.mark.parametrize("case", ["alias", "control"])

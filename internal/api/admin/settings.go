@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -20,7 +19,8 @@ type Forwarding struct{ From, To string }
 
 type forwardingRequest struct{ Restored, Dropped catalog.ID }
 
-// ResumeForwarding puts a restored collection in a dropped one's place, at either end of the forwarding of takedowns. It returns what it has set.
+// ResumeForwarding makes the collections that forward takedowns to a dropped one forward them to the one restored in its place. It returns what it has set.
+// The restored one forwards nothing: clients may have moved to its successor by that one's own name, which the catalog cannot tell.
 func (c Client) ResumeForwarding(ctx context.Context, restored, dropped catalog.ID) (resumed []Forwarding, err error) {
 	err = persist(ctx, func(ctx context.Context) error {
 		return c.call(ctx, "resume-forwarding", forwardingRequest{restored, dropped}, &resumed, nil)
@@ -29,7 +29,7 @@ func (c Client) ResumeForwarding(ctx context.Context, restored, dropped catalog.
 }
 
 func (s *Server) resumeForwarding(ctx context.Context, r forwardingRequest, out reply) error {
-	current, all, err := s.allCollections(ctx)
+	current, _, err := s.allCollections(ctx)
 	if err != nil {
 		return err
 	}
@@ -43,11 +43,6 @@ func (s *Server) resumeForwarding(ctx context.Context, r forwardingRequest, out 
 			resumed = append(resumed, Forwarding{def.Name, restored.Name})
 		}
 	}
-	// Once the successor has taken over, what is deleted in a restored original must not reach it.
-	to := s.successorOf(current, &catalog.Catalog{Collections: all}, r.Dropped)
-	if to != nil && !slices.Contains(to.Naming.Predecessors, restored.Origin.Root) {
-		resumed = append(resumed, Forwarding{restored.Name, to.Name})
-	}
 	call := gateway.CatalogCall{Check: func(uint64, []catalog.Drop) error { return nil }}
 	for _, f := range resumed {
 		if err := s.Gateway.SetSuccessor(ctx, f.From, f.To, call); err != nil {
@@ -55,21 +50,4 @@ func (s *Server) resumeForwarding(ctx context.Context, r forwardingRequest, out 
 		}
 	}
 	return out.answer(resumed)
-}
-
-// successorOf returns the live collection to which a dropped one forwarded, or the one restored in its place, or nil.
-func (s *Server) successorOf(current, history *catalog.Catalog, dropped catalog.ID) *catalog.Collection {
-	from := history.Get(dropped)
-	if from == nil {
-		return nil
-	}
-	was := history.Get(from.Naming.Successor)
-	if was == nil {
-		return nil
-	}
-	is := current.Named(was.Name)
-	if is == nil || is.Root(s.ClusterID) != was.Root(s.ClusterID) {
-		return nil
-	}
-	return is
 }
