@@ -46,7 +46,8 @@ func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error 
 
 // banSources returns the bans that the target must have, from the place and the cluster: those
 // under the backup's name or the target's, and those that were made in related collections of other names.
-func (j Job) banSources(p *Plan) (own, others []ban.Source) {
+// The bans under an alias that only a copy of another name has are returned apart, since they may be of any root.
+func (j Job) banSources(p *Plan) (own, others, copyAliases []ban.Source) {
 	abandoned := map[string]bool{p.Collection.Name: false, p.target: false}
 	roots := map[string][]string{} // A collection that has taken a name from the backed-up one has a root of its own.
 	for _, s := range p.sources.all {
@@ -73,16 +74,28 @@ func (j Job) banSources(p *Plan) (own, others []ban.Source) {
 		}
 	}
 	// A sync stores bans under the name that it was given.
-	aliases := slices.Clone(p.Collection.Naming.Aliases)
+	isOwnAlias := map[string]bool{}
+	for _, alias := range p.Collection.Naming.Aliases {
+		isOwnAlias[alias] = true
+	}
 	for _, s := range p.sources.all {
-		if !s.superseded && s.Root == p.subject().Root {
-			aliases = append(aliases, s.latest.Aliases...)
+		if s.superseded || s.Root != p.subject().Root {
+			continue
+		}
+		inPlace := s.GlobalID() == p.subject().GlobalID() || s.latest.Name == p.Collection.Name || s.latest.Name == p.target
+		for _, alias := range s.latest.Aliases {
+			isOwnAlias[alias] = isOwnAlias[alias] || inPlace
 		}
 	}
-	for _, alias := range slices.Compact(slices.Sorted(slices.Values(aliases))) {
-		others = append(others, ban.Concat(ban.NewLedger(p.store, alias).Source(), j.Gateway.ReachableBansOf(alias)).InForce())
+	for _, alias := range slices.Sorted(maps.Keys(isOwnAlias)) {
+		source := ban.Concat(ban.NewLedger(p.store, alias).Source(), j.Gateway.ReachableBansOf(alias)).InForce()
+		if isOwnAlias[alias] {
+			others = append(others, source)
+		} else {
+			copyAliases = append(copyAliases, source)
+		}
 	}
-	return own, others
+	return own, others, copyAliases
 }
 
 // laterNames returns the names to which the backed-up collection has been renamed since the backup.
@@ -97,23 +110,29 @@ func (p *Plan) laterNames() []string {
 
 // readBans returns the target's own bans, and those made in related collections of other names.
 func (j Job) readBans(ctx context.Context, p *Plan) (*ban.Set, *ban.Set, error) {
-	ownSources, otherSources := j.banSources(p)
+	ownSources, otherSources, copyAliases := j.banSources(p)
 	own, others, root := new(ban.Set), new(ban.Set), string(p.subject().Root)
 	laterNames, relatedRoots := p.laterNames(), map[string]bool{}
 	for _, s := range p.sources.all {
 		relatedRoots[string(s.Root)] = true
 	}
-	err := ban.Concat(otherSources...)(ctx, func(records []ban.Record) error {
-		for _, r := range records {
-			imported := !relatedRoots[r.Note.Root] // It can only have come through a later name or an alias.
-			if imported || slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
-				own.Add(r)
-			} else {
-				others.Add(r)
+	readRelated := func(sources []ban.Source, importsAreOwn bool) error {
+		return ban.Concat(sources...)(ctx, func(records []ban.Record) error {
+			for _, r := range records {
+				imported := !relatedRoots[r.Note.Root] // It can only have come through a later name or an alias.
+				if imported && importsAreOwn || slices.Contains(laterNames, r.Note.Collection) || r.Note.Root == root && r.Note.Collection == p.Collection.Name {
+					own.Add(r)
+				} else {
+					others.Add(r)
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	err := readRelated(otherSources, true)
+	if err == nil {
+		err = readRelated(copyAliases, false)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read the bans of a related collection: %w", err)
 	}
@@ -169,8 +188,8 @@ func (p *Plan) leaveBanned(r row, byOthers bool) error {
 
 // installBans gives the target the bans that it lacks. It deletes no row.
 func (j Job) installBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
-	own, others := j.banSources(p)
-	return retryStep(ctx, func() error { return j.Gateway.LoadBans(ctx, def, slices.Concat(own, others)...) })
+	sources := slices.Concat(j.banSources(p))
+	return retryStep(ctx, func() error { return j.Gateway.LoadBans(ctx, def, sources...) })
 }
 
 // catchUpBans gives the loaded target the bans that have been made since the plan, and deletes their rows.
@@ -210,9 +229,9 @@ func (j Job) deleteBanned(ctx context.Context, def *catalog.Collection, p *Plan)
 
 // importLastBans gives the open target the bans that have been made or synced since it opened, and counts the rows of all the last ones.
 func (j Job) importLastBans(ctx context.Context, def *catalog.Collection, p *Plan) error {
-	own, others := j.banSources(p)
+	sources := slices.Concat(j.banSources(p))
 	err := retryStep(ctx, func() error {
-		_, err := j.Gateway.ImportBans(ctx, def.Name, slices.Concat(own, others)...)
+		_, err := j.Gateway.ImportBans(ctx, def.Name, sources...)
 		return err
 	})
 	if err != nil {
