@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -26,8 +27,10 @@ func ListUnder(ctx context.Context, store blob.Store, name string) (backups []*M
 		}
 	}
 	isAlias := len(folders) > 1
-	for _, d := range place.damaged { // Its names come before its rows, if that much is left.
-		mayMatch := bytes.Contains(d.text, []byte(strconv.Quote(name))) && bytes.Contains(d.text, []byte(`"Aliases"`))
+	listsAlias := regexp.MustCompile(`Aliases"[^\]]*` + regexp.QuoteMeta(strconv.Quote(name)))
+	for _, d := range place.damaged {
+		own, _, _ := bytes.Cut(d.text, []byte("\n  \"Rows\":")) // Its own names come before its rows, and its relatives' after.
+		mayMatch := listsAlias.Match(own) && bytes.Contains(own, []byte(`"Aliases"`))
 		if folder := path.Dir(d.folder); (mayMatch || isAlias && !bytes.Contains(d.text, []byte(`"Rows"`))) && !slices.Contains(folders, folder) {
 			folders = append(folders, folder)
 		}
