@@ -484,7 +484,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
-| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
+| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
@@ -549,6 +549,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
 | [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | open |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
+| [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | open |
+| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
+| [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | open |
+| [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | open |
 
 ### Known items with no number
 
