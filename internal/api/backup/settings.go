@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -23,16 +26,43 @@ type Settings struct {
 	NotResumed error
 }
 
-// lastInPlace returns the last of the backed-up collection, and those restored in its place since, that passes a test. It may be nil.
-func (p *Plan) lastInPlace(test func(*source) bool) (last *source) {
+// inPlace returns the backed-up collection, and those restored in its place since, oldest first.
+func (p *Plan) inPlace() (found []*source) {
 	noted, _ := p.note(admin.Relative{Cluster: p.Cluster, ID: p.Collection.ID})
 	for _, s := range p.sources.all {
-		inPlace := s.Is(noted.Relative) || s.Root == noted.Root && s.Name == p.Collection.Name && s.Since > p.Time
-		if inPlace && test(s) && (last == nil || s.Since >= last.Since) {
-			last = s
+		if s.Is(noted.Relative) || s.Root == noted.Root && s.Name == p.Collection.Name && s.Since > p.Time {
+			found = append(found, s)
 		}
 	}
-	return last
+	slices.SortStableFunc(found, func(a, b *source) int { return cmp.Compare(a.Since, b.Since) })
+	return found
+}
+
+// lastInPlace returns the last of inPlace that passes a test. It may be nil.
+func (p *Plan) lastInPlace(test func(*source) bool) *source {
+	for _, s := range slices.Backward(p.inPlace()) {
+		if test(s) {
+			return s
+		}
+	}
+	return nil
+}
+
+// inheritExpired hides in def the rows that had expired in a collection in place by its drop, or by its last backup if the cluster lacks it.
+// It may never have purged them, and a collection that was restored from a later backup never had them, so no delete tells of them.
+func (p *Plan) inheritExpired(def *catalog.Collection) {
+	backedUp := p.Collection.Properties.TTL
+	ttl := backedUp
+	for _, s := range p.inPlace() {
+		if s.latest.Settings != nil {
+			ttl = s.latest.Settings.Properties.TTL
+		}
+		lengthened := backedUp.Seconds > 0 && ttl.Seconds > backedUp.Seconds
+		end := cmp.Or(s.DroppedAt, s.position)
+		if (ttl == backedUp || lengthened) && end > p.Time && end != hlc.Max {
+			def.InheritExpired(ttl, time.Now(), end.Time())
+		}
+	}
 }
 
 // chooseSettings sets p.Settings.
@@ -55,6 +85,9 @@ func (p *Plan) chooseSettings() {
 			if p.Until == hlc.Max && def.Schema.Attr(field) >= 0 { // What expired before the change stays so.
 				def.Expired[field] = max(def.Expired[field], through)
 			}
+		}
+		if p.Until == hlc.Max {
+			p.inheritExpired(&def)
 		}
 	}
 	p.Settings = Settings{Last: last, Target: def}

@@ -66,6 +66,11 @@ func (c *Collection) keepExpired(ttl TTL, now, logTime time.Time) {
 	}
 }
 
+// InheritExpired hides for good the rows that a TTL had expired when it ended in another collection. It takes the times as SetTTL does.
+func (c *Collection) InheritExpired(ttl TTL, now, logTime time.Time) {
+	c.keepExpired(ttl, now, logTime)
+}
+
 // Relaxes reports whether some row may live longer under t than under an earlier TTL.
 func (t TTL) Relaxes(earlier TTL) bool {
 	return t != earlier && earlier != TTL{} && (t.Seconds == 0 || t.Seconds > earlier.Seconds)
