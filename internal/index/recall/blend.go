@@ -43,7 +43,7 @@ const (
 
 // A stranger made of only three queries was near enough to two of them to find their look-alikes.
 var blendWeights = [blendSorts][]float32{
-	meanBlend: {third, third, third},
+	meanBlend:     {third, third, third},
 	strangerBlend: {third, third, -third, third, third, -third, third, third, -third},
 }
 

@@ -74,7 +74,7 @@ func TestRecallIsMetAtOnceAndThenWithLittleToSpare(t *testing.T) {
 			first, _ := tr.run(100, kind, 0.3, bias)
 			tr.run(100_000, kind, 0.3, bias)
 			later, _ := tr.run(100_000, kind, 0.3, bias)
-			if 1-first > allowed || 1-later > allowed || 1-later < 0.59*commonBudget*allowed {
+			if 1-first > allowed || 1-later > allowed || 1-later < 0.295*allowed {
 				t.Errorf("with a bias of %v, a target of %v gave %.3f at first and %.3f later", bias, target, first, later)
 			}
 			if estimate := tr.Estimates()[0].Recall; math.Abs(estimate-later) > 0.02 {
