@@ -595,7 +595,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
-| K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | not undone yet |
+| K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |
 | K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | not undone yet |
 | K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | not undone yet |
@@ -608,6 +608,37 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K70 | Many tests' plain gRPC clients now send `tidewater-first-attempt`. | not undone yet |
 | K71 | Open bugs' tests are accepted whether they pass or fail (test/regression/conftest.py). CI runs only the quick faults, and no promise check. Six planted faults in delete by filter are not caught by its package's tests (195). | still so |
 
-## Unfinished fixes
+## What remains
 
-In history only: dd4d6cb3 (bug 401, untested) and f2d6e961 (407, 414, 416, 418, 419, 425, 426; a case of 414 fails). The soak test failed once on shared cores, unexplained. every-workload failed once by bug 430. The changelog lacks the fixes above.
+The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 240, 339, 342 and 347 are not ported.
+
+**Lost data and wrong answers with a fix left to try**
+
+- 498, 620, 627: a restarted import. One fix was undone, since it lost rows in ordinary work.
+- 422 and 624: restores. The fix of 422's other half emptied a live collection (622).
+- 207, 260, 424, 489, 493, 496, 497, 546, 570, 571 and 572 have had no attempt since 9c5d3a5, or only part of one.
+- 488 needs a choice, since its case contradicts P128.
+
+**Limits of bugs that are marked fixed**
+
+- 427: a delete's filter is lost if its gateway stops during an outage of the store. The stored filters have not been checked against the promise of erasure.
+- 603: if the store fails while a TTL is being raised, rows expire by the old one until it returns.
+- 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
+- The new keys of `LastRemovals` and the error `ErrStalled` are not behind the cluster version. The last rolling upgrade under load was at 6e8dda3c, before most fixes.
+
+**Leads with no case**
+
+- A release may undo a delete by filter that was forwarded to a restored successor.
+- After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
+- A TTL that is raised during a change of model is not compared at the switch.
+- Several exports of a collection, imported into it together, are refused after a lowered limit, though each passes alone.
+- An empty `--release-deleted-in=` runs a whole restore. A restore into a full store waits in silence.
+- Three quick fault scenarios broke promise 9 while two suites shared the same cores and disk, with syncs of up to 1.2 s. The soak failed once on shared cores.
+- [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host.
+
+**Tests**
+
+- No independent test has tried the fixes of 131, 162, 223, 262, 332, 454, 455, 490, 538, 539, 551 to 558, 575, 580 to 587, 600 to 604, 622, 623, 625 or 628. Those of 403, 412, 413, 428 to 430, 447 to 451 and 474 were given to one that did not reach them.
+- An independent reading found two tests weaker than in 9c5d3a5. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (bug 332), and the stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` no longer shows that a stale write is detected.
+- Several open bugs have no test, such as 493 to 496. Many new tests, apart from the finds' own cases, were never run without their fixes.
+- Not done: the whole fault suite, the table of damaged files, the scenario through every SDK, changes of definition in the simulator, the promise check in CI, 30 runs of K42 and K43, and sorting Milvus's differences.

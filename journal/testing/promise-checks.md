@@ -784,3 +784,21 @@ Two things were safe but surprising. In the early runs, every append that pymilv
 And a search iterator that spans a switch of its alias fails with "dropped and created again".
 
 The profiles that are not in the table were not run. Since `late` is among them, the list of promises keeps its earlier results up to P120. Its new results count only the runs that held.
+
+## Changes of definition, after 9c5d3a5
+
+The markets were meant to find bug 401 unaided. REST upserts never showed it, because 9c5d3a5 seems to read the catalog again for a row with an unknown member.
+What showed it was a delete by the newest field, through a gateway that wakes before it can reach the store. It has done so once, so the check is not yet reliable, and CI does not run it.
+These are all the runs. The load changed between them, and all shared the machine. All 19 falsified replies in the record of seed 13 were caught.
+
+| Build | Profile and seeds | Result |
+|---|---|---|
+| 9c5d3a5 | `markets-isolated` 11, 15, 17; `definitions` 19, 21, 23; `stateless-definitions` 20, 22 | Held, and so missed bug 401 |
+| 9c5d3a5 | `markets-isolated` 13 | A change that overlapped another was refused. The checker now excuses that |
+| 9c5d3a5 | `stateless-markets-isolated` 18 | Too slow to judge |
+| 9c5d3a5 | `stateless-definitions` 24 | P236 broken: bug 401 |
+| First fix of 401 | `markets-isolated` 12, 16 | P232 broken: bug 541 |
+| First fix of 401 | `stateless-markets-isolated` 14 | Three refusals, as with seed 13 |
+| 6e8dda3c | 14 older profiles, by an independent test of the core | 11 held. `shops` showed banned rows at a switch, probably bug 402. `takedowns` broke P52 once (1.60 s) and lost a drill. `machines` could not start |
+| d8b59a94 | `stateless-definitions` 6 | Held |
+| d8b59a94 | `definitions` 6 | P23 broken once, by a Bounded snapshot over a second old, at a load average of 340. Not explained further |
