@@ -10,6 +10,8 @@ PACKAGES ?= ./test/... ./internal/lab/... ./internal/role/coordinator/... ./...
 PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
 # The test cache cannot see the program that those run, so it is turned off.
 GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
+# Compiling leaves gigabytes for the kernel to write later, which stalls the syncs of the clusters under test.
+compile_first = go list -export -deps -test $(1) $(PACKAGES) >/dev/null && sync
 
 .PHONY: build release check test race regression faults fuzz promises mutants vectordbbench lint tools clean
 .DELETE_ON_ERROR:
@@ -25,10 +27,12 @@ check: ## the inner loop: static checks and the short tests, of which those that
 	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
 test: build tools ## every Go test, with real stock clients and a real S3 server
+	$(call compile_first)
 	$(GO_TEST) $(PACKAGES)
 	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
 
 race: build tools ## the tests again under the race detector, less the long ones
+	$(call compile_first,-race)
 	$(GO_TEST) -race -short $(PACKAGES)
 
 ONLY ?=

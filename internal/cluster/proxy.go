@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -65,6 +66,9 @@ func NewProxyStore(net *transport.Network, members func() []meta.Member) *ProxyS
 
 // read tries each node in turn.
 func (p *ProxyStore) read(ctx context.Context, ask protocol.ReadStore) (reply protocol.StoreData, err error) {
+	if err := failpoint.Hit("blob/proxy"); err != nil {
+		return protocol.StoreData{}, err
+	}
 	var nodes []transport.Addr
 	for _, m := range p.members() {
 		if m.Addr != p.net.Self() && (m.Serves(meta.MetaRole) || m.Serves(meta.IndexRole)) {

@@ -7,7 +7,8 @@ Found by: a run of CI on a busy machine.
 ## How it showed, and its cause
 
 `TestADropBindsNodesThatCannotReadTheStore` failed once with "gave up waiting for gateway-2 to report catalog_stale". The gateway refused every call, as it should.
-It reported the problem only if the collection's logs had told it of the change. If the drop finishes while the gateway is stalled, those logs are gone.
+We first blamed this bug, which is real, but probably not that failure's cause: see [the flaky tests](../testing/flaky-tests.md#after-9c5d3a5).
+A gateway reported the problem only if the collection's logs had told it of the change. If the drop finishes while the gateway is stalled, those logs are gone.
 
 ## Fix
 
@@ -15,7 +16,7 @@ A gateway also reports the problem when etcd has announced a catalog that it has
 
 ## Tests
 
-`TestADropBindsAGatewayThatWasPaused`, whose gateway always misses the drop, now waits for the report.
+`TestADropBindsAGatewayThatWasPaused`, whose gateway often misses the drop, now waits for the report.
 
 ## Cost
 

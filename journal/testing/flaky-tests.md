@@ -70,3 +70,12 @@ a second during a failover fails it. Its log says when that happened.
 The written keys and the deletes are read by two loops on that timer. Thinning chose every run that was old enough, and did nothing if the deletes had not been read as far as the last of them.
 The test makes even the newest runs count as old, so each turn worked only if the deletes' loop went first. Real runs are a day old by then, so no user would have seen it.
 Thinning now goes as far as the deletes have been read. The test is unchanged, and `TestThinningGoesAsFarAsTheDeletesHaveBeenRead` fails without the fix. We found the cause by reading, since the failed run's store was not kept.
+
+## After 9c5d3a5
+
+`TestADropBindsNodesThatCannotReadTheStore` failed twice on a busy machine, with "gave up waiting for gateway-2 to report catalog_stale". We blamed bug 538, but the test of that fix then failed in the same way.
+The gateway's log said "reading views through other nodes". In 23 of 24 trials with a paused gateway, it had missed a view, and so had fetched the new catalog through a peer. It was right to report nothing.
+Both tests now close that path too, with the failpoint `blob/proxy`. Their assertions are as before. Nobody else has checked this change.
+
+Eight tests in two packages of `make race` failed together at 55071abe, about 35 s into that stage. Most said that a shard "did not confirm the change", with "context deadline exceeded", and they were on separate clusters.
+All had passed in `make test`, minutes before. The likely cause is the kernel writing out the compilers' files, which stalls every sync. That was not measured. `make test` and `make race` now compile, and sync, before they start.

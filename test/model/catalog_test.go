@@ -155,6 +155,7 @@ func TestADropBindsNodesThatCannotReadTheStore(t *testing.T) {
 	nodes, fresh, stale := startWithRow(t, 3)
 	gateway := nodes.WithRole(meta.GatewayRole)[1]
 	cutOff := append(nodes.WithRole(meta.StreamRole)[:2], gateway)
+	setFailpoint(t, gateway, "blob/proxy", "fail") // A gateway that misses a view would otherwise read the catalog through other nodes.
 	for _, n := range cutOff {
 		setFailpoint(t, n, "blob/read", "fail")
 	}
@@ -179,6 +180,7 @@ func TestADropBindsAGatewayThatWasPaused(t *testing.T) {
 	nodes, fresh, stale := startWithRow(t, 1)
 	gateway := nodes.WithRole(meta.GatewayRole)[1]
 	setFailpoint(t, gateway, "blob/read", "fail")
+	setFailpoint(t, gateway, "blob/proxy", "fail")
 	gateway.Signal(syscall.SIGSTOP)
 	err := fresh.drop("c")
 	gateway.Signal(syscall.SIGCONT)
