@@ -301,10 +301,11 @@ def lose_store(cluster, node, action="fail"):
 
 @bug(110)
 @pytest.mark.parametrize("fault", ["slow_store", "slow_compaction"])
+@pytest.mark.cores(6)
 def test_inserts_go_on_while_one_index_node_is_slow(up, fault):
     """Promise 14. A client writes 10,000 rows a second of 768 dimensions. One index node of two then takes a second over each
     request to the store, or a minute over each compaction. The other is well, and can carry the load alone.
-    Seals must not wait for the slow node's compaction, so inserts never stop for 3 s. This needs about three idle cores."""
+    Seals must not wait for the slow node's compaction, so inserts never stop for 3 s."""
     k = up(index=2, gateways=1)
     create(k.client(), dimension=768)
     writer, age = Writer(k), 0
@@ -384,6 +385,7 @@ def fullest_query_node(cluster):
 
 
 @bug(48)
+@pytest.mark.cores(6)
 def test_inserts_go_on_while_the_store_is_slow_for_one_query_node(up):
     """Promise 14. Each request of one query node to the object store takes a second, and the other two
     keep up. That must cost no more than the node's death would, so inserts must go on."""
@@ -392,6 +394,7 @@ def test_inserts_go_on_while_the_store_is_slow_for_one_query_node(up):
 
 
 @bug(48)
+@pytest.mark.cores(6)
 def test_inserts_go_on_while_one_query_node_is_paused(up):
     """Promise 9. One query node of three is paused under a steady load. Inserts must not stop for over 1.5 s."""
     gap, refusal = under_steady_inserts(up, lambda c: c.signal(fullest_query_node(c), signal.SIGSTOP), 20, older_rows=200_000)
@@ -399,6 +402,7 @@ def test_inserts_go_on_while_one_query_node_is_paused(up):
 
 
 @bug(49)
+@pytest.mark.cores(6)
 def test_inserts_go_on_while_the_store_is_slow_for_a_leader(up):
     """Promise 14. Each request of a shard's leader to the object store takes a second. The followers
     are well, and the rows are being sealed and served. Inserts must go on, as they do if the leader is dead."""
@@ -411,6 +415,7 @@ def coordinator(cluster):
 
 
 @bug(51)
+@pytest.mark.cores(6)
 def test_inserts_resume_when_the_coordinator_cannot_reach_the_index_nodes(up):
     """The coordinator is cut off from both index nodes, which the other two meta nodes still reach. One of
     them should take over. This allows 20 s beyond what the backlog absorbs."""
