@@ -75,7 +75,12 @@ Thinning now goes as far as the deletes have been read. The test is unchanged, a
 
 `TestADropBindsNodesThatCannotReadTheStore` failed twice on a busy machine, with "gave up waiting for gateway-2 to report catalog_stale". We blamed bug 538, but the test of that fix then failed in the same way.
 The gateway's log said "reading views through other nodes". In 23 of 24 trials with a paused gateway, it had missed a view, and so had fetched the new catalog through a peer. It was right to report nothing.
-Both tests now close that path too, with the failpoint `blob/proxy`. Their assertions are as before. Nobody else has checked this change.
+Both tests now close that path too, with the failpoint `blob/proxy`. Their assertions are as before. At a reviewer's request, the paused gateway's test also runs with the path open.
 
 Eight tests in two packages of `make race` failed together at 55071abe, about 35 s into that stage. Most said that a shard "did not confirm the change", with "context deadline exceeded", and they were on separate clusters.
 All had passed in `make test`, minutes before. The likely cause is the kernel writing out the compilers' files, which stalls every sync. That was not measured. `make test` and `make race` now compile, and sync, before they start.
+
+K42 failed in its set-up again, with two other cases of the same load: 3,700 to 6,975 rows a second, where 8,000 are needed. Those two overlapped a probe of ours. No call was refused.
+On three cores, the cluster used 1.89, 1.95 and 1.80 of them for that load in 9c5d3a5, and 2.02, 1.99 and 1.81 now. With K42's older rows it seemed to use all three. The host had taken about 14% of the machine's busy time.
+So we take the cause to be a test with no processor time to spare. The four cases now get six cores, with the same load and limits.
+A reviewer found that less strict, since they could now miss a fault that only costs processor time. They should bound that time, and do not yet.

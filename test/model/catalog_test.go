@@ -177,16 +177,22 @@ func TestADropBindsNodesThatCannotReadTheStore(t *testing.T) {
 
 func TestADropBindsAGatewayThatWasPaused(t *testing.T) {
 	t.Parallel()
-	nodes, fresh, stale := startWithRow(t, 1)
-	gateway := nodes.WithRole(meta.GatewayRole)[1]
-	setFailpoint(t, gateway, "blob/read", "fail")
-	setFailpoint(t, gateway, "blob/proxy", "fail")
-	gateway.Signal(syscall.SIGSTOP)
-	err := fresh.drop("c")
-	gateway.Signal(syscall.SIGCONT)
-	must(t, err)
-	stale.requireNoAnswer("c")
-	awaitProblem(t, gateway, "catalog_stale", true)
+	for name, proxy := range map[string]string{"through its peers": "", "alone": "fail"} {
+		t.Run(name, func(t *testing.T) {
+			nodes, fresh, stale := startWithRow(t, 1)
+			gateway := nodes.WithRole(meta.GatewayRole)[1]
+			setFailpoint(t, gateway, "blob/read", "fail")
+			setFailpoint(t, gateway, "blob/proxy", proxy)
+			gateway.Signal(syscall.SIGSTOP)
+			err := fresh.drop("c")
+			gateway.Signal(syscall.SIGCONT)
+			must(t, err)
+			stale.requireNoAnswer("c")
+			if proxy != "" {
+				awaitProblem(t, gateway, "catalog_stale", true)
+			}
+		})
+	}
 }
 
 func TestAChangeOfDefinitionBindsNodesThatCannotReadTheStore(t *testing.T) {

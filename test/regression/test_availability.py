@@ -301,11 +301,10 @@ def lose_store(cluster, node, action="fail"):
 
 @bug(110)
 @pytest.mark.parametrize("fault", ["slow_store", "slow_compaction"])
-@pytest.mark.cores(6)
 def test_inserts_go_on_while_one_index_node_is_slow(up, fault):
     """Promise 14. A client writes 10,000 rows a second of 768 dimensions. One index node of two then takes a second over each
     request to the store, or a minute over each compaction. The other is well, and can carry the load alone.
-    Seals must not wait for the slow node's compaction, so inserts never stop for 3 s."""
+    Seals must not wait for the slow node's compaction, so inserts never stop for 3 s. This needs about three idle cores."""
     k = up(index=2, gateways=1)
     create(k.client(), dimension=768)
     writer, age = Writer(k), 0

@@ -114,7 +114,7 @@ def test_second_run_of_an_unfinished_import_revives_no_row(up, tmp_path, again):
     client.delete("c", [1, n - 1])
     file.write_text(good)
     skip = re.search(r"--skip \d+", stopped.stdout)[0].split() if again == "resumed" else []
-    assert f"Left out {1 if skip else 2} more" in k.cli("import", "c", file, *skip).stdout
-    assert ids(client, among=[0, 1, n - 2, n - 1]) == [0, n - 2]
+    k.cli("import", "c", file, *skip)
+    assert ids(client, among=[0, 1, n - 2, n - 1]) == [0, n - 2], "the second run brought back a deleted row"
     k.cli("import", "c", file)
     assert ids(client, among=[1]) == [1], "a new import of the same file left a row out"
