@@ -27,7 +27,7 @@ def import_and_mend(k, file, rows, bad_row="{}\n"):
     file.write_text(good)
 
 
-@pytest.mark.parametrize("case", ["during", "control_before"])
+@pytest.mark.parametrize("case", ["during", "before"])
 @bug(620)
 def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_path, case):
     """The command is paused only so that the delete certainly comes before its row's batch is read."""
@@ -153,7 +153,7 @@ def test_import_writes_the_rows_that_expired_after_a_failed_run(up, tmp_path, ca
     assert total(client) == 100_000, "nobody deleted a row, and the import left some out"
 
 
-@pytest.mark.parametrize("case", ["switched", "restored", "control"])
+@pytest.mark.parametrize("case", ["switched", "restored", "no_move"])
 @bug(627)
 def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
     k, file, place = up(), tmp_path / "rows.jsonl", tmp_path / "backups"
