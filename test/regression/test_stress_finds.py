@@ -163,6 +163,7 @@ def test_X6_insert_of_shapes_goes_on_after_its_deadline(up, meeting):
 @pytest.mark.parametrize("replica, gateways, rate", [("remote", 8, 5000), ("remote", 8, 400), ("local", 2, 5000)],
                          ids=["stateless", "control_stateless_below_saturation", "control_local_replicas"])
 @bug(480)
+@pytest.mark.cores(4)
 def test_K22_overloaded_gateways_refuse_only_the_excess(up, replica, gateways, rate):
     """For four cores, which 5,000 queries a second saturate."""
     k = up(gateways=gateways, **{"read-replica": replica})
