@@ -640,6 +640,6 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 - No independent test has tried the fixes of 131, 162, 223, 262, 332, 454, 455, 490, 538, 539, 551 to 558, 575, 580 to 587, 600 to 604, 622, 623, 625 or 628. Those of 403, 412, 413, 428 to 430, 447 to 451 and 474 were given to one that did not reach them.
 - An independent reading found two tests weaker than in 9c5d3a5. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (bug 332), and the stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` no longer shows that a stale write is detected.
-- K42's case and three like it now get six cores, which is [less strict](../testing/flaky-tests.md#after-9c5d3a5) until they bound the cluster's processor time.
+- K42's case and three like it now get six cores, which is [less strict](../testing/flaky-tests.md#after-9c5d3a5) until they bound the cluster's processor time. Their set-up can still fail, and so can fail CI.
 - Several open bugs have no test, such as 493 to 496. Many new tests, apart from the finds' own cases, were never run without their fixes.
 - Not done: the whole fault suite, the table of damaged files, the scenario through every SDK, changes of definition in the simulator, the promise check in CI, 30 runs of K42 and K43, and sorting Milvus's differences.

@@ -84,5 +84,6 @@ K42 failed in its set-up again, with two other cases of the same load: 3,700 to 
 On three cores, the cluster used 1.89, 1.95 and 1.80 of them for that load in 9c5d3a5, and 2.02, 1.99 and 1.81 now. With K42's older rows it seemed to use all three. The host had taken about 14% of the machine's busy time.
 So we take the cause to be a test with no processor time to spare. The four cases now get six cores, with the same load and limits.
 A reviewer found that less strict, since they could now miss a fault that only costs processor time. They should bound that time, and do not yet.
+Cores are not the whole cause: with six, bug 51's case then failed its set-up at 7,775 rows a second, while the other three passed. The writer sends one call at a time, so any delay that takes calls past 31 ms fails it. This is still open.
 
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.
