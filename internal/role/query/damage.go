@@ -13,22 +13,31 @@ import (
 const (
 	// damageReportEvery is the pause between reports, which are repeated because one may be lost or the coordinator may change.
 	damageReportEvery = 500 * time.Millisecond
-	// damageMemory is how long a file counts as damaged after a read of it last failed. It bounds the wait of a node that has
-	// borrowed a region whose file cannot be mended. By then the cluster's status has shown file_damaged for some time.
+	// damageMemory is how long a file counts as damaged after a read of it last failed.
 	damageMemory = 30 * time.Second
+	// mendingPatience bounds a starting node's wait for a file that cannot be mended.
+	// By then the cluster's status has shown file_damaged for some time.
+	mendingPatience = 30 * time.Second
 )
+
+// damage says when reads of a file first and last failed.
+type damage struct{ first, last time.Time }
 
 // noteDamage records the damaged files that err names. Every load and every application of deltas passes its error here.
 func (f *follower) noteDamage(err error) {
 	for _, file := range segment.DamagedFiles(err) {
-		f.damagedFiles.Store(file, time.Now())
+		met := damage{first: time.Now(), last: time.Now()}
+		if known, ok := f.damagedFiles.Load(file); ok {
+			met.first = known.(damage).first
+		}
+		f.damagedFiles.Store(file, met)
 	}
 }
 
 // recentDamage returns the files that the follower has lately failed to read, and forgets the older ones.
 func (f *follower) recentDamage() (files []string) {
 	for file, met := range f.damagedFiles.Range {
-		if time.Since(met.(time.Time)) < damageMemory {
+		if time.Since(met.(damage).last) < damageMemory {
 			files = append(files, file.(string))
 		} else {
 			f.damagedFiles.CompareAndDelete(file, met)
@@ -56,11 +65,13 @@ func (s *Server) reportDamage(ctx context.Context) {
 	}
 }
 
-// awaitsMending reports whether the node knows of rows that may exist only on the query nodes.
+// awaitsMending reports whether the node has lately learnt of rows that may exist only on the query nodes.
 func (s *Server) awaitsMending() bool {
 	for id, f := range s.allFollowers() {
-		if len(f.unmended(s.node.State.View(id))) > 0 {
-			return true
+		for _, file := range f.unmended(s.node.State.View(id)) {
+			if met, ok := f.damagedFiles.Load(file); ok && time.Since(met.(damage).first) < mendingPatience {
+				return true
+			}
 		}
 	}
 	return false

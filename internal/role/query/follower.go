@@ -44,7 +44,9 @@ type follower struct {
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
 	closing      atomic.Int32   // how many of the chores are closing regions
-	damagedFiles sync.Map       // by name, when a read of each last failed
+	damagedFiles sync.Map       // from a name to its damage
+	unread       sync.Map       // the base files of the regions that verifyUnread has yet to verify
+	verifyFailed atomic.Pointer[time.Time]
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
@@ -101,6 +103,13 @@ func (f *follower) owned(v *view.View) (regions []view.Region) {
 		}
 	}
 	return regions
+}
+
+// newest returns the newest published view that the follower knows.
+func (f *follower) newest() *view.View {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.published
 }
 
 func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }

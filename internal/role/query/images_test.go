@@ -10,6 +10,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -28,7 +29,7 @@ func (h *harness) copyDisk() string {
 }
 
 // successor starts a node on a folder, and gives it the regions of h.
-func (h *harness) successor(seed uint64, dir string) *harness {
+func (h *harness) successor(seed uint64, dir string, prepare ...func(*Server)) *harness {
 	next := startIn(h.T, h.node.Store, dir, seed, h.def.Schema.Key.Type, h.def.Metric)
 	next.rand, next.files, next.now = h.rand, h.files, h.now
 	w := next.draft()
@@ -39,6 +40,9 @@ func (h *harness) successor(seed uint64, dir string) *harness {
 	}
 	next.node.State.Published(w.View)
 	next.server.rejoined.Store(true) // Here regions that are elsewhere have only one copy.
+	for _, change := range prepare {
+		change(next.server)
+	}
 	next.run()
 	next.publish(w)
 	return next
@@ -83,7 +87,7 @@ func TestImagesThatAreNotUsedAreDeleted(t *testing.T) {
 		entries, _ := os.ReadDir(h.node.Dir)
 		return len(entries)
 	}
-	if len(h.now.Regions) != 2 || files() != 4 {
+	if len(h.now.Regions) != 2 || files() != 6 {
 		t.Fatalf("%d regions left %d files", len(h.now.Regions), files())
 	}
 	h.must(os.WriteFile(filepath.Join(h.node.Dir, "1.originals"), []byte("from an older release"), 0o644))
@@ -92,7 +96,7 @@ func TestImagesThatAreNotUsedAreDeleted(t *testing.T) {
 	h.now.Regions = h.now.Regions[1:]
 	h.now.Regions[0].Owners = []transport.Addr{elsewhere}
 	h = h.successor(0, h.node.Dir)
-	h.await("only the image of the moved region to be left", func() bool { return files() == 2 })
+	h.await("only the image of the moved region to be left", func() bool { return files() == 3 })
 	prepared, err := h.askPrepare(h.draft())
 	if err != nil || !slices.Contains(prepared.Images, h.now.Regions[0].ID) {
 		t.Errorf("the planner is told of images %v: %v", prepared.Images, err)
@@ -117,12 +121,58 @@ func TestAnImageIsKeptWhileItsBaseIsLost(t *testing.T) {
 	h.must(h.node.Store.Delete(t.Context(), base))
 
 	h = startIn(t, h.node.Store, h.node.Dir, 0, schema.Int64, vector.L2)
-	last.Regions[0].Owners = []transport.Addr{h.node.Net.Self()}
+	last.Regions[0].Owners = []transport.Addr{elsewhere}
 	h.node.State.Published(last)
-	h.server.imageKeep = 500 * time.Millisecond
+	h.server.imageKeep = 0
 	h.run()
-	time.Sleep(loadingKeeps*h.server.imageKeep + 3*imageCheckEvery)
+	h.await("the loss to be found", h.server.awaitsMending)
+	time.Sleep(3 * imageCheckEvery)
 	if !h.server.host.HasImage(base) {
 		t.Error("the last copy of the region was deleted")
+	}
+}
+
+func nearlyFull(s *Server) {
+	s.host.MeasureDisk = func() disk.Space {
+		if s.host.StartedFull() {
+			return disk.Space{Total: 1 << 40, Free: 1 << 40}
+		}
+		return disk.Space{Total: 1 << 30, Free: 1 << 20}
+	}
+}
+
+func TestARestartEmptiesADiskThatIsNearlyFull(t *testing.T) {
+	h := start(t, 0, schema.Int64, vector.L2)
+	h.publish(h.seal(h.draft()))
+	h.stop()
+	old, _ := filepath.Glob(filepath.Join(h.node.Dir, "*"))
+	h = h.successor(0, h.node.Dir, nearlyFull)
+	h.await("the old files to go", func() bool {
+		now, _ := filepath.Glob(filepath.Join(h.node.Dir, "*"))
+		return len(old) > 0 && !slices.ContainsFunc(now, func(file string) bool { return slices.Contains(old, file) })
+	})
+	h.check(h.now)
+}
+
+// Bug 496. The images also hold dead rows, and rows of views that were never published.
+func TestARestartOutlivesTheLossOfEveryFile(t *testing.T) {
+	for i, seed := range []uint64{0, 1, 6, 7, 12, 13} { // With these the node keeps every vector.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			h := start(t, seed, []schema.Type{schema.Int64, schema.String}[seed%2], vector.Metric(i%3))
+			h.publish(h.seal(h.draft()))
+			for range 8 {
+				h.publish(h.changeWithCheckpoints())
+				h.prepare(h.changeWithCheckpoints())
+			}
+			for _, prepare := range []func(*Server){func(*Server) {}, nearlyFull} {
+				h.stop()
+				for file := range h.now.Files() {
+					h.must(h.node.Store.Delete(t.Context(), file))
+				}
+				h = h.successor(seed, h.node.Dir, prepare)
+				h.check(h.now)
+			}
+		})
 	}
 }

@@ -61,6 +61,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	var group errgroup.Group
 	limit := f.parallelism
 	if slices.ContainsFunc(batch, func(r view.Region) bool { return f.host.HasImage(r.File) }) {
+		f.verifyDeltas(ctx, batch)
 		limit = cpu.Cores() + 1 // A node that has just started has no searches to leave cores for.
 	}
 	group.SetLimit(limit)
@@ -123,9 +124,7 @@ func (f *follower) catchUp(ctx context.Context, regions []*sealed.Region) {
 	defer f.recoverPanic("loading a region") // The caller must still hand over the regions, to be freed.
 	var reached *view.View
 	for range catchUpRounds {
-		f.mu.Lock()
-		published := f.published
-		f.mu.Unlock()
+		published := f.newest()
 		if published == reached {
 			return
 		}
@@ -157,6 +156,7 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 // that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
 	if r := f.restore(ctx, spec, metric); r != nil {
+		f.unread.Store(spec.File, nil)
 		return r, nil
 	}
 	f.mu.Lock()
@@ -205,9 +205,7 @@ func (f *follower) loadFromStore(ctx context.Context, spec *view.Region, metric 
 
 // asPublished returns a region with its ID in the newest published view, and that view's checkpoints. If the view lacks it, there are none.
 func (f *follower) asPublished(spec *view.Region) (*view.Region, []view.Checkpoint) {
-	f.mu.Lock()
-	published := f.published
-	f.mu.Unlock()
+	published := f.newest()
 	listed := regionOfFile(published, spec.File)
 	if listed == nil {
 		return spec, nil

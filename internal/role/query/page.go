@@ -63,6 +63,7 @@ func (f *follower) noteFailure(err error) {
 		f.wake.Raise()
 	}
 	if f != nil && errors.Is(err, sealed.ErrBadStore) {
+		f.noteDamage(err)
 		f.countFailure("store", err)
 		f.storeFailure.Store(&storeFailure{err, time.Now()})
 	}

@@ -57,6 +57,7 @@ func (f *follower) borrow(ctx context.Context, spec view.Region, v *view.View, m
 		})
 		if err == nil {
 			f.metrics.borrowed.Inc()
+			f.unread.Store(spec.File, nil)
 			return r, nil
 		}
 		errs = errors.Join(errs, err)

@@ -90,6 +90,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() { s.rejoin(ctx) })
 	group.Go(func() { s.expireImages(ctx) })
 	group.Go(func() { s.reportDamage(ctx) })
+	group.Go(func() { s.verifyUnread(ctx) })
 	running := map[catalog.ID]context.CancelFunc{}
 	for {
 		failpoint.Panic("query/run", "")

@@ -164,7 +164,7 @@ func TestAReplacedRegionGoesWithItsLastViewAndRead(t *testing.T) {
 	}
 	pinned.unpin()
 	h.await("the region to be closed", func() bool { return len(h.localFiles()) == 1 })
-	if all, _ := os.ReadDir(h.node.Dir); len(all) != 2 {
+	if all, _ := os.ReadDir(h.node.Dir); len(all) != 3 {
 		t.Errorf("one region has the files %v", all)
 	}
 	h.check(next)

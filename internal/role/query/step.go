@@ -102,8 +102,9 @@ func (f *follower) step(ctx context.Context) (more bool) {
 		f.wake.Raise() // Searches are slower until it is done, so only a new view comes first.
 	}
 	watching := f.startReload(ctx, p)
+	unsaved := f.saveLiveness(p.published, regions, savesPerStep)
 	f.report(p)
-	return more || watching || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
+	return more || unsaved || watching || expiring || draining || shedding || len(p.coming) > 0 || p.preloading
 }
 
 // plan settles which regions are wanted, discards the rest and loads the missing.
@@ -292,6 +293,7 @@ func (f *follower) close() {
 	current := slices.AppendSeq(f.loaded, maps.Values(f.regions))
 	select {
 	case <-f.stopping:
+		f.saveLiveness(f.published, current, len(current))
 		for _, r := range current {
 			r.KeepFiles()
 		}

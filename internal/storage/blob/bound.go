@@ -25,6 +25,7 @@ type Bound struct {
 	store   Store
 	cluster string
 	wrong   atomic.Pointer[error] // what the last check found, or nil if it passed
+	probes  probes
 }
 
 // Bind returns store, for the use of one cluster.
@@ -34,7 +35,7 @@ func Bind(store Store, cluster string) *Bound {
 		checked.cluster = cluster
 		store = &checked
 	}
-	return &Bound{store: store, cluster: cluster}
+	return &Bound{store: store, cluster: cluster, probes: probes{hung: map[string]bool{}}}
 }
 
 // Check reads the store's ID, and fails with ErrWrongStore if it is not the cluster's.
@@ -119,13 +120,11 @@ func (b *Bound) Get(ctx context.Context, name string) ([]byte, error) {
 	if err := b.recheck(ctx); err != nil {
 		return nil, err
 	}
-	data, err := b.store.Get(ctx, name)
-	if isReadFailure(ctx, err) {
-		err = b.readAgain(ctx, err, func() (err error) {
-			data, err = b.store.Get(ctx, name)
-			return err
-		})
-	}
+	var data []byte
+	err := b.read(ctx, name, 0, func(ctx context.Context) (err error) {
+		data, err = b.store.Get(ctx, name)
+		return err
+	})
 	if errors.Is(err, ErrNotFound) {
 		return nil, b.confirm(ctx, err)
 	}
@@ -137,10 +136,7 @@ func (b *Bound) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 	if err := b.recheck(ctx); err != nil {
 		return err
 	}
-	err := b.store.ReadAt(ctx, name, p, offset)
-	if isReadFailure(ctx, err) {
-		err = b.readAgain(ctx, err, func() error { return b.store.ReadAt(ctx, name, p, offset) })
-	}
+	err := b.read(ctx, name, offset, func(ctx context.Context) error { return b.store.ReadAt(ctx, name, p, offset) })
 	if errors.Is(err, ErrNotFound) {
 		return b.confirm(ctx, err)
 	}

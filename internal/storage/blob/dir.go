@@ -140,7 +140,54 @@ func (d dirStore) open(ctx context.Context, name string) (*os.File, int64, error
 	return f, info.Size(), nil
 }
 
+// abandonable runs a read on a goroutine of its own, and leaves it there if ctx ends. A file that hangs cannot be interrupted.
+func abandonable(ctx context.Context, read func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- read() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case abandoned <- struct{}{}:
+		go func() {
+			<-done
+			<-abandoned
+		}()
+		return ctx.Err()
+	}
+}
+
+// abandoned bounds the reads that have been left, each of which holds a thread and a buffer. Further callers wait for theirs.
+var abandoned = make(chan struct{}, 64)
+
 func (d dirStore) Get(ctx context.Context, name string) ([]byte, error) {
+	var data []byte
+	err := abandonable(ctx, func() (err error) {
+		data, err = d.get(ctx, name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (d dirStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	buffer := disk.GetBuffer(len(p)) // A read that has been left must not write to p.
+	own := buffer.Bytes[:len(p)]
+	if err := abandonable(ctx, func() error { return d.readAt(ctx, name, own, offset) }); err != nil {
+		return err
+	}
+	copy(p, own)
+	buffer.Release()
+	return nil
+}
+
+func (d dirStore) get(ctx context.Context, name string) ([]byte, error) {
 	f, size, err := d.open(ctx, name)
 	if err != nil {
 		return nil, err
@@ -153,7 +200,7 @@ func (d dirStore) Get(ctx context.Context, name string) ([]byte, error) {
 	return data, nil
 }
 
-func (d dirStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+func (d dirStore) readAt(ctx context.Context, name string, p []byte, offset int64) error {
 	f, _, err := d.open(ctx, name)
 	if err != nil {
 		return err

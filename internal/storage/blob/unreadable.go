@@ -9,13 +9,24 @@ import (
 // ErrUnreadable means that the store fails to read one object while it reads another, as with a bad sector or a checksum of its own.
 var ErrUnreadable = errors.New("the object store works, but cannot read the object")
 
+// read runs a read of an object from an offset, and gives ErrUnreadable if that object alone fails or hangs.
+func (b *Bound) read(ctx context.Context, name string, offset int64, read func(context.Context) error) error {
+	return b.watch(ctx, name, offset, func(ctx context.Context) error {
+		err := read(ctx)
+		if isReadFailure(ctx, err) {
+			return b.readAgain(ctx, err, read)
+		}
+		return err
+	})
+}
+
 // readAgain follows a failed read, and tells an unreadable object from an outage. It blames the
 // object only if the read fails once more, and the store gives its ID both before and after that.
-func (b *Bound) readAgain(ctx context.Context, failed error, read func() error) error {
+func (b *Bound) readAgain(ctx context.Context, failed error, read func(context.Context) error) error {
 	if b.Check(ctx) != nil {
 		return failed
 	}
-	err := read()
+	err := read(ctx)
 	if isReadFailure(ctx, err) && b.Check(ctx) == nil {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}

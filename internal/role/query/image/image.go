@@ -7,7 +7,8 @@
 //	frame    the body's length, a CRC of all the bodies so far, and the body
 //	bodies   the Header, the centroids, and then any number of Blocks
 //
-// Invariant: an image does not say which of its rows are live. Only the object store does.
+// Invariant: an image does not say which of its rows are live. The object store does,
+// and the Liveness beside an image is believed only when the store's files are damaged.
 package image
 
 import (

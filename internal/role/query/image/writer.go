@@ -18,7 +18,7 @@ const (
 	flushBytes = 16 << 10
 )
 
-// Writer appends to an image. It holds no file open. An image only saves time, so after a failure
+// Writer appends to an image. It holds no file open. The store normally has its rows too, so after a failure
 // the writer deletes it and does no more. It is not safe for concurrent use.
 type Writer struct {
 	// WriteBack has each write sent to the disk at once, instead of in a burst when the kernel sees fit.
@@ -66,6 +66,16 @@ func (w *Writer) frame(head func(*codec.Writer), rest []byte) {
 	if w.failed {
 		return
 	}
+	w.addFrame(head, rest)
+	if len(w.pending)+len(rest) < flushBytes {
+		w.pending = append(w.pending, rest...)
+	} else {
+		w.flush(rest)
+	}
+}
+
+// addFrame adds all of such a frame to w.pending, except rest.
+func (w *Writer) addFrame(head func(*codec.Writer), rest []byte) {
 	start := len(w.pending)
 	out := codec.Writer{Buf: append(w.pending, make([]byte, frameHeader)...)}
 	head(&out)
@@ -73,11 +83,6 @@ func (w *Writer) frame(head func(*codec.Writer), rest []byte) {
 	w.pending, w.sum = out.Buf, codec.ExtendChecksum(codec.ExtendChecksum(w.sum, body), rest)
 	binary.LittleEndian.PutUint32(w.pending[start:], uint32(len(body)+len(rest)))
 	binary.LittleEndian.PutUint32(w.pending[start+4:], w.sum)
-	if len(w.pending)+len(rest) < flushBytes {
-		w.pending = append(w.pending, rest...)
-	} else {
-		w.flush(rest)
-	}
 }
 
 // Flush writes the frames that are still in memory.
@@ -118,4 +123,5 @@ func (w *Writer) write(head, rest []byte) error {
 func (w *Writer) Remove() {
 	w.failed, w.pending = true, nil
 	_ = os.Remove(w.path)
+	_ = os.Remove(w.path + LivenessSuffix)
 }

@@ -41,6 +41,7 @@ type Region struct {
 	shed           int            // rows that have no codes any more
 	probesAtRepack uint64         // what probes was when the codes were last repacked
 	spent          []*codes       // replaced, but perhaps still being searched; oldest first
+	saved          *hlc.Timestamp // see SavedThrough
 	// settled is the newest version that every view to come descends from.
 	settled *version
 	// tentative are later versions, oldest first, for views that may never be published.

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
@@ -33,7 +34,7 @@ var imageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // Restore is Load from an image that Host.FindImages found. It reads from the store only the rows that the
 // image lacks, and also returns how many it did not lack. After an error, Load can still succeed.
 func (s *Shelf) Restore(ctx context.Context, spec *view.Region, metric vector.Metric, checkpoints ...view.Checkpoint) (_ *Region, rows int, err error) {
-	if !s.host.images.unclaimed(spec.File) {
+	if _, found := s.host.images.unclaimed(spec.File); !found {
 		return nil, 0, ErrNoImage
 	}
 	stored, err := s.opener.OpenStored(ctx, s.host.store, []view.Region{*spec}, checkpoints)
@@ -76,12 +77,28 @@ type restoration struct {
 func (w *restoration) run(ctx context.Context, spec *view.Region, metric vector.Metric) (*Region, error) {
 	buffer := imageBuffers.Get().(*bytes.Buffer)
 	defer imageBuffers.Put(buffer)
-	if err := w.read(buffer, image.Header{File: spec.File, Dim: w.shelf.schema.Dim, Metric: metric}); err != nil {
+	if err := w.read(buffer, spec); err != nil {
 		return nil, err
+	}
+	if w.image.Metric != metric {
+		return nil, fmt.Errorf("%w: it is for another metric", image.ErrUnusable)
 	}
 	if err := w.match(); err != nil {
 		return nil, err
 	}
+	r, err := w.build(ctx, spec, w.stored.Through, func(add addRows) error {
+		return w.stored.Stream(ctx, w.skip, func(b *segment.Block, origins []segment.Origin) error {
+			return add(newRows{Block: b, origins: origins})
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r.checked(w.stored)
+}
+
+// build makes a region, as of a time, of the image's live rows and of those that the image lacks.
+func (w *restoration) build(ctx context.Context, spec *view.Region, at hlc.Timestamp, lacking func(addRows) error) (*Region, error) {
 	writer, err := w.image.Resume(w.path + imageSuffix)
 	if err != nil {
 		return nil, err
@@ -94,14 +111,12 @@ func (w *restoration) run(ctx context.Context, spec *view.Region, metric vector.
 	if err != nil {
 		return nil, err
 	}
-	err = r.fill(w.stored.Through, func() error {
+	err = r.fill(at, func() error {
 		a := appender{pacer: w.shelf.host.newPacer()}
 		if err := w.addRows(ctx, r, &a.pacer); err != nil {
 			return err
 		}
-		return w.stored.Stream(ctx, w.skip, func(b *segment.Block, origins []segment.Origin) error {
-			return a.append(ctx, r, newRows{Block: b, origins: origins})
-		})
+		return lacking(func(rows newRows) error { return a.append(ctx, r, rows) })
 	})
 	if err != nil {
 		return nil, err
@@ -112,11 +127,11 @@ func (w *restoration) run(ctx context.Context, spec *view.Region, metric vector.
 			r.shed++
 		}
 	}
-	return r.checked(w.stored)
+	return r, nil
 }
 
 // read parses the image, as far as the file of vectors has its rows too, and makes an empty index for it.
-func (w *restoration) read(buffer *bytes.Buffer, want image.Header) error {
+func (w *restoration) read(buffer *bytes.Buffer, spec *view.Region) error {
 	file, err := os.Open(w.path + imageSuffix)
 	if err != nil {
 		return err
@@ -130,15 +145,16 @@ func (w *restoration) read(buffer *bytes.Buffer, want image.Header) error {
 	if err != nil {
 		return err
 	}
-	if w.image.Header != want {
+	dim := w.shelf.schema.Dim
+	if w.image.File != spec.File || w.image.Dim != dim {
 		return fmt.Errorf("%w: it is for %+v", image.ErrUnusable, w.image.Header)
 	}
 	info, err := os.Stat(w.path + originalsSuffix)
 	if err != nil {
 		return err
 	}
-	w.image.Blocks = recordedBlocks(w.image.Blocks, want.Dim, info.Size())
-	w.index, err = rabitq.NewFromExport(want.Metric, want.Dim, w.image.Centroids)
+	w.image.Blocks = recordedBlocks(w.image.Blocks, dim, info.Size())
+	w.index, err = rabitq.NewFromExport(w.image.Metric, dim, w.image.Centroids)
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -178,15 +177,5 @@ func TestAnImageForAnotherMetricIsDiscarded(t *testing.T) {
 	f.metric = vector.IP
 	if _, _, err := f.restore(dir, NoLimit); err == nil {
 		t.Error("it was restored")
-	}
-}
-
-func TestARestartEmptiesADiskThatIsNearlyFull(t *testing.T) {
-	f := newLoanFixture(t, vector.L2, 20)
-	host := NewHost(f.store, f.copyDisk(f.load(NoLimit)))
-	host.MeasureDisk = func() disk.Space { return disk.Space{Total: 1 << 30, Free: 1 << 20} }
-	must(t, host.FindImages())
-	if left, _ := os.ReadDir(host.dir); len(left) > 0 || host.HasImages() {
-		t.Errorf("%d files are left", len(left))
 	}
 }
