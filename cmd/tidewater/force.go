@@ -110,6 +110,7 @@ func describeRecovery(r admin.Recovery) string {
 	lines = append(lines,
 		fmt.Sprintf("What may be lost: %s, even if it was acknowledged. That includes deletes, so rows that were "+
 			"taken down can return. Repeat those writes, the takedowns first.", unknown),
-		"A missing replica that returns after the shard has gone on discards its log, even if it has those writes.")
+		"A missing replica that returns after the shard has gone on discards its log, even if it has those writes. "+
+			"Only its deletes and bans are then applied.")
 	return strings.Join(lines, "\n  ")
 }

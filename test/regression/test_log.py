@@ -566,12 +566,8 @@ def test_force_recover_beside_a_majority_that_keeps_etcd(up):
     assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
 
 
-@bug(572)
-def test_force_recover_beside_every_replica(up):
-    """As above, but all three replicas are cut off, so to them only the store and etcd seem to be down."""
-    k = up(stream=6)
-    client, replicas = one_sealed_row(k)
-    assert live(k, gateway=1) == [1], "set-up: the row is not there"
+def force_recover_without(k, replicas):
+    """Cuts off a shard's replicas with the second gateway, and forces the shard to go on. Returns a function that heals the cut."""
     far = [*replicas, "gateway-2"]
     near = k.nodes.keys() - far
     meta = k.nodes["meta-1"]["argv"]
@@ -584,10 +580,45 @@ def test_force_recover_beside_every_replica(up):
 
     cut("fail")
     time.sleep(5)
-    forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False).returncode == 0
-    deleted = forced and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
-    cut("")
-    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
+    forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False)
+    assert forced.returncode == 0, f"set-up: {forced.stdout}"
+    return lambda: cut("")
+
+
+@bug(572)
+def test_force_recover_beside_every_replica(up):
+    """As above, but all three replicas are cut off, so to them only the store and etcd seem to be down."""
+    k = up(stream=6)
+    client, replicas = one_sealed_row(k)
+    assert live(k, gateway=1) == [1], "set-up: the row is not there"
+    force_recover_without(k, replicas)
+    deleted = (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
+    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery still shows"
+
+
+@pytest.mark.parametrize("replicas_are", ["reconnected", "restarted"])
+@bug(690)
+def test_takedowns_of_replicas_that_return_after_force_recover(up, replicas_are):
+    """As above. The old side takes down rows 1 and 2 and bans row 3, and the new side then lists 2 and 3 again.
+    When the old replicas return, their takedowns apply, except to the row that may be listed again."""
+    k = up(stream=6)
+    client, replicas = one_sealed_row(k)
+    client.insert("c", [row(2), row(3), row(4)])
+    client.flush("c", timeout=30)
+    assert live(k, gateway=1) == [1, 2, 3, 4], "set-up: the rows are not there"
+    heal = force_recover_without(k, replicas)
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1, 2]")["code"] == 0), "set-up: no delete"
+    assert eventually(lambda: rest(k, 1, "bans/create", collectionName="c", id=3, reason="fake")["code"] == 0), "set-up: no ban"
+    assert eventually(lambda: client.upsert("c", [row(2), row(3)], timeout=10)), "set-up: the new log takes no write"
+    client.flush("c", timeout=60)
+    restarted = replicas if replicas_are == "restarted" else []
+    for node in restarted:
+        k.kill(node)
+    for node in restarted:
+        k.start(node)
+    assert eventually(lambda: heal() or True), "set-up: a node did not start"
+    assert eventually(lambda: live(k) == [2, 4], 40), f"after the old replicas' return the rows are {live(k)}"
+    assert eventually(lambda: not list(k.dir.rglob("*.superseded"))) and rows_within(client, 20) == [2, 4], "the saved takedowns did not settle"
 
 
 @bug(130)

@@ -50,6 +50,7 @@ const catalogPause, coordinatorPause = 5 * time.Millisecond, 100 * time.Millisec
 func New(host *serving.Host, logReplicas int) *Gateway {
 	g := &Gateway{Host: host, logReplicas: logReplicas}
 	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.serveChallenge)
+	protocol.SupersededMethod.Serve(g.Net, maxSupersededCalls, g.applySuperseded)
 	g.State.Subscribe(func(context.Context) { g.versions.note(g.State.Catalog().Version, time.Now()) })
 	return g
 }

@@ -72,6 +72,8 @@ type runner struct {
 	rollback   atomic.Pointer[string]         // describes the writes that the store has lost, or is nil
 	record     atomic.Pointer[raftlog.Record] // as last read from the object store, or nil
 	recordDue  wait.Signal                    // raised when the log has new members to record
+	doubts     atomic.Int64                   // calls of doubtEpoch since the record was last read
+	doubtDue   wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
 
@@ -117,7 +119,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
-		shards: len(c.Shards), recordDue: wait.NewSignal(),
+		shards: len(c.Shards), recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
 	r.lastWrites.Namesake = c.Naming.Namesake
@@ -160,6 +162,7 @@ func (r *runner) openAndRun(ctx context.Context, founders []transport.Addr) (err
 	defer recorder.Wait()
 	defer cancel()
 	recorder.Go(func() { r.keepRecord(ctx) })
+	recorder.Go(func() { r.settleDoubts(ctx) })
 	r.run(ctx, log)
 	return nil
 }
@@ -227,6 +230,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
 	}, r.now())
+	log.OnSuperseded(func() { r.saveSuperseded(replica) })
 
 	writes := make(chan *raftlog.Write, 1) // The log has one out at a time.
 	var disk sync.WaitGroup
@@ -258,6 +262,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		events = r.collect(events)
 		now := r.now() // Only now: leases count from after their messages arrived.
 		if pausedBetween(before, now) {
+			r.doubtEpoch()
 			r.checkAfterPause(ctx, log)
 		}
 		before = now
@@ -265,6 +270,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 			cutOff = !cutOff
 			log.SetCutOff(cutOff)
 			if cutOff {
+				r.doubtEpoch()
 				r.log.Warn("this node has lost the object store, so it leads only while it hears from every replica")
 			}
 		}
@@ -323,7 +329,9 @@ func (r *runner) collect(spent []event) (events []event) {
 		r.placement = nil
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {
 			replica.Log.SetMembers(p.members)
-			replica.SetFloor(p.floor)
+			if !r.mayBeSuperseded(replica) {
+				replica.SetFloor(p.floor)
+			}
 			replica.RaiseEpoch(p.epoch)
 		})
 	}

@@ -42,6 +42,8 @@ type Server struct {
 	wake    wait.Signal
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
+	supersededDue wait.Signal // see deliverSuperseded
+
 	gateways     atomic.Pointer[[]transport.Addr] // whose links are watched
 	leftOut      atomic.Bool                      // see watchForLeftOut
 	room         atomic.Int64                     // see roomForInserts
@@ -57,6 +59,7 @@ type Server struct {
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
+	s.supersededDue = wait.NewSignal()
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.expiry.Store, s.expiry.Horizon = node.Store, func() time.Duration { return node.State.Catalog().Horizon() }
 	s.expiry.RefreshHorizon = node.State.Refresh
@@ -148,6 +151,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	workers.Go(func() { s.watchForLeftOut(ctx) })
+	workers.Go(func() { s.deliverSuperseded(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
 	go s.mendLastWrites(ctx)    // Nor for these.
 	go s.followHorizon(ctx)

@@ -74,6 +74,9 @@ func (r *Replica) Unapplied() (entries []Entry) {
 	return entries
 }
 
+// OnSuperseded has the replica call notify just before it drops its log for that of a later epoch.
+func (r *Replica) OnSuperseded(notify func()) { r.superseded = notify }
+
 // Action is what a shard needs from its operator.
 type Action uint8
 

@@ -108,6 +108,9 @@ func (r *Replica) learn(ro roster) {
 	case !ro.supersedes(r.known):
 	case ro.epoch > r.known.epoch || r.known.has(r.id) && !ro.has(r.id):
 		r.logger.Warn("no longer a member under this identity; dropping the log", "members", ro.members)
+		if ro.epoch > r.known.epoch && r.superseded != nil {
+			r.superseded()
+		}
 		r.join(ro)
 		// Files that could not be read may be of this very epoch, and a write would replace them.
 		if !r.ShouldReopen() {

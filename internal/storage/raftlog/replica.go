@@ -26,6 +26,8 @@ const (
 
 // Replica is one replica of a shard's log.
 type Replica struct {
+	superseded func() // see OnSuperseded; it may be nil
+
 	cfg    Config
 	logger *slog.Logger
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -29,6 +31,28 @@ func (r *Replica) Inspect() protocol.Inspection {
 		}
 	}
 	return in
+}
+
+// Unsealed returns the writes that the replica holds above the floor, without their rows.
+// They include those that it does not know to have committed, since a restart forgets that.
+func (r *Replica) Unsealed() (writes []protocol.MirroredWrite) {
+	add := func(c *growing.Change) {
+		writes = append(writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Deletes: c.Deletes, Bans: c.Bans})
+	}
+	for _, c := range r.segment.Since(0) {
+		add(c)
+	}
+	ahead := state{stagedKeys: slices.Clip(r.stagedKeys)}
+	for _, held := range r.Log.Unapplied() {
+		var e entry
+		if len(held.Data) == 0 || codec.Unmarshal(held.Data, &e) != nil || ahead.unstage(&e) != nil {
+			continue
+		}
+		for i := range e.writes {
+			add(&e.writes[i].Change)
+		}
+	}
+	return writes
 }
 
 // Force makes this replica the shard's only member. The entry that repeats the lost deletes and bans, and

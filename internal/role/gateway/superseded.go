@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+const (
+	maxSupersededCalls = 16
+	// maxLoggedKeys bounds the keys in one line of the log.
+	maxLoggedKeys = 100
+)
+
+// applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
+func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
+	id := old.Shard.Collection
+	lost, err := takedown.NewRecord(g.Store, uint64(id)).Lost(ctx, 0)
+	if err != nil || len(lost) == 0 {
+		return none, err
+	}
+	var deletes, rows int
+	var spared []schema.Key
+	for _, w := range old.Writes {
+		if w.Time <= lost[0].After {
+			continue
+		}
+		skipped, err := g.deleteAgain(ctx, id, w)
+		if err != nil {
+			return none, err
+		}
+		deletes, rows, spared = deletes+len(w.Deletes)-len(skipped), rows+w.Rows, append(spared, skipped...)
+	}
+	if deletes+rows+len(spared) > 0 {
+		g.Log.Warn("a replica has returned with writes that a forced recovery gave up; its deletes are applied, except to keys that may have changed since",
+			"collection", g.State.Catalog().NameOf(id), "deletes", deletes, "rows_not_applied", rows, "spared", len(spared), "spared_keys", spared[:min(len(spared), maxLoggedKeys)])
+	}
+	return none, nil
+}
+
+// deleteAgain applies the bans and deletes of a write as of its own time, so that a key which has been listed again stays unless it is banned.
+func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.MirroredWrite) (spared []schema.Key, err error) {
+	if len(w.Bans) > 0 {
+		if err := g.AddBans(ctx, id, w.Bans); err != nil {
+			return nil, err
+		}
+	}
+	for keys := w.Deletes; len(keys) > 0; {
+		n := banBatch(keys)
+		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
+		if err == nil && len(w.Bans) > 0 && len(skipped) > 0 {
+			_, err = g.DeleteIfBanned(ctx, id, skipped)
+		}
+		if err != nil {
+			return nil, err
+		}
+		keys, spared = keys[n:], append(spared, skipped...)
+	}
+	return spared, nil
+}
