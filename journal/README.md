@@ -31,6 +31,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## From growing to sealed
 
 - [Handoff, and what may be deleted](handoff/handoff.md)
+- [Loading a region from its image alone](handoff/salvage-from-images.md)
 - [Deletes and compaction](handoff/deletes-and-compaction.md)
 - [A budget for compaction, and seals that never wait](handoff/compaction-budget.md)
 - [Cheaper compaction](handoff/cheaper-compaction.md)

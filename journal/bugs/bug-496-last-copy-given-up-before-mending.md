@@ -1,31 +1,38 @@
 # Bug 496: the last copy of a region can go before its file is mended
 
-State: open
+State: fixed
 
 Found by: an independent review of the design.
 
 ## How it showed
 
-It was found by reading. If a base file is lost and both owners restart, neither can load the region. Each then deleted its image, the last copy, within 10 minutes.
+A base file or a delta was lost, and both owners of the region were killed. The rows never came back, although both disks still had them.
 
 ## Cause
 
-Images expired by age alone. An image can be restored only with the entries in the store's files.
+An image did not say which of its rows were live, so it was useless without the store's files. A restore cut off the rows of the deltas before it knew that it could read them.
+Images were deleted by age, or because the disk was nearly full, with no look at the store. A node that borrowed or restored a region never read its files.
 
 ## Fix
 
-Only part is fixed: a node keeps its images while it knows of an unmended file. Bugs 438, 440 and 492 narrow the gap too. These remain:
+- A small file beside each image records its live rows at a published frontier. If a file is damaged, the node [loads the region from its own disk](../../internal/role/query/sealed/salvage.go), and the usual mending follows. [The decision](../handoff/salvage-from-images.md) has the options.
+- The deltas are read before any image is cut.
+- An image that is not in service goes only once its rows have been read from the store, or no view names its region.
+- The files of a borrowed or restored region are [read in the background](../../internal/role/query/verify.go). A read of stored vectors now reports damage too.
 
-- An image cannot be restored without its base, and `FindImages` deletes it on a nearly full disk.
-- A node that is no longer asked to load the region forgets the damage after 30 s.
-- A node that borrows a large or moving region does not look at its files. It should probe them.
-- Owners that keep only refinements cannot mend a file, since they lack the vectors.
-- Exports and backups report no damage, and a read that hangs is not taken for damage.
+Bugs 545 and 546 cover exports, backups and reads that hang. These limits remain:
+
+- Owners that keep only refinements cannot mend a file, since the vectors then exist nowhere. They serve what they have, and the damage is reported.
+- The record is not synced, and can be a few views old. If a delta since then is the lost file, or a checkpoint has replaced those deltas, the image is not enough.
 
 ## Tests
 
-`TestAnImageIsKeptWhileItsBaseIsLost` covers the fixed part. The rest has no test.
+`test_rows_outlive_their_file_and_a_crash_of_both_owners`, `TestARestartOutlivesTheLossOfEveryFile`, `TestAnImageIsKeptWhileItsBaseIsLost` and `test_damage_to_a_stored_file`.
 
 ## Cost
 
-Unused images take disk space for as long as the damage lasts.
+None of these was timed.
+
+- A query node writes up to 32 records for a collection at each step. Each has a bit for a row.
+- A warm restart reads its share of the deltas once more before it serves. It then reads all its regions' files, for a tenth of the time. So does a node that has borrowed a region.
+- A restart frees a nearly full disk only as fast as the store can be read.
