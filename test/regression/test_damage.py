@@ -47,15 +47,15 @@ def owners(k):
 
 def fill(k, store, kinds):
     """Makes the collection c with files of those kinds, and returns its live keys."""
-    client, keys = k.client(), set(range(300))
+    client, keys = k.client(), set(range(600))
     create(client)
-    client.insert("c", [row(key) for key in keys])
+    client.insert("c", [row(key, note="x" * 200) for key in keys])
     client.flush("c", timeout=30)
     has = lambda kind: any(re.search((DATA | RECORDS)[kind], name) for name in store.objects.copy())
 
     def seal_more():
         more = range(max(keys) + 1, max(keys) + 21)
-        client.insert("c", [row(key) for key in more])
+        client.insert("c", [row(key, note="x" * 200) for key in more])
         keys.update(more)
         client.flush("c", timeout=30)
 
@@ -109,9 +109,12 @@ def test_damage_to_a_stored_file(s3, up, kinds, way, load, event):  # noqa: F811
             return self.refuse(500, "InternalError")
 
     s3.RequestHandlerClass = Refusing
+    if "checkpoint" in kinds:
+        up.__self__.env["TIDEWATER_SEAL"] = "1000,2s"
     k = up(gateways=1, store=s3.url, query=3 if event == "drain" else 2, stream=3 + (event == "drain") + ("members" in kinds))
     keys, unsure = fill(k, s3, kinds), set()
-    holders, leader = owners(k), k.replicas()[0]
+    rewritten = lambda: metric(k, "index-1", "tidewater_index_rewritten_rows_total")
+    holders, leader, rewritten_before = owners(k), k.replicas()[0], rewritten() if event == "drain" else 0
 
     def keep_writing():
         for key in itertools.takewhile(lambda _: not stop.wait(0.05), range(10_000, 20_000)):
@@ -140,7 +143,7 @@ def test_damage_to_a_stored_file(s3, up, kinds, way, load, event):  # noqa: F811
     assert eventually(lambda: answers.append(live_keys(k)) or answers[-1] is not None, 40), "no query succeeds"
     assert keys <= set(answers[-1]) <= keys | unsure, f"lost: {keys - set(answers[-1])}; back: {set(answers[-1]) - keys - unsure}"
     for kind in DATA.keys() & kinds:
-        handled = lambda: "file_damaged" in str(k.status("meta-1")) or metric(k, "index-1", "tidewater_index_rewritten_rows_total")
+        handled = lambda: "file_damaged" in str(k.status("meta-1")) or rewritten() > rewritten_before
         assert eventually(handled, 40), f"{names[kind]} is neither replaced nor reported"
         assert eventually(lambda: k.cli("export", "c", k.dir / "rows.parquet"), 60, every=1), f"{names[kind]} is still needed"
     replies = []

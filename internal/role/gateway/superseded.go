@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -22,6 +23,11 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 	if err != nil || len(lost) == 0 {
 		return none, err
 	}
+	def := g.State.Catalog().Get(id)
+	if def == nil {
+		return none, failure.NotFound.Errorf("there is no collection %d", id)
+	}
+	ctx = Decoded(ctx, "", def)
 	var deletes, rows int
 	var spared []schema.Key
 	for _, w := range old.Writes {
@@ -36,7 +42,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 	}
 	if deletes+rows+len(spared) > 0 {
 		g.Log.Warn("a replica has returned with writes that a forced recovery gave up; its deletes are applied, except to keys that may have changed since",
-			"collection", g.State.Catalog().NameOf(id), "deletes", deletes, "rows_not_applied", rows, "spared", len(spared), "spared_keys", spared[:min(len(spared), maxLoggedKeys)])
+			"collection", def.Name, "deletes", deletes, "rows_not_applied", rows, "spared", len(spared), "spared_keys", spared[:min(len(spared), maxLoggedKeys)])
 	}
 	return none, nil
 }

@@ -122,7 +122,11 @@ func (l *Ledger) Publish(ctx context.Context, prev, next *View) error {
 	if err := next.Follows(prev); err != nil {
 		return err
 	}
-	return l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next))
+	if err := l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next)); err != nil {
+		return err
+	}
+	_ = l.records.Duplicate(ctx) // The view stands without a spare, and Prune tries again.
+	return nil
 }
 
 // Verify fails with blob.ErrRolledBack if the store no longer has the newest view known to be published: n, or a later one.
