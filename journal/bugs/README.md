@@ -553,6 +553,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
 
 ### Known items with no number
 

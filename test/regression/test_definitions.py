@@ -73,16 +73,17 @@ def test_every_write_after_every_change(up, layout, fault):
     def send(change, write, gateway):
         path, body = WRITES[write](keys[write, gateway])
         deadline = time.monotonic() + 30
-        while (code := rest_call(k, path, gateway, collectionName=change, **body)["code"]) == 2 and time.monotonic() < deadline:
+        while (reply := rest_call(k, path, gateway, collectionName=change, **body))["code"] == 2 and time.monotonic() < deadline:
             time.sleep(0.01)  # It was refused as unavailable.
-        return code
+        replies[change, write, gateway] = reply
+        return reply["code"]
 
     def state(change, key):
         rows = client.query(change, f"id == {key}", ["stock", "ends", "title"])
         banned = rest_call(k, "entities/upsert", collectionName=change, data=[row(key)])["code"]
         return [{**found, "id": 0} for found in rows], banned, change == "forward" and key in ids(client, "forward_next")
 
-    pairs = list(itertools.product(CHANGES, WRITES))
+    pairs, replies = list(itertools.product(CHANGES, WRITES)), {}
     unmount()
     k.signal("gateway-2", signal.SIGSTOP) if fault == "paused" else cut(k, "gateway-2", others)
     with ThreadPoolExecutor(len(pairs)) as pool:
@@ -99,7 +100,7 @@ def test_every_write_after_every_change(up, layout, fault):
         wanted = send(change, write, 0), state(change, keys[write, 0])
         got = late[change, write].result(), state(change, keys[write, 1])
         if got != wanted:
-            wrong[change, write] = f"{got}, not {wanted}"
+            wrong[change, write] = f"{got}, not {wanted}, after the reply {replies[change, write, 1]}"
     assert not wrong, f"writes through a gateway that had missed a change differ from their twins: {wrong}"
 
 

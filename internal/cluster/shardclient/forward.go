@@ -86,7 +86,7 @@ func (m *Machine) checkForwarded(now time.Duration, f *Forwarded) error {
 		return failure.Unavailable.Errorf("the write took over %v to reach a read replica; retry", writeWait)
 	}
 	for i, l := range m.links {
-		if f.Expiries[i] == 0 && (f.isTakedown(i) || f.Parts[i].Rows.Len() > 0 || f.editOf(i) != nil) {
+		if f.Expiries[i] == 0 && f.hasPart(i) {
 			return l.errNoMajority()
 		}
 	}
@@ -96,6 +96,19 @@ func (m *Machine) checkForwarded(now time.Duration, f *Forwarded) error {
 // isTakedown reports whether a shard's part is acknowledged as a delete is.
 func (w *Write) isTakedown(shard int) bool {
 	return w.Confirm || len(w.Parts[shard].Deletes) > 0 || w.Bans != nil && len(w.Bans[shard]) > 0
+}
+
+func (w *Write) hasPart(shard int) bool {
+	return w.isTakedown(shard) || w.Parts[shard].Rows.Len() > 0 || w.editOf(shard) != nil
+}
+
+func (w *Write) countParts() (n int) {
+	for shard := range w.Parts {
+		if w.hasPart(shard) {
+			n++
+		}
+	}
+	return n
 }
 
 // Outcome describes a call that has ended with err.
@@ -144,7 +157,8 @@ type Forwarding struct {
 	write    Write
 	began    time.Duration
 	expiries []hlc.Timestamp
-	doubts   int // copies that were sent and not refused
+	doubts   int  // copies that were sent and not refused
+	fenced   bool // the write's only shard has applied no copy, and has an epoch that refuses them all
 }
 
 // Forward begins a write, whose ages are as of now. No other write may have the name.
@@ -202,13 +216,14 @@ func (w *Write) addToAges(d time.Duration) {
 func (f *Forwarding) Failed(err error) (resend bool) {
 	if !errors.Is(err, failure.Unknown) {
 		f.doubts--
+		f.fenced = f.fenced || errors.Is(err, ErrRedefined) && f.write.countParts() == 1
 	}
 	return errors.Is(err, ErrResend) || errors.Is(err, ErrClosed)
 }
 
 // GiveUp returns what to tell the client, given why the last copy failed. It is a refusal only if every copy was refused.
 func (f *Forwarding) GiveUp(err error) error {
-	if f.doubts == 0 || f.write.Retry.DryRun || errors.Is(err, failure.Unknown) {
+	if f.doubts == 0 || f.fenced || f.write.Retry.DryRun || errors.Is(err, failure.Unknown) {
 		return err
 	}
 	return PartlyApplied(err)

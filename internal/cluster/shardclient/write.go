@@ -337,6 +337,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
 		p.settleEdit(outcome)
 	case protocol.Redefined:
+		p.doubts = 0 // The shard has applied no attempt, and its log now has an epoch that refuses them all.
 		p.end(failure.Unavailable.Errorf("%w; retry", ErrRedefined))
 	case protocol.DiskFull:
 		p.end(p.link.errDiskFull())
