@@ -555,6 +555,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 | [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
 | [691](bug-691-direct-writes-need-larger-blocks.md) |  | every write of the log failed where direct I/O needs blocks over 4 KiB | fixed |
+| [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
 
 ### Known items with no number
 
