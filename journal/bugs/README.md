@@ -555,6 +555,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 | [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
 | [691](bug-691-direct-writes-need-larger-blocks.md) |  | every write of the log failed where direct I/O needs blocks over 4 KiB | fixed |
+| [692](bug-692-newest-view-had-no-spare.md) |  | the newest view had no spare for its first seconds | fixed |
+| [693](bug-693-erasure-stalled-without-the-store.md) |  | erasure stalled in an idle collection while the coordinator alone lacked the store | fixed |
+| [694](bug-694-drafts-outlived-the-limit-on-erasure.md) |  | a folder store's drafts outlived the shortest limit on erasure | fixed |
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
 
 ### Known items with no number
@@ -568,7 +571,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K16 | pymilvus's older search iterator, or one with `external_filter_func`, hands over rows after their takedown. Node's `searchIterator` ends silently on a failed page. | open, with no case |
 | K17 | Pages by `offset` repeat or skip rows (up to 4 and 6 of 60). A search iterator may skip 1 in 1,000. A pasted cursor is misread if its row is deleted. | open, with no case |
 | K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
-| K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | open, with no case |
+| K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | fixed as bug 691 |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
 | K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. A call can hold 64 KiB uncharged. Console searches have no budget. | open, with no case |
 | K29 | A caller can evict others' recall calibration, or hold the sampler for 10 s. A writer could craft two vectors that a read confuses (compare 45). | open, with no case |
@@ -584,18 +587,18 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K41 | `s3-paused` failed at 3a818702 (seed 15257675477774033579). Its history was not judged. | not explained yet |
 | K44 | `takedowns`, seed 153372: a new, dated REST drop was refused. The guide allows that only for undated calls. | not explained yet |
 | K45 | No whole fault suite is recorded since c40d27d. Of the last 36 promise runs, 11 could not judge times and 3 failed. `late` was not run. Promises 12 to 14 and 17 have no planted bugs. | not explained yet |
-| K46 | `query(limit=10)` took 29 s at 360M rows. A lead sat on a starved machine for 4.3 s. Reads lost their snapshot in a pause of S3. | not explained yet |
-| K47 | Two calls were refused with "guarantee timestamp is later than any that this collection has issued". | not explained yet |
-| K48 | A leader without the store may fail every pymilvus write once its tables overflow. A gateway cut from etcd may miss iterators' snapshots. | not explained yet |
-| K49 | Erasure may stall in an idle collection if the coordinator lacks the store. A folder store's drafts outlive the shortest erasure limit. | not explained yet |
-| K50 | Recovery twice took 12 s after crashes with emptied disks. Forced recovery may lose the gap of 241. A dated plain gRPC client is taken for Node. | not explained yet |
+| K46 | `query(limit=10)` took 29 s at 360M rows. A lead sat on a starved machine for 4.3 s. Reads lost their snapshot in a pause of S3. | not explained, and not tried again; each sighting was a delay or a failed read, and none lost data |
+| K47 | Two calls were refused with "guarantee timestamp is later than any that this collection has issued". | bug 487 gave this error and is fixed; whether the first sighting had that cause is unknown |
+| K48 | A leader without the store may fail every pymilvus write once its tables overflow. A gateway cut from etcd may miss iterators' snapshots. | neither was reproduced in one run: writes worked after 800,000 deletes under such a leader, and an iterator went on through a gateway that had lacked etcd for 15 s |
+| K49 | Erasure may stall in an idle collection if the coordinator lacks the store. A folder store's drafts outlive the shortest erasure limit. | fixed as bugs 693 and 694 |
+| K50 | Recovery twice took 12 s after crashes with emptied disks. Forced recovery may lose the gap of 241. A dated plain gRPC client is taken for Node. | the 12 s are not explained; the gap of 241 no longer exists, and bug 272 fixed the last |
 | K51 | Strong queries stopped for 3.0 s in `zone-long-outage`. Calls took 3.1 s on 600 machines. Network paths stop. | not explained yet |
 | K52 | Gateways refused calls with two of six cores idle. Filtered rates fell between two runs of the same search code. | not explained yet |
 | K53 | The delete p99 was 103 ms with 32 stateless gateways at 768 dimensions, against 8 with two. | not explained yet |
 | K54 | `long-pauses-at-steps`, `regions-reshape` and `slow-leader` each failed once. | not explained yet |
 | K55 | Not tried by the reviews: a change of gateway layout under faults; bans and iterators across a checkpoint; full disks under direct writes; hours of idleness; erasure of expired rows; TTL with skewed clocks. | not explained yet |
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
-| K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
+| K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | by reading, the first needs another bug, in which the only copy misapplies a delta; the second is a failed call, and was not tried |
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |

@@ -38,15 +38,11 @@ The test of bug 214 no longer requires a Go retry to succeed in its set-up. The 
 
 - A leader without the object store may fail every pymilvus write once its tables of recent writes overflow.
 - With two query nodes, a compaction's output could be published with one copy just after a restart.
-- A coordinator that alone lacks the store resigns only when seals stall, so erasure could stall in an idle collection.
 - A gateway that is cut off only from etcd may miss iterators' snapshots.
 - `pending_index_rows` did not reach 0 in 30 s under steady writes, though it is the documented sign that an upgrade is done.
-- A folder store's drafts live for 10 minutes, which is longer than the shortest limit on erasure.
 - Removing rows from a file before `import --skip` resumes it would skip rows that were never imported.
 - The Go client stores a nested `[]byte` as base64, and would write key 0 into a collection with auto IDs.
 - Node's vectors of uneven length were once stored shifted, because the batch's total fitted.
-- A plain gRPC client that gives a send time is taken for Node, so its unfiltered queries are refused.
-- The gap of bug 241 may be lost by a forced recovery with no surviving replica.
 - A node without the stream role skips the check for a rolled-back store, and might then delete a log that it had kept.
 - A passing error of the store, during the first backup after a rollback, might hide that rollback for good (bug 246).
 - Recovery twice took about 12 s after crashes with emptied disks, in a run in which etcd's members started afresh.

@@ -47,15 +47,15 @@ def owners(k):
 
 def fill(k, store, kinds):
     """Makes the collection c with files of those kinds, and returns its live keys."""
-    client, keys = k.client(), set(range(600))
+    client, keys = k.client(), set(range(2000))
     create(client)
-    client.insert("c", [row(key, note="x" * 200) for key in keys])
+    client.insert("c", [row(key, note="x" * 1000) for key in keys])
     client.flush("c", timeout=30)
     has = lambda kind: any(re.search((DATA | RECORDS)[kind], name) for name in store.objects.copy())
 
     def seal_more():
-        more = range(max(keys) + 1, max(keys) + 21)
-        client.insert("c", [row(key, note="x" * 200) for key in more])
+        more = range(max(keys) + 1, max(keys) + 11)
+        client.insert("c", [row(key, note="x" * 1000) for key in more])
         keys.update(more)
         client.flush("c", timeout=30)
 
@@ -67,7 +67,7 @@ def fill(k, store, kinds):
     assert write(k, "bans/create", id=BANNED, reason="fake").get("code") == 0, "set-up: no ban"
     seal_more()
     await_release(k)
-    assert eventually(lambda: len(owners(k)) == 2 and all(kind in LOCAL or has(kind) for kind in kinds), 60), f"set-up: {sorted(store.objects)}"
+    assert eventually(lambda: len(owners(k)) >= 2 and all(kind in LOCAL or has(kind) for kind in kinds), 60), f"set-up: {sorted(store.objects)}"
     return keys - {DELETED, BANNED}
 
 
@@ -110,7 +110,7 @@ def test_damage_to_a_stored_file(s3, up, kinds, way, load, event):  # noqa: F811
 
     s3.RequestHandlerClass = Refusing
     if "checkpoint" in kinds:
-        up.__self__.env["TIDEWATER_SEAL"] = "1000,2s"
+        up.__self__.env["TIDEWATER_SEAL"] = "4000,2s"
     k = up(gateways=1, store=s3.url, query=3 if event == "drain" else 2, stream=3 + (event == "drain") + ("members" in kinds))
     keys, unsure = fill(k, s3, kinds), set()
     rewritten = lambda: metric(k, "index-1", "tidewater_index_rewritten_rows_total")

@@ -42,7 +42,8 @@ type driver struct {
 	health  atomic.Pointer[planner.Health] // or nil until run begins
 	damaged []string                       // the files that the last planner had yet to mend; run's own
 
-	undeleted atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
+	undeleted     atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
+	collectFailed atomic.Bool               // it could not even find out what to delete
 
 	dropping bool // Server.finishDrop has been started; guarded by Server.mu
 }
@@ -55,6 +56,7 @@ type undeleted struct {
 
 // noteCollected takes the outcome of a planner.Collect.
 func (d *driver) noteCollected(err error) {
+	d.collectFailed.Store(err != nil && !errors.Is(err, planner.ErrHeld) && !errors.Is(err, planner.ErrOrphans) && !errors.Is(err, planner.ErrUndeleted))
 	if !errors.Is(err, planner.ErrUndeleted) {
 		d.undeleted.Store(nil)
 	} else {

@@ -18,7 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-// The election shows only that a node can reach etcd. So when sealing stalls, the coordinator
+// The election shows only that a node can reach etcd. So when sealing stalls or old files cannot be collected, the coordinator
 // tests whether it can use the store and reach the other roles. It resigns if it cannot and another
 // meta node can. If none can, a change of coordinator would only throw away the work in progress.
 const (
@@ -116,8 +116,7 @@ func summarise(kind string, details []string) (problems []protocol.Problem) {
 // watchFitness calls resign if another node would coordinate better. It sends nothing while all is well.
 func (s *Server) watchFitness(ctx context.Context, resign func()) {
 	for failed := 0; wait.Sleep(ctx, probeEvery) == nil; {
-		var stalled *catalog.Collection
-		silent := false
+		stalled, silent := s.uncollected(), false
 		for c, h := range s.healths() {
 			silent = silent || h.Silent
 			if waitedFor(h, time.Now()) >= suspectAfter {
@@ -145,6 +144,18 @@ func (s *Server) watchFitness(ctx context.Context, resign func()) {
 			return
 		}
 	}
+}
+
+// uncollected returns some collection whose last collection of garbage failed, or nil.
+func (s *Server) uncollected() *catalog.Collection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.drivers {
+		if d.collectFailed.Load() && !d.dropping {
+			return d.collection
+		}
+	}
+	return nil
 }
 
 // probe returns an error unless this node has what it takes to coordinate a collection.

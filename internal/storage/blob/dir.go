@@ -24,9 +24,9 @@ const (
 	drafts = ".drafts"
 	// lostAndFound is at the root of many file systems, and only the superuser may read it.
 	lostAndFound = "lost+found"
-	// draftLifetime is far longer than any Put. Sweeping a draft whose writer
+	// draftLifetime is far longer than any Put, and well within the shortest limit on erasure. Sweeping a draft whose writer
 	// is only paused is still safe: that Put fails.
-	draftLifetime = 10 * time.Minute
+	draftLifetime = 2 * time.Minute
 	// linkAttempts is far more races than a Put will lose in a row.
 	linkAttempts = 100
 	// readBackStep bounds the memory that checking a draft takes.

@@ -31,6 +31,21 @@ func (l *Ledger) Duplicate(ctx context.Context) error {
 	return nil
 }
 
+// DuplicateNew is Duplicate for record n, which has just been published. If the store has been exchanged
+// for an older copy in between, it takes the spare back, since that would hide the rollback.
+func (l *Ledger) DuplicateNew(ctx context.Context, n uint64) error {
+	if err := l.Duplicate(ctx); err != nil {
+		return err
+	}
+	if found, err := l.exists(ctx, l.record(n)); err != nil || found {
+		return err
+	}
+	l.mu.Lock()
+	l.spared = 0
+	l.mu.Unlock()
+	return l.store.Delete(ctx, l.spare(n))
+}
+
 // readSpare returns the data of record n, whose own object is damaged or missing, as cause says.
 func (l *Ledger) readSpare(ctx context.Context, n uint64, cause error) (data []byte, err error) {
 	framed, err := l.store.Get(ctx, l.spare(n))

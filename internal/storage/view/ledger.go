@@ -125,7 +125,7 @@ func (l *Ledger) Publish(ctx context.Context, prev, next *View) error {
 	if err := l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next)); err != nil {
 		return err
 	}
-	_ = l.records.Duplicate(ctx) // The view stands without a spare, and Prune tries again.
+	_ = l.records.DuplicateNew(ctx, uint64(next.Number)) // The view stands without a spare, and Prune tries again.
 	return nil
 }
 

@@ -101,3 +101,19 @@ func TestAFollowerIgnoresASleepersStep(t *testing.T) {
 		t.Fatalf("read %+v", got)
 	}
 }
+
+// Bug 692.
+func TestAViewHasASpareAsSoonAsItIsPublished(t *testing.T) {
+	ctx, store := t.Context(), blob.NewMemory()
+	first := &View{Collection: 7, Number: 1, Stamp: 1}
+	if err := NewLedger(store, 7).Publish(ctx, &View{Collection: 7}, first); err != nil {
+		t.Fatal(err)
+	}
+	records, _ := store.List(ctx, "collections/7/views/records/")
+	if err := blob.DeleteAll(ctx, store, records); err != nil || len(records) != 1 {
+		t.Fatalf("deleting %v: %v", records, err)
+	}
+	if got, err := Latest(ctx, store, 7); err != nil || got.Stamp != first.Stamp {
+		t.Errorf("without its record, the view reads as %+v: %v", got, err)
+	}
+}
