@@ -21,6 +21,9 @@ and how the last deletes reach the record that restores consult. A forced recove
 None was attempted. A drop that skipped the logs could be acknowledged while a replica that was merely cut off still took writes and granted leases, and a later restore could bring back rows that were taken down.
 It would have to be a separate command with the operator's consent, like `force-recover`, and there was no time to build and test one. Until then, run a build without the panic, and drop the collection again.
 
+A second design was worked out, and not built either. Every member would attest that its replica has been stopped for longer than a lease, and promise not to start it again. One would then store the last deletes from its log's files.
+That must be the member with the best log, since the record of last writes may keep only the first such file. It would fail if decoding the log is what panics.
+
 ## Tests
 
 `test_drop_of_a_collection_whose_replicas_always_panic`, which is expected to fail.

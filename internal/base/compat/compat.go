@@ -34,6 +34,7 @@ const (
 	//   - The catalog has Move.Unfenced, Collection.EndingTTL and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
+	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
 	Fenced
 
 	// Add new versions above this line.
