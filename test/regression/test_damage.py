@@ -1,7 +1,8 @@
 """Each kind of stored file is damaged in each way, in a busy or an idle collection, beside a restart of every node or a drain.
 
 By default only a few cases run. DAMAGE=each runs every kind in every way, and DAMAGE=all runs those in all four settings.
-It relies on the layout of the store and of the nodes' folders.
+It relies on the layout of the store and of the nodes' folders. It leaves out the horizon's marks, which a new cluster lacks, and seal files.
+Of a record that has two copies it damages one.
 """
 import itertools, os, re, threading, time
 from pathlib import Path
@@ -15,7 +16,7 @@ DATA = {"base": r"\.base$", "delta": r"\.delta$", "checkpoint": r"\.checkpoint$"
 RECORDS = {
     "view": "/views/records/", "view_spare": "/views/spares/", "catalog": "^catalog/records/", "generation": "^meta/generations/records/",
     "members": r"/members/[-\d]+$", "bans": r"^bans/.*\.a$", "bans_copy": r"^bans/.*\.b$", "tally": "/tallies/",
-    "takedowns": "^takedowns/", "last_writes": "^last-writes/", "written": "/written/", "horizon": "^horizon/",
+    "takedowns": "^takedowns/", "last_writes": "^last-writes/", "written": "/written/",
 }
 LOCAL = {"image": "*.image", "vectors": "*.originals", "liveness": "*.live", "log": "*.wal"}
 WAYS = ["missing", "short", "altered", "unreadable", "hung"]
