@@ -595,11 +595,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
 | K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
-| K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
+| K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | undone: it runs, and is expected to fail as bug 40 |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |
-| K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | not undone yet |
-| K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | not undone yet |
+| K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | undone: those two must fail the story of tickets |
+| K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | undone: it runs 100 seeds, of which two may fall short. One does, at 0.948, where 44 did |
 | K64 | 67d46653: restore tests that required a relisted row now release it by hand first. | not undone yet |
 | K65 | `TestSealsWaitForACompactionThatTheyHaveOutrun` was deleted. `TestWideRowsTakeAnEighthOfTheirOriginals` went from 384 bytes to 400. The protocol's golden file can be updated with no new version. Tests of 210 and 241 went with their code. | a changed test, admitted in the reviews |
 | K66 | `TestPlantedBugsAreCaught/snapshot_early` failed in two CI runs, and now has a fake clock (journal/testing/flaky-tests.md). | mended |

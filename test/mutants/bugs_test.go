@@ -18,6 +18,7 @@ const (
 	edits     = "simulated edits"
 	stateless = "simulated stateless gateways"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
+	tickets   = "the story of tickets"
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
 )
@@ -162,8 +163,8 @@ var bugs = []bug{
 	{otherRule, "let each replica name its copy of a write", stateless, in("cluster/shardclient/forward.go", "cmp.Or(w.Retry.Name, name)", "cmp.Or(w.Retry.Name)")},
 	{11, "leave a write's time on the way out of its age", stories, in("cluster/shardclient/forward.go", "min(f.Started, now)", "now")},
 	{11, "leave a gateway's suspension out of a write's age", stories, in("cluster/shardclient/forward.go", "missed > 0", "missed > 0 && false")},
-	{otherRule, "redeem another replica's ticket", stories, in("cluster/shardclient/ticket.go", " || h.issuer != t.Issuer", "")},
-	{otherRule, "ignore a ticket's lifetime", stories, in("cluster/shardclient/ticket.go", "if t.Life != 0 {", "if false {")},
+	{otherRule, "redeem another replica's ticket", tickets, in("cluster/shardclient/ticket.go", " || h.issuer != t.Issuer", "")},
+	{otherRule, "ignore a ticket's lifetime", tickets, in("cluster/shardclient/ticket.go", "if t.Life != 0 {", "if false {")},
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
 
 	{15, "ignore the bans that are not committed yet", bans, in("role/stream/shard/bancheck.go", "if l.proposals[i].bans != nil {", "if false {")},

@@ -30,7 +30,13 @@ const (
 func (b bug) String() string { return fmt.Sprintf("%d %s, by %s", b.promise, b.name, b.checker) }
 
 func (b bug) simulated() bool {
-	return b.checker == simulator || b.checker == stories || b.checker == drops || b.checker == bans || b.checker == stateless || b.checker == edits
+	return simulations[b.checker] != ""
+}
+
+// simulations has the simulator's test for each of its checkers.
+var simulations = map[string]string{
+	simulator: "TestSeeds", stories: "TestStories", tickets: "TestStories/stateless-tickets", drops: "TestDrops", bans: "TestBans",
+	stateless: "TestStatelessGateways", edits: "TestEdits",
 }
 
 func TestEveryPromiseHasABugOnRealProcesses(t *testing.T) {
@@ -124,8 +130,7 @@ func (b bug) simulate(t *testing.T) (failures []string) {
 	goTool(t, "test", "-c", "-vet=off", "-overlay", b.overlay(t), "-o", program, "./internal/lab/sim")
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	test := map[string]string{simulator: "TestSeeds", stories: "TestStories", drops: "TestDrops", bans: "TestBans", stateless: "TestStatelessGateways", edits: "TestEdits"}[b.checker]
-	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", test, "-test.cpu", "3", "-seeds", seeds)
+	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", simulations[b.checker], "-test.cpu", "3", "-seeds", seeds)
 	out, err := run.StdoutPipe()
 	must(t, err)
 	run.Dir, run.Stderr = filepath.Join(root, "internal/lab/sim"), run.Stdout

@@ -45,9 +45,14 @@ func TestRetriesDoNotUndoLaterWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSeller(t, gateways, name, argv)
-			if name != "go_2_4" { // It gives no send time, so nothing shows a delay (bug 40).
-				s.delayedUpsert(1)
-			}
+			revived := s.delayedUpsert(1)
+			t.Run("delayed_upsert", func(t *testing.T) {
+				if revived && name == "go_2_4" {
+					t.Skip("expected to fail while bug 40 is open: this SDK gives no send time, so nothing shows a delay")
+				} else if revived {
+					t.Error("a delayed upsert undid a takedown")
+				}
+			})
 			s.lostInsertReply("insert", 2)
 			s.lostInsertReply("upsert", 3)
 			s.lostInsertReplyAndNoDelete(4)
@@ -260,14 +265,14 @@ func (s *seller) lostUpsertRequest(key int) {
 	s.expect(s.name, key, 0, "an upsert whose first attempt was lost")
 }
 
-func (s *seller) delayedUpsert(key int) {
+func (s *seller) delayedUpsert(key int) (revived bool) {
 	s.list(key)
 	s.sendHeld("upsert", key)
 	time.Sleep(overtake)
 	s.takeDown(s.name, key)
 	s.relay.release(requests)
 	s.result()
-	s.expect(s.name, key, 0, "a delayed upsert")
+	return s.rows(s.name, key) != 0
 }
 
 func (s *seller) repeatOnPurpose(key int) {

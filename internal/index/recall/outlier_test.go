@@ -1,12 +1,20 @@
 package recall
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // Both sorts of search lie in one of classKey's bins of depth.
 func TestAHarderSortOfSearchInTheCommonBinHasItsRecall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs millions of searches, on one goroutine")
+	}
 	for _, every := range []int{4, 10, 100} {
-		const rareSearches = 500
-		rare := meanOverSeeds(t, func(tr *traffic) (rare float64) {
+		const rareSearches, seeds = 500, 100
+		mean, short := 0.0, 0
+		for seed := range uint64(seeds) {
+			tr, rare := &traffic{random: rand.New(rand.NewPCG(seed, 0))}, 0.0
 			for range rareSearches {
 				for range every - 1 {
 					tr.search(usual, 0.04+0.01*tr.random.NormFloat64(), 0.5)
@@ -14,10 +22,12 @@ func TestAHarderSortOfSearchInTheCommonBinHasItsRecall(t *testing.T) {
 				missed, _ := tr.search(usual, 0.12+0.01*tr.random.NormFloat64(), 4)
 				rare += (1 - missed) / rareSearches
 			}
-			return rare
-		})
-		if rare < Default {
-			t.Errorf("as one search in %d, the harder sort had a recall of %.3f", every, rare)
+			if mean += rare / seeds; rare < Default {
+				short++
+			}
+		}
+		if mean < Default || short > 2 { // The promise is of a mean, which so few searches can miss by chance.
+			t.Errorf("as one search in %d, the harder sort had a recall of %.3f, and fell short with %d seeds", every, mean, short)
 		}
 	}
 }
