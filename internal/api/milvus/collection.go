@@ -37,6 +37,10 @@ type collection struct {
 	fields      []field // as declared, and then the dynamic field
 	key, vector *field
 
+	// These are set only while it is being altered. See touch.
+	recordsTouches bool
+	touchedIn      uint64
+
 	// These are set only in one call's own copy. See scope.go.
 	scope   *filter.Expr        // the partitions that a read may see, or nil for all
 	target  []catalog.Partition // the one that a write names, or nil
@@ -260,6 +264,8 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		ttl := c.Properties.TTL
 		c.Epoch++
 		c.dateRemovals()
+		c.recordsTouches = s.gateway.Allows(compat.Fenced)
+		c.touch()
 		metric, before, released := c.Metric, c.Schema, c.releasedPartitions()
 		// 9c5d3a5 would take a collection with these notes for another than the one that it exported.
 		if err := edit(c); err != nil || !s.gateway.Allows(compat.Fenced) {

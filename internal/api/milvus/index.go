@@ -111,6 +111,7 @@ func (c *collection) addIndex(name string, x catalog.Index) (err error) {
 		}
 	}
 	c.Indexes[name] = x
+	c.touch(indexPart(name))
 	return nil
 }
 
@@ -139,9 +140,12 @@ func (c *collection) dropIndex(r *milvuspb.DropIndexRequest, attempt removal) er
 		return nil
 	}
 	c.noteDropped(names[0])
+	c.touch(indexPart(names[0]))
 	delete(c.Indexes, names[0])
 	return attempt.record(c, catalog.IndexDrop)
 }
+
+func indexPart(name string) string { return "index/" + name }
 
 // maxDroppedIndexes bounds a collection's list of them. Once it is full, every index counts as listed.
 const maxDroppedIndexes = 64

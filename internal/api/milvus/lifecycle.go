@@ -197,7 +197,7 @@ func (s *server) loadCollection(ctx context.Context, r *milvuspb.LoadCollectionR
 	}
 	return success, s.guardAddition(ctx, "load "+r.CollectionName, func(attempt addition) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
-			if !c.SetReleased(convert(c.AllPartitions(), partitionName), false) {
+			if !c.setReleased(convert(c.AllPartitions(), partitionName), false) {
 				return nil
 			}
 			return attempt.checkLast(c, catalog.Release)
@@ -219,6 +219,7 @@ func checkPlacement(replicas int32, groups []string) error {
 func (s *server) releaseCollection(ctx context.Context, r *milvuspb.ReleaseCollectionRequest) (*commonpb.Status, error) {
 	return success, s.guardRemoval(ctx, "release "+r.CollectionName, func(attempt removal) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error {
+			c.touchLoaded(convert(c.AllPartitions(), partitionName))
 			if c.Released {
 				return nil
 			}

@@ -192,7 +192,7 @@ func (s *server) setReleased(ctx context.Context, name string, partitions []stri
 			return catalog.ErrKeyed
 		case len(named) == 0:
 			return cmp.Or(err, invalid("name a partition"))
-		case c.SetReleased(partitions, released):
+		case c.setReleased(partitions, released):
 			return check(c, catalog.Release)
 		}
 		return nil
@@ -206,4 +206,14 @@ func (c *collection) stateOf(partitions []string) (commonpb.LoadState, error) {
 		return commonpb.LoadState_LoadStateNotLoad, nil
 	}
 	return c.loadState(), err
+}
+
+func (c *collection) setReleased(names []string, released bool) (changed bool) {
+	c.touchLoaded(names)
+	return c.SetReleased(names, released)
+}
+
+// touchLoaded is touch for whether some partitions are loaded.
+func (c *collection) touchLoaded(names []string) {
+	c.touch(convert(names, func(name string) string { return "loaded/" + name })...)
 }

@@ -192,28 +192,30 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	if err := cmp.Or(checkAlteration(r.Properties, r.DeleteKeys), checkProperties(r.Properties)); err != nil {
 		return nil, err
 	}
-	names := append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
+	names := alteredKeys(r)
 	request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
-	var now, logTime time.Time // needed only if the TTL changes
 	change := func(check func(*collection, catalog.Removal) error) error {
-		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, now, logTime, check) })
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, time.Time{}, time.Time{}, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
-		c, err := s.collection(ctx, r.CollectionName)
-		if err != nil {
-			return nil, err
-		}
-		newest, err := s.gateway.Now(ctx, c.ID)
-		if err != nil {
-			return nil, err
-		}
-		now, logTime = s.gateway.FreshExpiryTime(), newest.Time()
-		return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
+		return success, s.guardRemoval(ctx, request, func(attempt removal) error { return s.alterTTL(ctx, r, attempt) })
 	case isOn(r.Properties, banProperty):
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
 	return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
+}
+
+func alteredKeys(r *milvuspb.AlterCollectionRequest) []string {
+	return append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
+}
+
+// propertyPart names the part of a definition that a property sets. A collection has only one kind of TTL at a time.
+func propertyPart(key string) string {
+	if key == ttlFieldProperty {
+		key = ttlProperty
+	}
+	return "property/" + key
 }
 
 func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, logTime time.Time, check func(*collection, catalog.Removal) error) error {
@@ -221,6 +223,7 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, lo
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
+	c.touch(convert(alteredKeys(r), propertyPart)...)
 	before, declared := c.Properties, proto.CloneOf(c.declared)
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
 	err := applyProperties(c.Collection, c.declared, now, logTime)

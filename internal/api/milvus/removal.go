@@ -98,13 +98,24 @@ func (r removal) onlyWaitedForStall(sent time.Time) bool {
 	return r.retry.New && first && !r.StalledSince.IsZero() && !sent.Before(r.StalledSince.Add(-sdkretry.TransitJitter))
 }
 
+// touch names the parts of a definition that a call sets. Only a later call that has set one of those can then stop it.
+// A gateway of 9c5d3a5 keeps no such records, so while there may be one, any change can.
+func (c *collection) touch(parts ...string) {
+	if c.recordsTouches {
+		c.touchedIn = max(c.touchedIn, c.Touch(parts...))
+	}
+}
+
+// lastSetIn returns a version of the catalog after which no other call has set what this one does.
+func (c *collection) lastSetIn() uint64 { return max(uint64(c.ID), cmp.Or(c.touchedIn, c.ChangedIn)) }
+
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.
 // The definition has only the last such call. It stands for all of them, and none is later than the last change.
 func (r removal) record(c *collection, kind catalog.Removal) error {
 	if kind.Narrows(catalog.FieldChange) || kind.Narrows(catalog.PropertyChange) { // These can undo only a change of the same property.
-		return r.recordOf(c, kind, max(uint64(c.ID), c.LastRemovals[kind].Version))
+		return r.recordOf(c, kind, max(uint64(c.ID), c.LastRemovals[kind].Version, c.touchedIn))
 	}
-	return r.recordOf(c, kind, max(uint64(c.ID), c.ChangedIn))
+	return r.recordOf(c, kind, c.lastSetIn())
 }
 
 // recordOf is record for something that has not changed since a version of the catalog.
@@ -146,7 +157,7 @@ func (a addition) checkLast(c *collection, kind catalog.Removal) error {
 	if !ok {
 		return nil
 	}
-	last.Name = c.Name
+	last.Name, last.Version = c.Name, min(last.Version, c.lastSetIn())
 	return a.check([]catalog.Drop{last})
 }
 

@@ -34,6 +34,7 @@ const (
 	//   - The catalog has Move.Unfenced, Collection.EndingTTL and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
+	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
 
 	// Add new versions above this line.

@@ -188,7 +188,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
+		if err := cmp.Or(call.Check(from.AliasedIn(alias), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
 			return err
 		}
 		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
@@ -250,7 +250,7 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 		if err != nil {
 			return g.finishLeaving(ctx, lastHolder(before, alias), alias)
 		}
-		err = call.Check(def.NamedIn(), before.DropsOf(alias))
+		err = call.Check(def.AliasedIn(alias), before.DropsOf(alias))
 		if err == nil {
 			err = g.leaveBans(ctx, def, alias)
 		}

@@ -50,11 +50,22 @@ func (c *Collection) SetTTL(ttl TTL, now, logTime time.Time) error {
 	}
 	c.keepExpired(c.Properties.TTL, now, logTime)
 	c.Properties.TTL = ttl
+	if c.TTLSince < 0 {
+		c.TTLSince = now.UnixMicro()
+	}
 	c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, now.UnixMicro())
 	return nil
 }
 
-// StampsRows reports whether c has ever had a TTL, so that its rows hold their times of writing.
+// BeginStamping has rows hold their times of writing, ahead of the collection's first TTL.
+func (c *Collection) BeginStamping(now time.Time) {
+	if !c.StampsRows() {
+		c.Schema.AddHidden(schema.WrittenField, schema.Timestamp, now.UnixMicro())
+		c.TTLSince = -1
+	}
+}
+
+// StampsRows reports whether c's rows hold their times of writing, as they do from its first TTL on.
 func (c *Collection) StampsRows() bool { return c.Schema.Attr(schema.WrittenField) >= 0 }
 
 // keepExpired hides for good the rows that a TTL has expired by now.
@@ -98,12 +109,26 @@ func (c *Collection) Visible(now time.Time) *filter.Expr { return c.Unexpired(no
 func (c *Collection) Unexpired(now time.Time) (visible *filter.Expr) {
 	s := &c.Schema
 	if field, through := c.Properties.TTL.cutoff(now); field != "" {
-		visible = filter.NullOrAbove(s, through, s.Attr(field))
+		visible = c.sparingUnstamped(filter.NullOrAbove(s, through, s.Attr(field)), field, through)
 	}
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
-		visible = visible.And(filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField)))
+		later := filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField))
+		visible = visible.And(c.sparingUnstamped(later, field, c.Expired[field]))
 	}
 	return visible
+}
+
+// sparingUnstamped widens the filter of a cutoff that has reached the backfill of the rows without a stamp, but not yet TTLSince.
+func (c *Collection) sparingUnstamped(later *filter.Expr, field string, through int64) *filter.Expr {
+	if field != schema.WrittenField || through >= c.TTLSince {
+		return later
+	}
+	attr := c.Schema.Attr(field)
+	backfill := c.Schema.Attrs[attr].Filled(schema.Value{}).Int
+	if through < backfill {
+		return later
+	}
+	return later.Or(filter.AttrIn(&c.Schema, attr, []int64{backfill}))
 }
 
 // undropped returns a filter for the rows that have not been dropped with their partition, or nil for all.

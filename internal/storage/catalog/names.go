@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
@@ -31,6 +32,8 @@ type Naming struct {
 	Namesake RecordOf `json:"Namesake,omitzero"`
 	// NamedIn is the version of the catalog in which the collection last gained a name, other than at its creation.
 	NamedIn uint64 `json:"NamedIn,omitempty"`
+	// AliasedIn has that version for each alias. It needs compat.Fenced.
+	AliasedIn map[string]uint64 `json:"AliasedIn,omitempty"`
 	// FormerNames are those from which it was renamed, and Predecessors has the roots of the collections
 	// that had one of its names before it. A restore of those must leave out what was deleted here.
 	FormerNames  []string   `json:"FormerNames,omitempty"`
@@ -79,6 +82,11 @@ const RecordSuffix = "~"
 
 // NamedIn returns a version of the catalog by which c had all its present names.
 func (c *Collection) NamedIn() uint64 { return max(uint64(c.ID), c.Naming.NamedIn) }
+
+// AliasedIn returns a version of the catalog since which c has had one of its aliases.
+func (c *Collection) AliasedIn(alias string) uint64 {
+	return cmp.Or(c.Naming.AliasedIn[alias], c.NamedIn())
+}
 
 // routingStep divides an epoch. The high part counts the changes that a write must not
 // outlive: the loss of a name, and the gain of a successor or an heir. The low part counts the rest.
@@ -159,6 +167,11 @@ func (c *Catalog) AddAlias(def *Collection, alias string) error {
 	def.Naming.Aliases = append(def.Naming.Aliases, alias)
 	def.Naming.AllAliases = appendBounded(def.Naming.AllAliases, alias)
 	def.Naming.NamedIn, def.ChangedIn = c.Version, c.Version
+	if c.Allows(compat.Fenced) {
+		def.Naming.AliasedIn = maps.Collect(maps.All(def.Naming.AliasedIn))
+		maps.DeleteFunc(def.Naming.AliasedIn, func(other string, _ uint64) bool { return !def.HasName(other) })
+		def.Naming.AliasedIn[alias] = c.Version
+	}
 	def.Epoch++
 	c.Inherit(def, alias)
 	return nil

@@ -3,15 +3,19 @@ package catalog
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
 
 const (
-	// maxPartitionDrops is how many dropped partitions a definition names. Every node reads them all.
-	maxPartitionDrops = 64
+	// maxNamedRecords is how many dropped partitions a definition names, and how many touched parts. Every node reads them all.
+	maxNamedRecords = 64
 	// forgottenPartitionDrop is the last drop whose name is no longer kept.
 	forgottenPartitionDrop Removal = "last_forgotten_partition_drop"
+	// These are kept by Touch, and need compat.Fenced.
+	touch          Removal = "last_touch"
+	forgottenTouch Removal = "last_forgotten_touch"
 )
 
 // Of narrows a kind of removal to one property, field or partition.
@@ -20,17 +24,36 @@ func (r Removal) Of(name string) Removal { return r + "/" + Removal(name) }
 // Narrows reports whether r was made by kind.Of.
 func (r Removal) Narrows(kind Removal) bool { return strings.HasPrefix(string(r), string(kind.Of(""))) }
 
-// RecordPartitionDrop adds a drop, with no version yet, to the LastRemovals of a definition
-// that is being edited. The others must have theirs. If there are too many, it forgets the oldest.
+// RecordPartitionDrop adds a drop, with no version yet, to the LastRemovals of a definition that is being edited.
 func (c *Collection) RecordPartitionDrop(name string) {
-	delete(c.LastRemovals, PartitionDrop.Of(name))
-	named := slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(PartitionDrop) })
-	if len(named) >= maxPartitionDrops {
-		oldest := slices.MinFunc(named, func(a, b Removal) int { return cmp.Compare(c.LastRemovals[a].Version, c.LastRemovals[b].Version) })
-		c.LastRemovals[forgottenPartitionDrop] = c.LastRemovals[oldest]
+	c.recordNamed(PartitionDrop, forgottenPartitionDrop, name)
+}
+
+// Touch records that the call which is editing a definition has set some of its parts, whether or not that changed them.
+// It returns a version of the catalog after which no other call has set any of them.
+func (c *Collection) Touch(parts ...string) (last uint64) {
+	if _, ok := c.LastRemovals[forgottenTouch]; !ok { // No earlier change has such a record.
+		c.LastRemovals[forgottenTouch] = Drop{Version: max(uint64(c.ID), c.ChangedIn)}
+	}
+	for _, part := range parts {
+		last = max(last, cmp.Or(c.LastRemovals[touch.Of(part)].Version, c.LastRemovals[forgottenTouch].Version))
+	}
+	c.recordNamed(touch, forgottenTouch, parts...)
+	return last
+}
+
+// recordNamed adds records with no version yet. If there are then too many of their kind, one stands for the oldest.
+func (c *Collection) recordNamed(kind, forgotten Removal, names ...string) {
+	for _, name := range names {
+		c.LastRemovals[kind.Of(name)] = Drop{}
+	}
+	named := slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(kind) })
+	version := func(r Removal) uint64 { return cmp.Or(c.LastRemovals[r].Version, math.MaxUint64) }
+	slices.SortStableFunc(named, func(a, b Removal) int { return cmp.Compare(version(a), version(b)) })
+	for _, oldest := range named[:max(0, len(named)-maxNamedRecords)] {
+		c.LastRemovals[forgotten] = c.LastRemovals[oldest]
 		delete(c.LastRemovals, oldest)
 	}
-	c.LastRemovals[PartitionDrop.Of(name)] = Drop{}
 }
 
 // DropsOfPartition returns the last drop that a partition's name may have had, if any. A forgotten one has no Name.
