@@ -553,6 +553,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
+| [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
+| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
+| [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | open |
+| [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | open |
 
 ### Known items with no number
 
