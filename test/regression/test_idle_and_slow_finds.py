@@ -4,11 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pymilvus import DataType
+from pymilvus import DataType, MilvusException
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import background, bare_schema, live, one_sealed_row, rest, rows_within
+from scenarios import background, bare_schema, live, one_sealed_row, rest, restart, rows_within
 from test_log import set_links
+from test_retries import Relay
 
 TTL = "collection.ttl.seconds"
 
@@ -153,3 +154,68 @@ def test_row_written_while_a_first_ttl_is_being_set(up, case):
     found, age = ids(client), time.monotonic() - written
     assert age < 5, "set-up: the read came too late"
     assert found == [1], f"under a TTL of 6 s that had just been set, a row was gone {age:.1f} s after its insert"
+
+
+@pytest.mark.parametrize("case", ["keys", "filter", "truncate", "control"])
+@bug(645)
+def test_delete_that_applied_is_not_called_refused(up, case):
+    """The reply is lost, and the collection is renamed before pymilvus resends the call. The control keeps its name."""
+    k = up()
+    relay, outcomes = Relay(k.gateways[0]), []
+    operator, caller = k.client(1), k.client(url="http://" + relay.address)
+    create(operator)
+    caller.insert("c", [row(1, price=1)])
+    time.sleep(0.5)
+
+    def delete():
+        try:
+            which = "price == 1" if case == "filter" else "id in [1]"
+            outcomes.append(str(caller.truncate_collection("c") if case == "truncate" else caller.delete("c", filter=which)))
+        except MilvusException as error:
+            outcomes.append(error.message)
+
+    def meanwhile():
+        assert eventually(lambda: not ids(operator)), "set-up: the first attempt did not apply"
+        if case != "control":
+            operator.rename_collection("c", "d")
+
+    relay.lose_reply(delete, meanwhile)
+    assert not outcomes[0].startswith("refused"), f"a delete that had applied was answered with: {outcomes[0]}"
+
+
+def check_row_outlives_a_slow_clock(k):
+    k.rest("entities/insert", {"collectionName": "c", "data": [row(1)]})
+    k.failpoint(["gateway-1"], "clock", "")
+    assert ids(k.client(1)) == [1], "under a TTL of 10 minutes, a row that was inserted through the only slow gateway was gone at once"
+
+
+def up_with_a_ttl(up):
+    k = up()
+    k.client().create_collection("c", 4, properties={TTL: 600})
+    time.sleep(2.5)  # for the clocks to be compared
+    return k
+
+
+@pytest.mark.parametrize("case", ["no-etcd", "control"])
+@bug(646)
+def test_slow_gateway_restarts_without_etcd(up, case):
+    k = up_with_a_ttl(up)
+    if case == "no-etcd":
+        k.kill("meta-1")
+    restart(k, "gateway-1")
+    assert eventually(lambda: not k.failpoint(["gateway-1"], "clock", "shift -1h")), "set-up: the gateway did not start"
+    assert eventually(lambda: live(k) == []), "set-up: the gateway does not answer"
+    time.sleep(2)
+    check_row_outlives_a_slow_clock(k)
+
+
+@pytest.mark.parametrize("case", ["mended-last", "control"])
+@bug(647)
+def test_slow_gateway_whose_clock_is_mended_last(up, case):
+    """Every clock steps back, and all but one gateway's are put right. In the control only that gateway's steps."""
+    k = up_with_a_ttl(up)
+    k.failpoint(["gateway-1"] if case == "control" else k.nodes, "clock", "shift -1h")
+    time.sleep(3)
+    k.failpoint(k.nodes.keys() - {"gateway-1"}, "clock", "")
+    time.sleep(3)
+    check_row_outlives_a_slow_clock(k)
