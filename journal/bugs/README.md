@@ -557,8 +557,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
 | [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
 | [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
-| [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | open |
-| [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | open |
+| [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
+| [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
 | [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
 | [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
 | [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
