@@ -1,0 +1,17 @@
+# Bug 671: A release undoes a delete by filter that was forwarded to the restored collection
+
+State: open
+
+Found by: an independent test of the operator's tools.
+
+## How it showed
+
+A restored collection holds a row of a seller, and is made its original's successor. The seller is deleted by filter in the original, which removes their other rows from both. A release then brings the held row back.
+
+## Likely cause
+
+`NoteDeleteByFilter` is called only for the collection that the client named. A forward carries keys, and no filter.
+
+## Tests
+
+`test_release_undoes_no_forwarded_delete_by_filter`.
