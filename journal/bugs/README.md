@@ -562,17 +562,17 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
 | [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
 | [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
-| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | open |
+| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
 | [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | open |
 | [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | open |
-| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | open |
+| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | fixed |
 | [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | open |
-| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | open |
+| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
 | [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
 | [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
-| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | open |
+| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
 
 ### Known items with no number
 

@@ -1,6 +1,6 @@
 # Bug 673: After a switch back, a switch is not checked if the new collection has had a former name of the old one
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -8,10 +8,18 @@ Found by: an independent test of the operator's tools.
 
 Collections are named as in bug 582. The alias is switched, switched back, and switched again. The last switch compares nothing, and a listing with no copy is lost.
 
-## Likely cause
+## Cause
 
 The first switch clears `SwitchOwed`, and the switch back does not set it again. `AwaitsSwitchTo` then goes by the names, as before the fix of bug 582.
+
+## Fix
+
+A switch that takes the last alias from a collection's successor back to it sets `SwitchOwed` again.
 
 ## Tests
 
 `test_switch_is_checked_after_a_switch_back`.
+
+## Cost
+
+None.

@@ -212,8 +212,13 @@ func alteredKeys(r *milvuspb.AlterCollectionRequest) []string {
 
 // propertyPart names the part of a definition that a property sets. A collection has only one kind of TTL at a time.
 func propertyPart(key string) string {
-	if key == ttlFieldProperty {
-		key = ttlProperty
+	switch key {
+	case ttlProperty, ttlFieldProperty:
+		return catalog.TTLPart
+	case banProperty:
+		return catalog.BansPart
+	case timezoneKey:
+		return catalog.ZonePart
 	}
 	return "property/" + key
 }

@@ -72,12 +72,43 @@ func (p *pair) editUnlessEnded(ctx context.Context, e Edit) (at hlc.Timestamp, s
 	for _, key := range keys {
 		ended[key] = ended[key] || originals.rows[key] != nil
 	}
+	e.ages = p.agesOfLateCopies(&e, originals.rows, copies.rows)
 	left := slices.DeleteFunc(slices.Clone(e.Patches.Keys), func(key schema.Key) bool { return !ended[key] })
 	e.Edit = e.Select(func(key schema.Key) bool { return !ended[key] })
 	if e.Patches.Len() > 0 {
 		at, skipped, err = p.g.edit(ctx, p.next.ID, e)
 	}
 	return at, append(skipped, left...), err
+}
+
+// agesOfLateCopies returns the Edit.ages for the patches whose version both collections have already.
+func (p *pair) agesOfLateCopies(e *Edit, originals, copies map[schema.Key]*schema.Row) map[schema.Key]schema.Value {
+	field, ages := p.next.Schema.Attrs[e.Ops[e.Version.Op].Attr].Name, map[schema.Key]schema.Value{}
+	var renewed []schema.Key
+	for i, key := range e.Patches.Keys {
+		patch, original, stored := e.Patches.Row(i), originals[key], copies[key]
+		if original == nil || !p.next.shows(stored) {
+			continue
+		}
+		version, _ := p.old.version(original, field)
+		if sameValue(version, p.next.field(stored, field)) && sameValue(version, p.next.field(&patch, field)) {
+			ages[key] = p.next.field(stored, schema.WrittenField)
+		} else {
+			renewed = append(renewed, key)
+		}
+	}
+	for _, key := range renewed { // A key may have several patches.
+		delete(ages, key)
+	}
+	return ages
+}
+
+func keepAges(def *catalog.Collection, rows *schema.Rows, ages map[schema.Key]schema.Value) {
+	for i, key := range rows.Keys {
+		if age, kept := ages[key]; kept {
+			rows.Attrs[i] = side{Collection: def}.withField(rows.Row(i), schema.WrittenField, age).Attrs
+		}
+	}
 }
 
 // errNotRead makes a refusal of the failure of a read that precedes a write.

@@ -36,6 +36,8 @@ type Edit struct {
 	Retry shardclient.Retry
 	// Reserve is Query.Reserve for the rows that are read.
 	Reserve func(total int64) error
+	// ages has the times of writing of the rows that the edit must not renew.
+	ages map[schema.Key]schema.Value
 }
 
 // edit is Edit for patches that are judged by their own collection alone.
@@ -113,6 +115,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	newest := c.Newest()
 	for i := range w.Parts {
 		g.stamp(g.newestDefinition(c), &w.Parts[i].Rows)
+		keepAges(g.newestDefinition(c), &w.Parts[i].Rows, e.ages)
 		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
 	}
 	return g.send(ctx, c, w)

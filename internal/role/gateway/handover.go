@@ -30,7 +30,14 @@ const (
 )
 
 // passName publishes a change that gives to a name which from has, or last had.
-func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, change func(*catalog.Catalog) error) error {
+func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
+	change := func(c *catalog.Catalog) error {
+		err := move(c)
+		if from != nil {
+			c.NoteSwitch(from.ID, to.ID)
+		}
+		return err
+	}
 	if from == nil || !from.AwaitsSwitchTo(to) {
 		return g.change(ctx, change)
 	}
@@ -147,8 +154,8 @@ func (h *handover) scan(ctx context.Context) error {
 			if !p.old.AwaitsSwitchTo(p.next.Collection) {
 				return errOvertaken
 			}
-			if h.scanned {
-				return nil
+			if err := p.old.CheckSettingsOf(p.next.Collection); err != nil || h.scanned {
+				return err
 			}
 			suspects, through, err = p.scanPage(ctx, h.after)
 			return cmp.Or(err, failpoint.Hit("alias/scanning"))
@@ -262,7 +269,7 @@ func (h *handover) conclude(c *catalog.Catalog) error {
 		return errOvertaken
 	}
 	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false
-	return nil
+	return from.CheckSettingsOf(to)
 }
 
 // finish forwards the takedowns that followed the last comparison, in case one was cut short.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -148,11 +149,32 @@ func sameValue(a, b schema.Value) bool {
 
 // parsedJSON returns nil for both a null and an empty object, which are two ways to have no dynamic field.
 func parsedJSON(v schema.Value) (parsed any) {
-	if !v.Null() && json.Unmarshal(v.Bytes, &parsed) != nil {
+	decoder := json.NewDecoder(bytes.NewReader(v.Bytes))
+	decoder.UseNumber()
+	if !v.Null() && decoder.Decode(&parsed) != nil {
 		return v.Bytes
 	}
 	if object, ok := parsed.(map[string]any); ok && len(object) == 0 {
 		return nil
+	}
+	return withNumbers(parsed)
+}
+
+// withNumbers makes a float64 of each json.Number, except for the integers that none equals.
+func withNumbers(parsed any) any {
+	switch v := parsed.(type) {
+	case map[string]any:
+		for name, member := range v {
+			v[name] = withNumbers(member)
+		}
+	case []any:
+		for i, element := range v {
+			v[i] = withNumbers(element)
+		}
+	case json.Number:
+		if f, _ := v.Float64(); strings.ContainsAny(string(v), ".eE") || strconv.FormatFloat(f, 'f', 0, 64) == string(v) {
+			return f
+		}
 	}
 	return parsed
 }

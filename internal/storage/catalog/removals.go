@@ -29,6 +29,13 @@ func (c *Collection) RecordPartitionDrop(name string) {
 	c.recordNamed(PartitionDrop, forgottenPartitionDrop, name)
 }
 
+// These parts of a definition decide what becomes of its rows. Their names are stored.
+const (
+	TTLPart  = "ttl"
+	BansPart = "bans"
+	ZonePart = "zone"
+)
+
 // Touch records that the call which is editing a definition has set some of its parts, whether or not that changed them.
 // It returns a version of the catalog after which no other call has set any of them.
 func (c *Collection) Touch(parts ...string) (last uint64) {
@@ -42,12 +49,29 @@ func (c *Collection) Touch(parts ...string) (last uint64) {
 	return last
 }
 
+// touchedIn returns the version in which a part was last set, or a later one. It is zero if there is no record of that.
+func (c *Collection) touchedIn(part string) uint64 {
+	last, known := c.LastRemovals[touch.Of(part)]
+	if !known && len(c.namedRecords(touch)) >= maxNamedRecords {
+		last, known = c.LastRemovals[forgottenTouch]
+	}
+	if !known {
+		return 0
+	}
+	changed := max(uint64(c.ID), c.ChangedIn)
+	return min(cmp.Or(last.Version, changed), changed)
+}
+
+func (c *Collection) namedRecords(kind Removal) []Removal {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(kind) })
+}
+
 // recordNamed adds records with no version yet. If there are then too many of their kind, one stands for the oldest.
 func (c *Collection) recordNamed(kind, forgotten Removal, names ...string) {
 	for _, name := range names {
 		c.LastRemovals[kind.Of(name)] = Drop{}
 	}
-	named := slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(kind) })
+	named := c.namedRecords(kind)
 	version := func(r Removal) uint64 { return cmp.Or(c.LastRemovals[r].Version, math.MaxUint64) }
 	slices.SortStableFunc(named, func(a, b Removal) int { return cmp.Compare(version(a), version(b)) })
 	for _, oldest := range named[:max(0, len(named)-maxNamedRecords)] {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 )
 
 // In a change of model, an application copies one collection's rows to its successor, and then switches an alias.
@@ -15,7 +16,7 @@ func (c *Collection) hasHad(name string) bool {
 }
 
 // AwaitsSwitchTo reports whether next is c's successor, and has yet to take over any name from c.
-// After a switch back, or if 9c5d3a5 set the successor, only the names that they have had can tell.
+// If 9c5d3a5 set the successor, only the names that they have had can tell.
 func (c *Collection) AwaitsSwitchTo(next *Collection) bool {
 	passed := func(name string) bool { return !c.HasName(name) && next.hasHad(name) }
 	return c.Naming.Successor == next.ID && !c.Dropping() &&
@@ -29,6 +30,37 @@ func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 			n.Successor, n.SwitchOwed = id, id != 0 && c.Allows(compat.Fenced)
 		}
 	}
+}
+
+// NoteSwitch follows the passing of a name. If that has completed a switch back, the next switch is checked as the first was.
+func (c *Catalog) NoteSwitch(from, to ID) {
+	if left, def := c.Get(from), c.Get(to); left != nil && def != nil && def.Naming.Successor == from && len(left.Naming.Aliases) == 0 {
+		def.Naming.SwitchOwed = c.Allows(compat.Fenced)
+	}
+}
+
+// CheckSettingsOf refuses a switch that would lose one of c's partitions, or undo a change of its properties.
+// The successor may differ on purpose, so a property counts only if it was set in c later than there.
+func (c *Collection) CheckSettingsOf(next *Collection) error {
+	for _, setting := range []struct {
+		part, name string
+		same       bool
+	}{
+		{TTLPart, "time to live", c.Properties.TTL == next.Properties.TTL},
+		{BansPart, "property tidewater.deletes_are_bans", c.Properties.DeletesAreBans == next.Properties.DeletesAreBans},
+		{ZonePart, "timezone", c.Schema.Timezone == next.Schema.Timezone},
+	} {
+		if !setting.same && c.touchedIn(setting.part) > max(uint64(next.ID), next.touchedIn(setting.part)) {
+			return failure.Invalid.Errorf("the name has not moved, because the %s of %q was set after that of %q, and they differ; "+
+				"set it in %[3]q to the value that it should have, and switch again", setting.name, c.Name, next.Name)
+		}
+	}
+	for _, p := range c.AllPartitions() {
+		if _, found := next.Partition(p.Name); !found && !c.Keyed() && !next.Keyed() {
+			return failure.Invalid.Errorf("the name has not moved, because %q lacks the partition %q of %q; create it, and switch again", next.Name, p.Name, c.Name)
+		}
+	}
+	return nil
 }
 
 // OriginalOf returns the collection whose rows def's are only copies of, or nil. That is known
