@@ -553,6 +553,17 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | open |
+| [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | open |
+| [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | open |
+| [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | open |
+| [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | open |
+| [660](bug-660-leftover-retry-id-stops-a-plain-upsert.md) |  | pymilvus 2.4 cannot put a row back as it was written under an expired retry ID | open |
+| [661](bug-661-leftover-condition-refuses-a-delete-by-filter.md) |  | after a conditional write, pymilvus 2.4's plain delete of that row by a filter is refused | open |
+| [662](bug-662-node-query-taken-for-an-ended-iterator.md) |  | a Node query is refused as the last page of an iterator that has ended | open |
+| [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | open |
+| [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | open |
+| [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | open |
 
 ### Known items with no number
 
