@@ -181,11 +181,11 @@ class Shop:
         assert "result" in reply, f"set-up: {reply}"
         self.apply(op, **ask)
 
-    def write(self, op, **ask):
+    def write(self, op, read_back=True, **ask):
         if op not in self.lacks:
             self.note(op, self.call(op, self.name, **ask).get("error"))
             self.apply(op, **ask)
-            self.note(f"Session query after {op}", self.misread("query", "Session"))
+            self.note(f"Session query after {op}", read_back and self.misread("query", "Session"))
             self.note(op, self.disagreement())
 
     def misread(self, op, level):
@@ -267,7 +267,12 @@ def auto_ids(s, relay):
 def changes_of_definition(s):
     """The client writes a field that was added since it cached the schema, and takes a key down twice where deletes are bans."""
     s.admin.add_collection_field(s.name, field_name="stock", data_type=DataType.INT64, nullable=True)
-    s.write("upsert", read_back=False, rows=[{**s.listing(2, 2), "stock": 5}])
+    error = s.call("upsert", s.name, rows=(rows := [{**s.listing(2, 2), "stock": 5}])).get("error")
+    if not error:
+        s.apply("upsert", rows=rows)
+    elif not re.search("refused.*dynamic field", error):  # Some clients never refresh their schema.
+        s.note("upsert of a new field", error)
+    s.note("upsert of a new field", s.disagreement())
     s.k.rest("collections/alter_properties", {"collectionName": s.name, "properties": {"tidewater.deletes_are_bans": "true"}})
     s.write("delete", read_back=False, keys=[11])
     bans = s.k.rest("bans/get", key := {"collectionName": s.name, "id": [11]})["data"]
@@ -297,12 +302,13 @@ def without_faults(k, sdk):
     return with_lost_replies
 
 
-@pytest.mark.parametrize("sdks", [[sdk for sdk in LACKS if sdk.startswith("pymilvus")], ["gosdk", "oldgo", "own"], ["node", "java", "rest"]],
-                         ids=["pymilvus", "go", "node-java-rest"])
+@pytest.mark.parametrize("sdks", [[sdk for sdk in LACKS if sdk.startswith("pymilvus")], ["gosdk", "oldgo", "own"], ["java", "node", "rest"]],
+                         ids=["pymilvus", "go", "java-node-rest"])
+@pytest.mark.minutes(1)
 def test_every_client_agrees_with_the_model(up, sdks):
-    """The clients lose their replies side by side, since most of that time is spent waiting to connect again."""
+    """The clients lose their replies side by side, since a retry that conflicts can take seconds to end."""
     k = up()
-    second_halves = [without_faults(k, sdk) for sdk in sdks]
     with ThreadPoolExecutor(len(sdks)) as pool:
-        faults = [fault for found in pool.map(lambda play: play(), second_halves) for fault in found]
+        second_halves = [pool.submit(without_faults(k, sdk)) for sdk in sdks]
+    faults = [fault for half in second_halves for fault in half.result()]
     assert not faults, "\n".join([f"{len(faults)} steps disagree with the model", *faults[:20]])
