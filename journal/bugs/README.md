@@ -559,6 +559,36 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [693](bug-693-erasure-stalled-without-the-store.md) |  | erasure stalled in an idle collection while the coordinator alone lacked the store | fixed |
 | [694](bug-694-drafts-outlived-the-limit-on-erasure.md) |  | a folder store's drafts outlived the shortest limit on erasure | fixed |
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
+| [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
+| [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
+| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
+| [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
+| [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
+| [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
+| [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
+| [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
+| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
+| [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | open |
+| [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | open |
+| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | fixed |
+| [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | open |
+| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
+| [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
+| [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
+| [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
+| [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
+| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
+| [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | open |
+| [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | open |
+| [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | open |
+| [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | open |
+| [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | open |
+| [660](bug-660-leftover-retry-id-stops-a-plain-upsert.md) |  | pymilvus 2.4 cannot put a row back as it was written under an expired retry ID | open |
+| [661](bug-661-leftover-condition-refuses-a-delete-by-filter.md) |  | after a conditional write, pymilvus 2.4's plain delete of that row by a filter is refused | open |
+| [662](bug-662-node-query-taken-for-an-ended-iterator.md) |  | a Node query is refused as the last page of an iterator that has ended | open |
+| [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | open |
+| [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | open |
+| [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | open |
 
 ### Known items with no number
 

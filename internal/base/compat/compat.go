@@ -35,6 +35,7 @@ const (
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
+	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
 
 	// Add new versions above this line.
