@@ -25,6 +25,10 @@ const (
 	rollCallWait = 2*pollEvery + 500*time.Millisecond
 	// cutOffAfter is shorter than the two roll calls, and the wait between them, after which force-recover gives a node up.
 	cutOffAfter = 2*rollCallWait + time.Second
+	// promptLook is the longest that a look for roll calls may take. Slower ones are so far apart that they can miss one.
+	promptLook = rollCallWait - pollEvery
+	// absentFor is how long a node is cut off after it has failed to answer in time. By then its replicas have read their shards' records.
+	absentFor = 20 * time.Second
 )
 
 func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/" }
@@ -73,8 +77,9 @@ func closeRollCall(ctx context.Context, store blob.Store, id string) {
 
 // Contact knows when a node was last in a position to answer a roll call.
 type Contact struct {
-	began time.Time
-	last  atomic.Int64 // as a time.Duration since began
+	began       time.Time
+	last        atomic.Int64 // as a time.Duration since began
+	absentUntil atomic.Int64 // likewise
 }
 
 // NewContact returns the Contact of a node that has just read the store.
@@ -82,19 +87,38 @@ func NewContact() *Contact { return &Contact{began: time.Now()} }
 
 // CutOff reports whether the node has lost the store, so that force-recover may soon take it for gone.
 // A lease in etcd does not show otherwise, since etcd may be cut off with it.
-func (n Node) CutOff() bool {
+func (n Node) CutOff() bool { return n.CutOffWithin(0) }
+
+// CutOffWithin reports whether the node is cut off, or will be after some time unless it reaches the store.
+func (n Node) CutOffWithin(d time.Duration) bool {
 	c := n.Contact
-	return c != nil && time.Since(c.began)-time.Duration(c.last.Load()) >= cutOffAfter
+	if c == nil {
+		return false
+	}
+	now := time.Since(c.began)
+	return now+d-time.Duration(c.last.Load()) >= cutOffAfter || now < time.Duration(c.absentUntil.Load())
 }
 
 // AnswerRollCalls answers for this node until ctx ends.
 func AnswerRollCalls(ctx context.Context, store blob.Store, self meta.Member, contact *Contact) {
 	var answered map[string]bool
-	for wait.Sleep(ctx, pollEvery) == nil {
-		if now := answerRollCalls(ctx, store, self, answered); now != nil {
-			answered = now
-			contact.last.Store(int64(time.Since(contact.began)))
+	for previous := time.Since(contact.began); wait.Sleep(ctx, pollEvery) == nil; {
+		start := time.Since(contact.began)
+		open := answerRollCalls(ctx, store, self, answered)
+		if open == nil {
+			continue
 		}
+		end := time.Since(contact.began)
+		for id, done := range open {
+			// A new roll call may have opened just after the previous look.
+			if !done || !answered[id] && end-previous > rollCallWait {
+				contact.absentUntil.Store(int64(end + absentFor))
+			}
+		}
+		if end-start <= promptLook {
+			contact.last.Store(int64(start))
+		}
+		answered, previous = open, start
 	}
 }
 

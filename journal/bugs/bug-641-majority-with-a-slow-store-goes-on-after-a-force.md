@@ -1,6 +1,6 @@
 # Bug 641: A cut-off majority whose store is slow or read-only goes on after force-recover
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -9,10 +9,19 @@ Found by: an independent test of the core.
 Two replicas and a gateway were cut off from the other nodes and etcd. Their calls to the store took 5 s each, or their writes to it failed. `force-recover --accept-data-loss` succeeded.
 The old side then acknowledged a takedown, and the row was back when the cut healed. If the store fails outright, no such takedown is lost.
 
-## Likely cause
+## Cause
 
 `AnswerRollCalls` counts any listing that ends within 10 s as contact, dates it from its end, and ignores a failed answer. A roll call waits for 3.5 s.
 So a node can miss both roll calls and not be cut off in the sense of bug 131.
+
+## Fix
+
+A look for roll calls [counts as contact](../../internal/cluster/rollcall.go) only if it takes 2 s at most, and is dated from its start.
+A node that fails to answer a roll call, or may have answered late, is cut off for 20 s. Its replicas read their shards' records in that time.
+
+## Cost
+
+A store that takes over 2 s for a listing now counts as out. If a replica is down as well, its shard refuses takedowns, as in bug 131.
 
 ## Tests
 

@@ -175,6 +175,7 @@ func restartWithoutBases(t *testing.T, rounds int) {
 	t.Setenv("GODEBUG", "cpu.avx2=off")
 	for _, n := range queries {
 		n.Kill()
+		must(t, os.RemoveAll(filepath.Join(n.Dir, meta.QueryRole))) // With its images it would not need to borrow.
 		must(t, nodes.Launch(n))
 		if rounds == 0 {
 			checkUnreadyUntilMended(t, nodes, n)

@@ -73,6 +73,7 @@ type runner struct {
 	record     atomic.Pointer[raftlog.Record] // as last read from the object store, or nil
 	recordDue  wait.Signal                    // raised when the log has new members to record
 	doubts     atomic.Int64                   // calls of doubtEpoch since the record was last read
+	sureFloor  atomic.Uint64                  // the hlc.Timestamp of a floor that was published before the record was last read
 	doubtDue   wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
@@ -266,6 +267,9 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 			r.checkAfterPause(ctx, log)
 		}
 		before = now
+		if r.server.CutOffWithin(shard.WakeBeforeCutOff) {
+			replica.Wake()
+		}
 		if r.server.CutOff() != cutOff {
 			cutOff = !cutOff
 			log.SetCutOff(cutOff)
@@ -329,9 +333,7 @@ func (r *runner) collect(spent []event) (events []event) {
 		r.placement = nil
 		events = append(events, func(replica *shard.Replica, _ shard.Now) {
 			replica.Log.SetMembers(p.members)
-			if !r.mayBeSuperseded(replica) {
-				replica.SetFloor(p.floor)
-			}
+			replica.SetFloor(r.ownFloor(replica, p.floor))
 			replica.RaiseEpoch(p.epoch)
 		})
 	}

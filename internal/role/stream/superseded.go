@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -130,8 +131,14 @@ func (r *runner) settleDoubts(ctx context.Context) {
 			return
 		}
 		doubts := r.doubts.Load()
-		if r.server.CutOff() || r.syncRecord(ctx, raftlog.Record{}) != nil {
-			_ = wait.Sleep(ctx, reopenEvery)
+		before := r.server.State.View(r.id.Collection)
+		err := r.syncRecord(ctx, raftlog.Record{})
+		if err == nil && before != nil {
+			r.sureFloor.Store(uint64(before.Floor))
+			r.server.wake.Raise()
+		}
+		if err != nil || r.server.CutOff() {
+			_ = wait.Sleep(ctx, firstRecordCheck)
 			r.doubtDue.Raise()
 		} else if r.doubts.CompareAndSwap(doubts, 0) {
 			r.server.wake.Raise() // It passes on the floor again.
@@ -139,7 +146,13 @@ func (r *runner) settleDoubts(ctx context.Context) {
 	}
 }
 
-// mayBeSuperseded reports whether the views may be those of a later log. Their floor then does not say that this log's writes are sealed.
-func (r *runner) mayBeSuperseded(replica *shard.Replica) bool {
-	return r.doubts.Load() > 0 || r.record.Load().Epoch > replica.Log.Report().Epoch
+// ownFloor returns as much of a view's floor as is sure to be this log's. That of a later log does not say that this one's writes are sealed.
+func (r *runner) ownFloor(replica *shard.Replica, floor hlc.Timestamp) hlc.Timestamp {
+	if r.doubts.Load() > 0 {
+		floor = min(floor, hlc.Timestamp(r.sureFloor.Load()))
+	}
+	if r.record.Load().Epoch > replica.Log.Report().Epoch {
+		return 0
+	}
+	return floor
 }

@@ -34,8 +34,8 @@ const (
 	// PauseCheckTimeout is how long a replica that has been paused waits for the record, or for word from a later epoch,
 	// before it may lead again. It cannot wait for ever, because writes must go on without the object store.
 	PauseCheckTimeout = 5 * time.Second
-	// cutOffSilence is how long a replica that is cut off goes on without word from another voter. It is shorter than a roll call.
-	cutOffSilence = 3 * time.Second
+	// CutOffSilence is how long a replica that is cut off goes on without word from another voter. It is shorter than a roll call.
+	CutOffSilence = 3 * time.Second
 )
 
 // Record is a committed list of members. If Index is zero, it is instead the decision to force its
@@ -192,10 +192,10 @@ func (r *Replica) mayBeLeftBehind() bool {
 			return false
 		}
 		if r.office != nil {
-			return r.office.follower(m.Addr).quiet >= cutOffSilence
+			return r.office.follower(m.Addr).quiet >= CutOffSilence
 		}
 		at, heard := r.heardAt[m.Addr]
-		return !heard || r.uptime-at >= cutOffSilence
+		return !heard || r.uptime-at >= CutOffSilence
 	})
 }
 

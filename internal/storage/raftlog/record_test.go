@@ -322,13 +322,13 @@ func TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter(t *testing.T) {
 	for _, n := range c.nodes {
 		n.SetCutOff(true)
 	}
-	c.run(2 * cutOffSilence)
+	c.run(2 * CutOffSilence)
 	if c.commit(1); leader.Status().Term != term {
 		c.fail("an outage of the store cost an election")
 	}
 	for _, mended := range []string{"the link", "the store"} {
 		c.isolate(survivor)
-		c.run(cutOffSilence + 4*TickEvery)
+		c.run(CutOffSilence + 4*TickEvery)
 		if c.within(10*time.Second, func() bool { return leader.Status().Leading || follower.Status().Leading }) {
 			c.fail("a replica leads, though the shard may have gone on without it")
 		}
