@@ -4,7 +4,11 @@ By default only a few cases run. DAMAGE=each runs every kind in every way, and D
 It relies on the layout of the store and of the nodes' folders. It leaves out the horizon's marks, which a new cluster lacks, and seal files.
 Of a record that has two copies it damages one.
 """
-import itertools, os, re, threading, time
+import itertools
+import os
+import re
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -90,7 +94,7 @@ def damage_files(k, nodes, kind, way):
     assert files, f"set-up: {nodes} have no {kind}"
     for file in files:
         if way in ("short", "altered"):
-            attempt(lambda: file.write_bytes(spoil(file.read_bytes(), way)))
+            attempt(lambda file=file: file.write_bytes(spoil(file.read_bytes(), way)))
             continue
         file.unlink(missing_ok=True)
         if way == "unreadable":
