@@ -569,7 +569,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | open |
 | [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
 | [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
-| [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
+| [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | fixed |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |

@@ -132,7 +132,7 @@ func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew b
 func (x Import) options(def *catalog.Collection, isNew bool) (record.Options, error) {
 	exported := x.Data.Collection
 	options := record.Options{TimeUnit: x.TimeUnit, Check: rowCheck(def)}
-	options.Accepted = exported != nil && exported.Notes[catalog.NoteCreated] == def.Notes[catalog.NoteCreated]
+	options.Accepted = x.Data.ExportedFrom(def)
 	var err error
 	safeKeys := !def.Schema.AutoID
 	switch {

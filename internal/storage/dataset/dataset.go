@@ -33,6 +33,7 @@ type Dataset struct {
 
 	options        Options
 	tables, arrays []file
+	exports        []*catalog.Collection // one for each file that is an export
 }
 
 // Open finds the files at some paths, which may be folders. It refuses a Parquet file with a damaged page.
@@ -53,8 +54,19 @@ func Open(paths []string, options Options) (*Dataset, error) {
 		if len(files) == 1 {
 			d.Collection = p.Collection
 		}
+		if p.Collection != nil {
+			d.exports = append(d.exports, p.Collection)
+		}
 		return p.VerifyPages()
 	})
+}
+
+// ExportedFrom reports whether every file is an export of one collection.
+func (d *Dataset) ExportedFrom(def *catalog.Collection) bool {
+	other := func(c *catalog.Collection) bool {
+		return c.Notes[catalog.NoteCreated] != def.Notes[catalog.NoteCreated]
+	}
+	return len(d.exports) == len(d.tables)+len(d.arrays) && !slices.ContainsFunc(d.exports, other)
 }
 
 func (d *Dataset) eachParquet(use func(*parquetio.File) error) error {
