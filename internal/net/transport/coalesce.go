@@ -112,6 +112,9 @@ func untilMultiple(now, period time.Duration) time.Duration {
 // still fails calls at once. Calls may overtake each other when it switches.
 func (n *Network) connForCall(r route) *conn {
 	own := n.connTo(r)
+	if r.lane == Bulk && n.backingOff(own) && n.peersHaveSpareLane() {
+		return n.connTo(route{r.peer, spare})
+	}
 	if r.lane != Fast || r.peer >= n.self || !n.coalescer.busy.Load() || own.gap.Load() != 0 {
 		return own
 	}

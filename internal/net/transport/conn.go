@@ -45,6 +45,7 @@ var lanes = [...]struct {
 	Late: {"late", 128 << 20, 6, throttleStep},
 
 	probe: {"probe", 1 << 10, 6, 0},
+	spare: {"spare", 256 << 20, 16, throttleStep},
 }
 
 // conn is one connection, at either end. It is never reused once it has broken.
@@ -65,6 +66,8 @@ type conn struct {
 	serving   atomic.Int32 // calls that are in Serve handlers
 	gap       atomic.Int64 // see Space
 	pulse     pulse        // belongs to watchAll
+
+	connectedAt, silentSince atomic.Int64 // elapsed times, or zero; see backingOff
 
 	cancellations cancellations // of the peer's calls
 
@@ -172,6 +175,7 @@ func (c *conn) refuse(cause error) {
 
 // run reads and writes until the connection breaks, and returns why it did.
 func (c *conn) run(link net.Conn) error {
+	c.connectedAt.Store(int64(c.network.elapsed()))
 	c.mu.Lock()
 	c.up, c.refusal = true, nil
 	c.mu.Unlock()

@@ -64,7 +64,13 @@ func (c *conn) checkPulse() {
 		return
 	}
 	a.heard = c.heard.Swap(false)
-	if send, dead := c.pulse.tick(a, lanes[c.lane].patience); dead {
+	send, dead := c.pulse.tick(a, lanes[c.lane].patience)
+	if c.pulse.silent == 0 {
+		c.silentSince.Store(0)
+	} else {
+		c.silentSince.CompareAndSwap(0, int64(c.network.elapsed()))
+	}
+	if dead {
 		c.close(ErrSilent)
 	} else if send != 0 {
 		c.enqueue(frame{verb: send}, nil)

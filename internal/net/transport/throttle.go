@@ -75,7 +75,7 @@ func (n *Network) throttled(w io.Writer, lane Lane) io.Writer {
 	switch lane {
 	case Fast, probe:
 		return w
-	case Bulk:
+	case Bulk, spare:
 		t.while = &n.urgency
 	}
 	return t

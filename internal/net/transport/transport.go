@@ -33,6 +33,7 @@ const (
 	Late             // log entries and snapshots for a replica that is behind, and large writes
 
 	probe // timed pings, and nothing else
+	spare // Bulk calls, while that lane recovers from a cut
 )
 
 func (l Lane) String() string { return lanes[l].name }
