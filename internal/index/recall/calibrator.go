@@ -72,8 +72,10 @@ type Calibrator struct {
 type kind struct {
 	Kind
 	lastUsed   uint64
-	firstRound float64 // as a multiple of usualNProbe
-	sufficed   int     // for how many searches in a row the first round has been the last
+	cells      int           // of the collection, as of the last search
+	finishedAt time.Duration // when that ended
+	firstRound float64       // as a multiple of usualNProbe
+	sufficed   int           // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
 	baseline   baseline
 	blends     blends
@@ -122,7 +124,7 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 		k = c.addKind(of)
 	}
 	c.begun++
-	k.lastUsed = c.begun
+	k.lastUsed, k.cells = c.begun, cells
 	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
 }
 
@@ -186,7 +188,7 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < youngClass {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor()) / k.blends.caution()
+	s.allowed = s.budget / k.limitFactor(s.class, s.class.correction(prior)*penalty) / k.blends.caution()
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -199,6 +201,7 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
+	s.kind.finishedAt = max(s.kind.finishedAt, now)
 	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())

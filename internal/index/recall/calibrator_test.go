@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -13,6 +14,7 @@ type traffic struct {
 	Calibrator
 	random *rand.Rand
 	now    time.Duration
+	cells  int     // of the collection, unless zero
 	lost   float64 // the fraction of the neighbours that is missed however many cells are probed
 
 	samples     int
@@ -25,7 +27,7 @@ func newTraffic() *traffic { return &traffic{random: rand.New(rand.NewPCG(1, 2))
 // search runs one search whose kth row lies at some depth, and returns the fraction of ten
 // neighbours that it missed and the cells that it probed.
 func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64) {
-	s := tr.Begin(kind, 40_000)
+	s := tr.Begin(kind, cmp.Or(tr.cells, 40_000))
 	slope := 0.08 + 0.04*tr.random.Float64()
 	var p Progress
 	rounds := 0

@@ -61,6 +61,10 @@ type class struct {
 	overrun      float64 // the misses beyond the budget, in typical misses; see penalty
 
 	audits audits
+	slew   slewLimiter
+
+	shortfall        shortfall
+	sufficientFactor float64 // the factor in use when there was last no shortfall
 
 	harder, easier cusum
 	// These are set when a settled class becomes harder.

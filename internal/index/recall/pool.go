@@ -42,6 +42,7 @@ func (k *kind) learn(c *class, s *sample) {
 		k.blends.learn(k.Kind, s.sort, s.missed)
 		return
 	}
+	c.shortfall.add(s.missed, k.Kind)
 	for _, c := range [...]*class{c, &k.pooled} {
 		if s.audited {
 			c.audits.add(s.unseen)
