@@ -65,6 +65,7 @@ type link struct {
 	watched  hlc.Timestamp // the reading of clock from which leaps is complete
 
 	throttled, largeThrottled bool // as in the leader's last reply
+	slowStart                 slowStart
 
 	probed   time.Duration  // when the last probe left
 	awaiting time.Duration  // since when a grant has been due; 0 if none is
@@ -211,6 +212,9 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 	if from == l.leader {
 		l.full, l.diskFull = reply.Full, reply.DiskFull
 		l.throttled, l.largeThrottled = reply.Throttled, reply.LargeThrottled
+		if l.largeThrottled {
+			l.slowStart.restart(now)
+		}
 		l.setClock(now, reply.Clock)
 		l.noteBans(reply.MayHaveBans)
 	}

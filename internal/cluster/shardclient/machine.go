@@ -148,6 +148,8 @@ func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.
 		m.formBarrier()
 		m.advance(now)
 		m.startHeld(now)
+	} else if l.slowStart.active(now) && !l.largeThrottled {
+		m.startHeld(now) // or a new call would take the room of those that have waited
 	}
 }
 

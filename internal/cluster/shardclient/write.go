@@ -129,6 +129,7 @@ type part struct {
 	size          int           // of the write
 	queued, ended bool
 	inWindow      bool
+	inSlowStart   bool
 	fixedExpiry   bool          // a gateway chose Expiry, and may have given it to other replicas too
 	applied       hlc.Timestamp // or zero
 	doubts        int           // attempts that were sent and not refused
@@ -206,7 +207,7 @@ func (c *Call) start(now time.Duration) bool {
 	}
 	for i := range c.parts {
 		switch p := &c.parts[i]; {
-		case p.Write.Rows.Len() == 0 && p.Edit == nil:
+		case !p.inserts():
 		case p.link.lost(now):
 			return false
 		case p.link.diskFull:
@@ -215,7 +216,7 @@ func (c *Call) start(now time.Duration) bool {
 		case p.link.full:
 			c.Abandon(p.link.errBusy())
 			return true
-		case p.throttled():
+		case p.throttled(now):
 			if now-c.started < maxThrottleWait {
 				c.stall()
 				return false
@@ -227,6 +228,7 @@ func (c *Call) start(now time.Duration) bool {
 	for i := range c.parts {
 		p := &c.parts[i]
 		p.link.parts[p.Number] = p
+		p.link.slowStart.begin(p)
 		p.enqueue()
 	}
 	return true
@@ -252,10 +254,6 @@ func (p *part) superseded(kind error) error {
 type stalledError struct{ error }
 
 func (e stalledError) Unwrap() []error { return []error{e.error, ErrStalled} }
-
-func (p *part) throttled() bool {
-	return !p.Guard.DryRun && (p.link.throttled || p.link.largeThrottled && p.size > protocol.SmallInsertBytes)
-}
 
 func (m *Machine) startHeld(now time.Duration) {
 	m.held = slices.DeleteFunc(m.held, func(c *Call) bool { return c.start(now) })
@@ -370,6 +368,7 @@ func (p *part) end(err error) {
 		return
 	}
 	p.leaveWindow()
+	p.link.slowStart.end(p)
 	p.ended, p.Write, p.Bans, p.Edit = true, schema.Write{}, nil, nil
 	delete(p.link.parts, p.Number)
 	c := p.call

@@ -9,13 +9,14 @@ const (
 	brakeHorizon = 2 * time.Second
 	// leastBrakeRate, in bytes a second, lets a backlog that is not being sealed at all become full, and be reported.
 	leastBrakeRate = 1 << 20
-	// longestBrake is well below the time for which a gateway holds an insert, so that braking refuses none.
+	// longestBrake is well below the time for which a gateway holds an insert, so that a lone caller is not refused.
 	longestBrake = time.Second
 )
 
-// brake slows inserts as a backlog nears its limit. Gateways are told as for the coordinator's throttle.
+// brake slows inserts as a backlog nears its limit. Gateways are told as for the coordinator's throttle,
+// and small inserts likewise wait only for each other.
 type brake struct {
-	paidAt time.Duration // when the inserts so far will have been within the rate
+	smallPaidAt, allPaidAt time.Duration // when those inserts so far will have been within the rate
 }
 
 func nearlyFull(held, limit int) bool { return held > limit-limit/4 }
@@ -25,11 +26,18 @@ func (b *brake) charge(now time.Duration, bytes, held, limit int) {
 	if nearlyFull(held, limit) {
 		rate := max(float64(limit-held)/brakeHorizon.Seconds(), leastBrakeRate)
 		cost := time.Duration(float64(bytes) / rate * float64(time.Second))
-		b.paidAt = min(max(b.paidAt, now)+cost, now+longestBrake)
+		pay := func(paidAt *time.Duration) { *paidAt = min(max(*paidAt, now)+cost, now+longestBrake) }
+		pay(&b.allPaidAt)
+		if isSmallInsert(bytes) {
+			pay(&b.smallPaidAt)
+		}
 	}
 }
 
-// holds reports whether large inserts should wait.
-func (b *brake) holds(now time.Duration, held, limit int) bool {
-	return nearlyFull(held, limit) && b.paidAt > now+throttleBurst
+// holds reports whether small and large inserts should wait.
+func (b *brake) holds(now time.Duration, held, limit int) (small, large bool) {
+	if !nearlyFull(held, limit) {
+		return false, false
+	}
+	return b.smallPaidAt > now+throttleBurst, b.allPaidAt > now+throttleBurst
 }

@@ -178,12 +178,12 @@ func (l *leader) reply(now Now, leader transport.Addr) {
 		return
 	}
 	clock := l.stamped.Next(l.logClock(now))
-	braking := l.brake.holds(now.Elapsed, l.segment.Size(), l.MaxBacklog)
+	brakeSmall, brakeLarge := l.brake.holds(now.Elapsed, l.segment.Size(), l.MaxBacklog)
 	for _, g := range l.replying {
 		l.post(g.addr, protocol.KindReply, &protocol.Reply{
 			Shard: l.ID, Holder: g.id, Leader: leader, Term: l.term, LogEpoch: l.Log.Status().Epoch, Clock: clock, Full: l.full(),
 			DiskFull: l.budget.reported == 0, MayHaveBans: l.mayHaveBans(),
-			Throttled: l.throttle.small.exceeded(now.Elapsed), LargeThrottled: braking || l.throttle.all.exceeded(now.Elapsed),
+			Throttled: brakeSmall || l.throttle.small.exceeded(now.Elapsed), LargeThrottled: brakeLarge || l.throttle.all.exceeded(now.Elapsed),
 			Grant: g.grant, Outcomes: g.outcomes, Epoch: l.epoch,
 		})
 		g.grant, g.outcomes, g.replying = protocol.Grant{}, g.outcomes[:0], false

@@ -22,12 +22,14 @@ type insertThrottle struct{ small, all leakyBucket }
 
 func (t *insertThrottle) charge(now time.Duration, bytes int) {
 	t.all.charge(now, bytes)
-	if bytes <= attemptBytes+protocol.SmallInsertBytes {
+	if isSmallInsert(bytes) {
 		t.small.charge(now, bytes)
 	}
 }
 
-// leakyBucket runs on the replica's elapsed time. Held calls all start
+func isSmallInsert(bytes int) bool { return bytes <= attemptBytes+protocol.SmallInsertBytes }
+
+// leakyBucket runs on the replica's elapsed time. Held calls may start
 // together, so it counts a burst in full: that is what keeps many large callers to the rate.
 type leakyBucket struct {
 	rate    float64 // bytes a second
