@@ -33,6 +33,7 @@ type Cells struct {
 	frontier hlc.Timestamp
 	tagger   Tagger
 	ranks    rankCache
+	filing   sharedWork
 
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
@@ -136,9 +137,9 @@ func (x *Cells) Nearest(through hlc.Timestamp, cells []schema.Tag, bound float32
 // readLockAt takes the read lock, once the rows up to a snapshot have been filed.
 func (x *Cells) readLockAt(snapshot hlc.Timestamp) {
 	x.mu.RLock()
-	if x.through < snapshot {
+	for x.through < snapshot {
 		x.mu.RUnlock()
-		x.catchUp(snapshot)
+		x.filing.join(func() { x.catchUp(snapshot) })
 		x.mu.RLock()
 	}
 }
@@ -235,15 +236,21 @@ func (r *ranking) finish(after hlc.Timestamp) (read.Result, error) {
 	return r.reading.finish(after)
 }
 
-// catchUp files every row so far, which the caller knows to reach through.
+// catchUp files every row so far, which the caller knows to reach through. Only one call may run at a time.
+// It finds the rows' cells before it takes the lock, so that searches of earlier snapshots go on.
 func (x *Cells) catchUp(through hlc.Timestamp) {
+	changes := x.segment.Since(x.through)
+	tags := make([][]schema.Tag, len(changes))
+	for n, c := range changes {
+		tags[n] = x.segment.retagged.tags(c, x.tagger)
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, c := range x.segment.Since(x.through) {
+	for n, c := range changes {
 		if c.Rows.Len() > 0 {
 			x.changes = append(x.changes, c)
 		}
-		for i, cell := range x.segment.retagged.tags(c, x.tagger) {
+		for i, cell := range tags[n] {
 			x.file(cell, int32(i), c.Rows.Row(i).Vector)
 		}
 		x.through = c.Time

@@ -17,6 +17,8 @@ import (
 // drops the oldest without touching the buckets, because a link to a dropped number ends its
 // chain. The entries hold no pointers, so the garbage collector does not scan them.
 type history struct {
+	indexing sharedWork
+
 	mu      sync.RWMutex // guards the fields below
 	through hlc.Timestamp
 	buckets []uint64 // the number of each bucket's newest entry; the length is a power of two
@@ -52,12 +54,16 @@ const bucketsPerEntry = 2
 func (s *Segment) history() *history {
 	h := &s.keys
 	h.mu.RLock()
-	if len(s.Since(h.through)) == 0 {
+	missing := s.Since(h.through)
+	if len(missing) == 0 {
 		return h
 	}
-	h.mu.RUnlock()
-	h.catchUp(s)
-	h.mu.RLock()
+	// A trim may take the missing changes away before they are indexed.
+	for wanted := missing[len(missing)-1].Time; h.through < wanted && len(s.Since(h.through)) > 0; {
+		h.mu.RUnlock()
+		h.indexing.join(func() { h.catchUp(s) })
+		h.mu.RLock()
+	}
 	return h
 }
 
