@@ -93,6 +93,7 @@ type link struct {
 	queued []*part          // to be attempted in the next request
 
 	smallInserts, largeInserts, largeDeletes window
+	insertAnswered, deleteAnswered           answer
 }
 
 // feedMark says that the feed had reached a timestamp by an elapsed time.

@@ -135,9 +135,10 @@ type part struct {
 	doubts        int           // attempts that were sent and not refused
 	attempts      int
 	resendAt      time.Duration
-	busy          bool // the last outcome was Busy, or its window is full
-	loadingBans   bool // the last outcome was LoadingBans
-	refused       bool // some outcome has been Busy since the call's deadline was set
+	sentAt        time.Duration // of the last attempt, or zero once that is answered
+	busy          bool          // the last outcome was Busy, or its window is full
+	loadingBans   bool          // the last outcome was LoadingBans
+	refused       bool          // some outcome has been Busy since the call's deadline was set
 }
 
 // Write starts w and calls done once, with its timestamp or an error. Any error
@@ -307,6 +308,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			p.Sent = l.clock.Add(p.call.started - l.clockAt)
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
+		p.sentAt = now
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
 		attempts, size = append(attempts, p.Attempt), size+p.Size()
 	}
@@ -318,6 +320,9 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 // settle takes the outcome of one of the part's attempts.
 func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	p.leaveWindow()
+	if p.sentAt != 0 {
+		*p.lastAnswer(), p.sentAt = answer{sent: p.sentAt, arrived: now}, 0
+	}
 	if outcome.Verdict > protocol.InDoubt {
 		p.doubts--
 	}
@@ -406,12 +411,30 @@ func (c cause) As(target any) bool {
 	return wanted && errors.As(c.error, target)
 }
 
+// answer says when an attempt was sent, and when its outcome arrived.
+type answer struct{ sent, arrived time.Duration }
+
+// lastAnswer returns the shard's latest answer to a part of the same kind. Deletes overtake inserts.
+func (p *part) lastAnswer() *answer {
+	if p.Takedown {
+		return &p.link.deleteAnswered
+	}
+	return &p.link.insertAnswered
+}
+
+// awaitsTurn reports whether the leader is still answering attempts that were sent no later than the part's. It is
+// then probably in a queue, and a second copy would only make that longer.
+func (p *part) awaitsTurn(now time.Duration) bool {
+	last := p.lastAnswer()
+	return p.sentAt != 0 && last.sent <= p.sentAt && now < last.arrived+resendAfter
+}
+
 // resend queues the parts whose last attempts have gone unanswered, or were
 // refused for the moment. Any order will do, so long as it is always the same.
 func (m *Machine) resend(now time.Duration) {
 	for _, c := range m.calls {
 		for i := range c.parts {
-			if p := &c.parts[i]; !p.ended && p.attempts > 0 && now >= p.resendAt {
+			if p := &c.parts[i]; !p.ended && p.attempts > 0 && now >= p.resendAt && !p.awaitsTurn(now) {
 				p.enqueue()
 			}
 		}

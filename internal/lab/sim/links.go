@@ -47,7 +47,7 @@ func (p *process) carryPing(to *process, deliver func()) {
 		return
 	}
 	hop := time.Duration(p.pingRand.Int64N(int64(p.shape.latency + p.jitter)))
-	p.after(hop+p.delays[l], func() { to.run(deliver) })
+	p.after(hop+p.delays[l]+p.uplink.queueDelay(), func() { to.run(deliver) })
 }
 
 // Link implements shard.Links.

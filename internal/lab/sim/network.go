@@ -56,7 +56,9 @@ func (p *process) carry(to *process, lane transport.Lane, deliver func()) {
 func (p *process) send(to transport.Addr, lane transport.Lane, kind transport.Kind, body []byte) {
 	body, receiver := slices.Clone(body), p.process(to)
 	p.record(body)
-	p.carry(receiver, lane, func() { receiver.program.receive(p.addr, kind, body) })
+	p.transmit(route{link{p, receiver}, lane}, len(body), func() {
+		p.carry(receiver, lane, func() { receiver.program.receive(p.addr, kind, body) })
+	})
 }
 
 // record adds something that happened to the run's digest.

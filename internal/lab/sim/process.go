@@ -28,6 +28,7 @@ type program interface {
 
 // process is one node: its clocks, and whether it is running.
 type process struct {
+	uplink uplink
 	*world
 	program program
 	addr    transport.Addr

@@ -27,6 +27,9 @@ const (
 	// bulkFlow is more bytes a second than four shards' feeds at full load. Keeping a bulk
 	// load's would cost its leaders a tenth more, and a second's stall does it no harm.
 	bulkFlow = 40 << 20
+	// A full link stalls again and again, and each detour adds to its load. So none begins while over freeResends
+	// bytes have been sent twice. Each new byte excuses 1/resendShare of one, and resendMemory without a resend excuses all.
+	freeResends, resendShare, resendMemory = 256 << 10, 16, 5 * time.Second
 )
 
 // scouting says which paths to try.
@@ -62,6 +65,9 @@ type strand struct {
 	counted     time.Duration
 	bulky       bool // they reached bulkFlow in the second before that
 
+	resent   int // bytes sent twice, and not yet excused
+	resentAt time.Duration
+
 	waiting time.Duration // since when the oldest letter has been the oldest
 	tries   int           // scouts sent since then
 	scouted time.Duration // when the last one was
@@ -80,6 +86,7 @@ func (s *strand) add(now time.Duration, kind Kind, body []byte) letter {
 		s.bulky, s.flow, s.counted = s.flow >= bulkFlow && now < s.counted+2*time.Second, 0, now
 	}
 	s.sent, s.flow = s.sent+1, s.flow+len(body)
+	s.resent = max(s.resent-len(body)/resendShare, 0)
 	if s.bulky || len(body) > maxKept {
 		s.forget(s.sent)
 		return letter{s.sent, kind, body}
@@ -145,18 +152,31 @@ func (s *strand) answered(now, scouted time.Duration, via Addr, number uint64) (
 	s.race, s.waiting, s.tries, s.winner = 0, now, 0, ""
 	if home {
 		s.via = ""
+		s.noteResend(now)
 	} else if via != s.via {
 		s.winner, s.won = via, now
 	}
 	return home
 }
 
+func (s *strand) recentResends(now time.Duration) int {
+	if now >= s.resentAt+resendMemory {
+		return 0
+	}
+	return s.resent
+}
+
+func (s *strand) noteResend(now time.Duration) {
+	s.resent, s.resentAt = s.recentResends(now)+s.keptBytes, now
+}
+
 // turn reports whether the strand has just taken a detour, by which the kept letters
 // must then be sent again.
 func (s *strand) turn(now time.Duration) bool {
-	if s.winner == "" || now < s.won+lastChance || !s.whole() {
+	if s.winner == "" || now < s.won+lastChance || !s.whole() || s.recentResends(now) > freeResends {
 		return false
 	}
+	s.noteResend(now)
 	s.via, s.winner, s.waiting, s.homing = s.winner, "", now, now
 	return true
 }

@@ -20,6 +20,9 @@ const (
 	// rewindAfter is how long a gateway may go on reporting no progress before
 	// what it lacks is taken to be lost.
 	rewindAfter = 300 * time.Millisecond
+	// maxBlindResend is the most that is sent again on that evidence alone. More may just be queued on a full
+	// link, which a second copy would keep full. The gateway is sent an empty piece instead, and reports any gap before it.
+	maxBlindResend = 32 << 10
 )
 
 // feed is how far one gateway has got.
@@ -30,6 +33,7 @@ type feed struct {
 	progressed time.Duration // when have last rose, or flying stopped being empty
 	started    time.Duration // when it began, or was last rewound
 	gapClosed  bool          // it has been rewound for a gap since have last rose
+	doubted    bool          // an empty piece is due; see maxBlindResend
 }
 
 // piece describes one message of a feed.
@@ -47,9 +51,15 @@ func (f *feed) acknowledge(now Now, have hlc.Timestamp) {
 		f.flyingSize -= f.flying[n].size
 	}
 	f.flying = slices.Delete(f.flying, 0, n)
-	if len(f.flying) > 0 && now.Elapsed > f.progressed+rewindAfter+protocol.TransferTime(f.flying[0].size) {
-		f.rewind(now)
+	if len(f.flying) == 0 || now.Elapsed <= f.progressed+rewindAfter+protocol.TransferTime(f.flying[0].size) {
+		return
 	}
+	// An empty piece would overtake a large one.
+	if f.flyingSize <= maxBlindResend || slices.ContainsFunc(f.flying, func(p piece) bool { return p.size >= protocol.LargeMessage }) {
+		f.rewind(now)
+		return
+	}
+	f.doubted, f.gapClosed, f.progressed, f.started = true, false, now.Elapsed, now.Elapsed
 }
 
 // closeGap resends at once what a gateway has found to be missing after have, as TCP's fast retransmit does.
@@ -70,6 +80,12 @@ func (l *leader) feed(now Now) {
 	var last piece
 	var body []byte
 	var encode func() []byte // in place of body, for a large piece
+	for _, g := range l.gateways {
+		if g.doubted {
+			g.doubted = false
+			l.post(g.addr, protocol.KindFeed, &protocol.Feed{Shard: l.ID, After: g.sent, Through: g.sent, LogEpoch: l.Log.Status().Epoch})
+		}
+	}
 	for _, g := range l.gateways {
 		for g.addr != "" && g.standing != gone && g.sent < l.newest && g.flyingSize < feedWindow {
 			if last.size == 0 || last.after != g.sent {

@@ -27,3 +27,19 @@ func TestAReportedGapRewindsTheFeedOnce(t *testing.T) {
 		t.Error("a later gap did not rewind the feed")
 	}
 }
+
+// Bug 347: each stall of a full link queued another copy of the feed on it.
+func TestAStalledFeedIsResentOnlyIfItIsSmallOrHasAGap(t *testing.T) {
+	late := Now{Elapsed: 2 * rewindAfter}
+	for size, resent := range map[int]bool{maxBlindResend: true, maxBlindResend + 1: false} {
+		f := feed{have: 1, sent: 5, flying: []piece{{1, 5, size}}, flyingSize: size, gapClosed: true}
+		f.acknowledge(late, 1)
+		if (f.sent == f.have) != resent || f.doubted == resent {
+			t.Errorf("with %d bytes in flight, a stall left %+v", size, f)
+		}
+		f.closeGap(late, 1)
+		if f.sent != f.have {
+			t.Errorf("with %d bytes in flight, a gap after a stall did not rewind the feed", size)
+		}
+	}
+}
