@@ -3,6 +3,9 @@ package shard
 import (
 	"testing"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
 // Bug 491. Unbraked, these writers fill the backlog in under 9 s.
@@ -40,5 +43,25 @@ func fillBacklog(t *testing.T, size int, every time.Duration) {
 	_, afterLimit := b.holds(now+longestBrake, limit, limit)
 	if afterSeal || afterLimit {
 		t.Error("the brake outlasted a seal, or its own limit")
+	}
+}
+
+// Bug 491. Beside 24 busy loops on three cores, seals came up to 15 s apart.
+func TestTheBacklogLastsBetweenSlowSeals(t *testing.T) {
+	const limit, size, lag = 256 << 20, 750 << 10, 15 * time.Second
+	r := Replica{state: state{segment: growing.New(0)}}
+	written := hlc.At(time.Unix(1e9, 0))
+	r.segment.Append(&growing.Change{Time: written})
+	r.segment.Advance(written.Add(lag))
+	r.SetFloor(written)
+	held := limit * 3 / 4
+	for now := time.Duration(0); now < lag; now += 25 * time.Millisecond {
+		if _, waits := r.brake.holds(now, held, limit); !waits {
+			r.brake.charge(now, size, held, limit)
+			held += size
+		}
+		if held > limit {
+			t.Fatalf("the backlog was full after %v, and the last seal took %v", now, lag)
+		}
 	}
 }

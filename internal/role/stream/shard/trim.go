@@ -42,6 +42,7 @@ func (t trimmed) worthFreeing() int {
 // no grace here: a gateway that still uses an older view has its own copy.
 func (r *Replica) SetFloor(t hlc.Timestamp) {
 	r.floor = max(r.floor, t)
+	r.brake.noteFloor(r.segment, r.floor)
 	r.segment.Trim(r.floor)
 }
 
