@@ -1,6 +1,6 @@
 # Bug 240: counts wait for over a second if a query node is lost just after another's cut has healed
 
-State: open
+State: fixed
 
 Found by: an independent tester who checked recorded histories against the promises.
 
@@ -8,7 +8,7 @@ Found by: an independent tester who checked recorded histories against the promi
 
 It first showed in the promise check's `back-to-back` 274267. To repeat it, one query node's outgoing packets were dropped for 2 s, and another query node was killed 0.2 s after the first said that it was ready.
 In five of seven tries, bounded counts and queries with a limit then waited 1.17 to 1.27 s, while searches took 0.02 s. With a gap of 3 s, or with no cut, they took 0.01 s.
-That breaks P54 of [the promises](../../docs/promises.md), and is what remains of [bug 183](bug-183-read-is-hedged-only-once.md). Every answer was right.
+That breaks P54 of [the promises](../testing/promises.md), and is what remains of [bug 183](bug-183-read-is-hedged-only-once.md). Every answer was right.
 
 ## Cause
 
@@ -18,14 +18,13 @@ The waits ended 3.3 to 3.4 s after the cut began, which fits TCP's fourth retran
 
 ## Fix
 
-There is none yet, and none has been tried. A node could close a silent Bulk connection once its Fast one to that peer has been remade. But the Bulk lane waits longer on purpose: it also carries
-index jobs and transfers of regions, which a break throws away, and which now survive such a cut. A fix without that cost would send new calls over a second connection while the old one drains,
-or give reads a lane of their own. Either changes the protocol between nodes.
+Once the Fast lane has connected afresh to a peer, new Bulk calls avoid a connection that has been silent since before then, and take a [spare one](../../internal/net/transport/spare.go).
+The old connection stays, so the index jobs and transfers on it still survive the cut. Closing it would have thrown those away.
 
 ## Tests
 
-`TestTheBulkLaneRecoversFromACutWithTheFastLane` is expected to fail. It shows the likely cause, with sockets that stall in place of dropped packets. No regression test plays the whole scenario.
+`TestTheBulkLaneRecoversFromACutWithTheFastLane` shows the likely cause, with sockets that stall in place of dropped packets. No regression test plays the whole scenario, and we did not repeat it by hand.
 
 ## Cost
 
-None.
+One more connection between two nodes that have been cut off from each other. Nodes that share no Fast connection gain nothing.
