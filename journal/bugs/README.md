@@ -263,7 +263,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [218](bug-218-order-of-changes-in-two-clusters.md) | A restore leaves out a row that was listed again in one cluster after its takedown in another | fixed |
 | [238](bug-238-relisting-beside-a-slow-gateway.md) | A slow gateway delays the relistings of other gateways' clients | fixed |
 | [239](bug-239-iterator-beside-a-slow-gateway.md) | A slow gateway delays the first page of every iterator on the other gateways | fixed |
-| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | open |
+| [240](bug-240-bulk-lane-after-a-healed-cut.md) | Counts wait for over a second if a query node is lost just after another's cut has healed | fixed |
 | [237](bug-237-drain-runs-ahead-of-the-log.md) | A drain replaced all of a shard's members in the catalog before its log had moved | fixed |
 | [230](bug-230-drop-with-a-leader-that-lacks-the-store.md) | A drop never ended while a shard's leader alone lacked the object store | fixed |
 | [231](bug-231-leader-without-the-store-keeps-its-members.md) | A leader that alone lacks the object store never changes its shard's members | fixed |
@@ -378,8 +378,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | fixed |
 | [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
+| [339](bug-339-convoy-on-the-growing-index.md) |  | On a starved gateway, searches formed a convoy at the growing rows' index | open |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
 | [341](bug-341-skipped-cells-inflate-searches.md) |  | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
+| [342](bug-342-nprobe-runs-away.md) |  | A gateway's searches run away to ten times the cells | fixed |
+| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) |  | At the full load, a stream node's fault overloads the others | open |
 | [348](bug-348-read-before-new-logs-are-up.md) |  | A read gave up on a new collection whose logs were slow to start | fixed |
 | [350](bug-350-data-race-in-the-go-client.md) |  | The Go client had a data race when opening a collection was slow | fixed |
 | [356](bug-356-compaction-debt-rises.md) |  | Compaction's debt counted regions that were not due, and a new coordinator made half the collection due | fixed |
@@ -610,7 +613,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 ## What remains
 
-The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 240, 339, 342 and 347 are not ported.
+The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md).
 
 **Lost data and wrong answers with a fix left to try**
 
