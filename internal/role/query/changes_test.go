@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -115,5 +117,89 @@ func TestAViewWithTheSameRowsFetchesNoChangesAgain(t *testing.T) {
 	count(1)
 	w = h.seal(h.draft())
 	h.publish(w)
-	count(2)
+	count(1)
+}
+
+// Bug 157: each view that sealed or compacted something had the rest of the backlog fetched again.
+func TestABacklogIsFetchedOnceWhileItIsSealed(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			// Every sixth seed has room for all vectors, so that no region is loaded again behind the test's back.
+			h := start(t, 6*seed, []schema.Type{schema.Int64, schema.String}[seed%2], vector.L2)
+			h.publish(h.seal(h.draft()))
+			worlds, runs := h.planBacklog(80)
+			var pages atomic.Int64
+			h.node.Net.Serve(protocol.KindChangedKeys, 1, func(_ context.Context, body []byte) ([]byte, error) {
+				var ask protocol.AskChangedKeys
+				if err := codec.Unmarshal(body, &ask); err != nil {
+					return nil, err
+				}
+				pages.Add(1)
+				page := runs[slices.IndexFunc(runs, func(run protocol.KeyRun) bool { return run.Time > ask.From.Through }):]
+				page = page[:min(len(page), runsInPage)]
+				return codec.Marshal(&protocol.ChangedKeys{Runs: page, Next: protocol.KeyPosition{Through: page[len(page)-1].Time}}), nil
+			})
+
+			last := runs[len(runs)-1].Time
+			for _, w := range worlds {
+				h.prepare(w)
+				h.publish(w)
+				// Most views get no read, so a mask is inherited across several.
+				for i := range h.rand.IntN(3) / 2 * 3 * kindsOfRead {
+					ahead := func() hlc.Timestamp { return min(last, w.Frontier+hlc.Timestamp(h.rand.IntN(120))) }
+					masked := read.Changes{Mirror: 7, Snapshot: ahead(), Through: ahead()}
+					q := h.randomRequest(i % kindsOfRead)
+					q.Exclude = nil
+					listed := q
+					for _, run := range runs {
+						if run.Time > w.Frontier && run.Time <= masked.Through && (run.Deleted || run.Time <= masked.Snapshot) {
+							listed.Exclude = append(listed.Exclude, run.Keys...)
+						}
+					}
+					q.Masked = []read.Changes{masked}
+					got, err := h.read(w, w.owned(), q)
+					h.must(err)
+					if err := compare(&listed, got, h.matching(w, w.owned(), &listed)); err != nil {
+						t.Fatalf("view %d, mode %d with %+v: %v", w.Number, i%kindsOfRead, masked, err)
+					}
+				}
+			}
+			if n, all := int(pages.Load()), (len(runs)+runsInPage-1)/runsInPage; n == 0 || n > all {
+				t.Errorf("%d pages were fetched, and the backlog has %d", n, all)
+			}
+		})
+	}
+}
+
+// runsInPage is odd, so that frontiers fall both within pages and between them.
+const runsInPage = 5
+
+// planBacklog returns some views that can follow the published one, and the changes that they seal.
+func (h *harness) planBacklog(views int) (worlds []*world, runs []protocol.KeyRun) {
+	published := h.now
+	defer func() { h.now = published }()
+	for range views {
+		before, w := h.now, h.change()
+		h.now, worlds = w, append(worlds, w)
+		if w.Frontier == before.Frontier {
+			continue
+		}
+		deleted, written := protocol.KeyRun{Time: w.Frontier - 1, Deleted: true}, protocol.KeyRun{Time: w.Frontier}
+		for n := range keySpace {
+			key := h.key(n)
+			row, live := w.rows[key]
+			if slices.Equal(row.Vector, before.rows[key].Vector) {
+				continue
+			}
+			if !live || h.rand.IntN(3) == 0 {
+				deleted.Keys = append(deleted.Keys, key)
+			}
+			if live {
+				written.Keys = append(written.Keys, key)
+			}
+		}
+		runs = append(runs, deleted, written)
+	}
+	return worlds, runs
 }

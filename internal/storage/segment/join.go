@@ -19,9 +19,9 @@ const joinBatch = 64
 
 // joiner finds when some keys last changed.
 type joiner struct {
-	stored  keyFilter
+	stored  KeyFilter
 	latest  map[schema.Key]hlc.Timestamp // of the changed keys that pass stored
-	matched keyFilter                    // of the keys in latest; see finish
+	matched KeyFilter                    // of the keys in latest; see finish
 
 	unadded  []uint64
 	untested []Changed
@@ -44,7 +44,7 @@ func (j *joiner) addChanged(c *Changed) {
 
 func (j *joiner) flush() {
 	for _, hash := range j.unadded {
-		j.stored.add(hash)
+		j.stored.Add(hash)
 	}
 	var hashes [joinBatch]uint64
 	var passed [joinBatch]bool
@@ -52,7 +52,7 @@ func (j *joiner) flush() {
 		hashes[i] = j.untested[i].Key.SeededHash()
 	}
 	for i := range j.untested {
-		passed[i] = j.stored.mayHave(hashes[i])
+		passed[i] = j.stored.MayHave(hashes[i])
 	}
 	for i, c := range j.untested {
 		if passed[i] {
@@ -65,14 +65,14 @@ func (j *joiner) flush() {
 // finish must come between the last addChanged and the first changedAfter.
 func (j *joiner) finish() {
 	j.flush()
-	j.stored, j.matched = nil, newKeyFilter(len(j.latest))
+	j.stored, j.matched = nil, NewKeyFilter(len(j.latest))
 	for key := range j.latest {
-		j.matched.add(key.SeededHash())
+		j.matched.Add(key.SeededHash())
 	}
 }
 
 func (j *joiner) changedAfter(key schema.Key, t hlc.Timestamp) bool {
-	return j.matched.mayHave(key.SeededHash()) && j.latest[key] > t
+	return j.matched.MayHave(key.SeededHash()) && j.latest[key] > t
 }
 
 // addedRows is a section of a delta, whose rows were live at the delta's end.
@@ -88,7 +88,7 @@ func join(ctx context.Context, store blob.Store, regions []view.Region, stored [
 	if err != nil {
 		return nil, nil, err
 	}
-	j := &joiner{stored: newKeyFilter(int((&view.View{Regions: regions}).StoredRows())), latest: map[schema.Key]hlc.Timestamp{}}
+	j := &joiner{stored: NewKeyFilter(int((&view.View{Regions: regions}).StoredRows())), latest: map[schema.Key]hlc.Timestamp{}}
 	for i := range entries {
 		if err := entries[i].Visit(func(_ int, e *Entry) { j.addStored(e.Key) }); err != nil {
 			return nil, nil, err

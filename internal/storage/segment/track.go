@@ -26,7 +26,7 @@ type replay struct {
 	// two regions with different bases may each start with a row for it.
 	chains []int32
 	rows   []place   // from 1, so that zero ends a chain
-	filter keyFilter // of the keys in rows
+	filter KeyFilter // of the keys in rows
 }
 
 type place struct {
@@ -42,7 +42,7 @@ type track struct {
 }
 
 func newReplay(regions []view.Region) *replay {
-	p := &replay{tracks: make([]track, len(regions)), trackOf: map[view.RegionID]int{}, chains: make([]int32, 1), rows: make([]place, 1), filter: newKeyFilter(0)}
+	p := &replay{tracks: make([]track, len(regions)), trackOf: map[view.RegionID]int{}, chains: make([]int32, 1), rows: make([]place, 1), filter: NewKeyFilter(0)}
 	for i, region := range regions {
 		p.tracks[i].base, p.trackOf[region.ID] = region.Base, i
 	}
@@ -62,19 +62,19 @@ func (p *replay) add(i int, keys []schema.Key) {
 	}
 	if len(p.chains) < len(p.rows) {
 		size := 1 << bits.Len(uint(len(p.rows)))
-		p.chains, p.filter, unlinked = make([]int32, size), newKeyFilter(len(p.rows)), 1
+		p.chains, p.filter, unlinked = make([]int32, size), NewKeyFilter(len(p.rows)), 1
 	}
 	for n := unlinked; n < len(p.rows); n++ {
 		hash := p.rows[n].key.SeededHash()
 		chain := p.chain(hash)
 		p.rows[n].next, *chain = *chain, int32(n)
-		p.filter.add(hash)
+		p.filter.Add(hash)
 	}
 }
 
 func (p *replay) kill(c *Changed) {
 	hash := c.Key.SeededHash()
-	if !p.filter.mayHave(hash) {
+	if !p.filter.MayHave(hash) {
 		return
 	}
 	for link := p.chain(hash); *link != 0; {

@@ -26,11 +26,12 @@ func (*LacksChanges) Error() string { return "the read needs unsealed changes fr
 const maskIdleTime = time.Minute
 
 // masks remembers which of a snapshot's rows are stale by the changes in each gateway's mirrors,
-// so that a large backlog is sent and looked up once for each view, and not once for each read.
+// so that a large backlog is sent and looked up once, and not once for each read.
 // It takes eight bytes for the first write of a row that the snapshot has, and as many for its first delete.
 type masks struct {
-	mu       sync.Mutex // guards byMirror, and the fields of each mask
-	byMirror map[uint64]*mask
+	mu        sync.Mutex // guards the fields below, and those of each mask
+	byMirror  map[uint64]*mask
+	keptBytes int // in their pages, inherited ones included
 }
 
 type mask struct {
@@ -41,6 +42,17 @@ type mask struct {
 	// changed and deleted hold the rows that are in any run, and in any run of deletes. Only the read
 	// whose turn it is to learn uses them.
 	changed, deleted map[slot]bitmap
+
+	inherited  *inheritance // until a read has learnt from it
+	pages      []keptPage   // the keys up to next, unless lacksPages
+	lacksPages bool
+}
+
+func newMask(frontier hlc.Timestamp) *mask {
+	return &mask{
+		learning: make(chan struct{}, 1), next: protocol.KeyPosition{Through: frontier},
+		changed: map[slot]bitmap{}, deleted: map[slot]bitmap{},
+	}
 }
 
 // note records a change of a row, and reports whether it can hide the row from a read that the earlier ones do not.
@@ -72,12 +84,8 @@ func (s *Snapshot) mask(mirror uint64) (*mask, mask) {
 	defer s.masks.mu.Unlock()
 	m := s.masks.byMirror[mirror]
 	if m == nil {
-		if s.masks.byMirror == nil {
-			s.masks.byMirror = map[uint64]*mask{}
-		}
 		maps.DeleteFunc(s.masks.byMirror, func(_ uint64, m *mask) bool { return time.Since(m.used) > maskIdleTime })
-		m = &mask{learning: make(chan struct{}, 1), next: protocol.KeyPosition{Through: s.frontier}}
-		m.changed, m.deleted = map[slot]bitmap{}, map[slot]bitmap{}
+		m = newMask(s.frontier)
 		s.masks.byMirror[mirror] = m
 	}
 	m.used = time.Now()
@@ -101,6 +109,21 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 			clear(m.deleted)
 		}
 	}()
+	if from := m.inherited; from != nil {
+		var runs []staleRows
+		kept = false
+		err := cpu.Run(cpu.LongRead, func() (err error) {
+			runs, err = s.inheritedRuns(m, from)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		s.masks.mu.Lock()
+		m.runs, m.pages, m.next, m.inherited = runs, slices.Clip(from.pages), from.next, nil
+		s.masks.mu.Unlock()
+		kept = true
+	}
 	var fetched protocol.ChangedKeys
 	var fetching panics.Group
 	defer func() { _ = fetching.Wait() }()
@@ -124,9 +147,10 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 		}
 		fetchFrom(page.Next) // while this page is looked up
 		var runs []staleRows
+		var encoded keptPage
 		kept = false
 		err = cpu.Run(cpu.LongRead, func() error {
-			runs = s.findStale(m, page.Runs)
+			runs, encoded = s.findStale(m, page.Runs), encodePage(&page)
 			return nil
 		})
 		if err != nil {
@@ -134,6 +158,7 @@ func (s *Snapshot) Learn(ctx context.Context, c read.Changes, fetch func(protoco
 		}
 		s.masks.mu.Lock()
 		m.runs, m.next, m.used = append(m.runs, runs...), page.Next, time.Now()
+		s.masks.keep(m, encoded)
 		s.masks.mu.Unlock()
 		kept = true
 	}

@@ -81,9 +81,10 @@ func (s *Shelf) Snapshot(regions []*Region, v *view.View) *Snapshot {
 		snap.byID[snap.parts[i].id] = &snap.parts[i]
 	}
 	// Views are still published while seals are stalled, which is when the masks are largest.
-	snap.masks = new(masks)
 	if last := s.lastSnapshot.Load(); last != nil && last.frontier == snap.frontier && slices.Equal(last.parts, snap.parts) {
 		snap.masks = last.masks
+	} else {
+		snap.masks = last.inheritMasks(snap.frontier)
 	}
 	s.lastSnapshot.Store(snap)
 	return snap
