@@ -82,8 +82,13 @@ All had passed in `make test`, minutes before. The likely cause is the kernel wr
 
 K42 failed in its set-up again, with two other cases of the same load: 3,700 to 6,975 rows a second, where 8,000 are needed. Those two overlapped a probe of ours. No call was refused.
 On three cores, the cluster used 1.89, 1.95 and 1.80 of them for that load in 9c5d3a5, and 2.02, 1.99 and 1.81 now. With K42's older rows it seemed to use all three. The host had taken about 14% of the machine's busy time.
-So we take the cause to be a test with no processor time to spare. The four cases now get six cores, with the same load and limits.
-A reviewer found that less strict, since they could now miss a fault that only costs processor time. They should bound that time, and do not yet.
-Cores are not the whole cause: with six, bug 51's case then failed its set-up at 7,775 rows a second, while the other three passed. The writer sends one call at a time, so any delay that takes calls past 31 ms fails it. This is still open.
+We first blamed a lack of cores, and marked the four cases as needing six. That changed nothing: their file has given them six since before 9c5d3a5. Bug 51's case then failed at 7,775 rows a second.
+
+The cause was the test's writer, which sent one call at a time, and so failed whenever calls took over 31 ms.
+We caught it at 27 to 33 calls a second, of 40, with no limit on inserts, a backlog under 80 MiB, and over three of the six cores idle.
+Each call then took about 6 ms of processor time in the client, 10 in the gateway, 13 in the leader and 6 in a follower, one after another. In another run those were about a quarter less.
+
+Six callers now share one schedule, so the load arrives until calls take about 150 ms. No limit is looser: each batch's own wait is held to the limit that the gap had, since one caller could otherwise be stuck unseen.
+The paused node's case also holds the gap to the promised 1.5 s. The cases keep six cores, because the load with older rows takes about 2.7.
 
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.

@@ -1,5 +1,5 @@
 """One slow or broken part does not stop the cluster."""
-import collections, os, random, re, shutil, signal, socket, subprocess, threading, time
+import collections, itertools, os, random, re, shutil, signal, socket, subprocess, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -256,11 +256,13 @@ def test_the_callers_timeout_decides_how_long_a_get_waits_for_the_store(up):
     assert "object store" in short or "Deadline" in short, f"a get with a timeout of 3 s got: {short}"
 
 
-class Writer(threading.Thread):
-    """Upserts random rows at a fixed rate, over a fixed set of keys, and notes when each call was acknowledged."""
+class Writer:
+    """Upserts random rows at a fixed rate, over a fixed set of keys, and notes when each call was acknowledged.
+    Its callers share one schedule, so the rate holds for as long as one of them is free when a call is due."""
 
-    def __init__(self, cluster, name="c", dimension=768, rate=10_000, keys=40_000, batch=250):
-        super().__init__(daemon=True)
+    def __init__(self, cluster, name="c", dimension=768, rate=10_000, keys=40_000, batch=250, callers=1):
+        self.callers = [threading.Thread(target=self.call, daemon=True) for _ in range(callers)]
+        self.schedule, self.due, self.batches, self.waits = threading.Lock(), 0, itertools.count(), []
         self.stub = milvus_pb2_grpc.MilvusServiceStub(plain_channel(cluster.gateways[0]))
         self.rate, self.batch, self.acknowledged, self.errors, self.stopping = rate, batch, [], [], False
         random, self.requests = np.random.default_rng(1), []
@@ -272,26 +274,44 @@ class Writer(threading.Thread):
             vector.vectors.float_vector.data.extend(random.standard_normal(batch * dimension, "f4").tolist())
             self.requests.append(milvus_pb2.UpsertRequest(collection_name=name, fields_data=[key, vector], num_rows=batch))
 
-    def run(self):
-        due, n = time.monotonic(), 0
-        while not self.stopping:
-            time.sleep(max(0, due - time.monotonic()))
-            due = max(due + self.batch / self.rate, time.monotonic() - 0.1)
-            reply = attempt(self.stub.Upsert, self.requests[n % len(self.requests)], timeout=10)
+    def start(self):
+        self.due = time.monotonic()
+        for caller in self.callers:
+            caller.start()
+
+    def await_turn(self):
+        with self.schedule:
+            time.sleep(max(0, self.due - time.monotonic()))
+            self.due = max(self.due + self.batch / self.rate, time.monotonic() - 0.1)
+        return not self.stopping
+
+    def call(self):
+        request = None
+        while self.await_turn():
+            if request is None:
+                request, wait = self.requests[next(self.batches) % len(self.requests)], {"sent": time.monotonic()}
+                self.waits.append(wait)
+            reply = attempt(self.stub.Upsert, request, timeout=10)
             if reply and reply.status.code == 0:
-                self.acknowledged.append(time.monotonic())
-                n += 1
+                request, wait["taken"] = None, time.monotonic()
+                self.acknowledged.append(wait["taken"])
             else:
                 self.errors.append(reply.status.reason if reply else "no reply")
 
     def stop(self):
         self.stopping = True
-        self.join()
+        for caller in self.callers:
+            caller.join()
 
     def longest_gap(self, since):
         """The longest time without an acknowledged insert, from then until now."""
-        times = [since, *(t for t in self.acknowledged if t > since), time.monotonic()]
+        times = [since, *sorted(t for t in self.acknowledged if t > since), time.monotonic()]
         return max(np.diff(times))
+
+    def longest_wait(self, since):
+        """The longest gap, or the longest that one batch has waited since then, through its retries, while others were taken."""
+        now = time.monotonic()
+        return max(self.longest_gap(since), *(wait.get("taken", now) - max(wait["sent"], since) for wait in self.waits))
 
 
 def lose_store(cluster, node, action="fail"):
@@ -355,23 +375,24 @@ def test_inserts_go_on_while_every_query_node_is_down(up):
 
 def under_steady_inserts(up, fault, seconds, older_rows=0):
     """Starts a cluster with spares of each role, and 10,000 rows a second of 768 dimensions, a sixth of the full load.
-    Returns the longest gap between inserts in so many seconds after the fault, and the last refusal."""
+    A call is due every 25 ms, and can take longer than that on a healthy cluster, so six callers send them.
+    Returns the longest gap between inserts in so many seconds after the fault, the longest wait of one, and the last refusal."""
     cluster = up(meta=3, query=3, index=2, gateways=1)
     create(cluster.client(), dimension=768)
     if older_rows:  # They lie apart from the new ones, so that their regions are seldom rewritten.
         cluster.load("c", np.random.default_rng(2).standard_normal((older_rows, 768), "f4") + 1)
-    writer = Writer(cluster)
+    writer = Writer(cluster, callers=6)
     writer.start()
     try:
         began = time.monotonic()
         time.sleep(10)
         done = len(writer.acknowledged) * writer.batch / 10
-        assert not writer.errors and writer.longest_gap(began + 3) < 1.5 and done > 8000, \
+        assert not writer.errors and writer.longest_wait(began + 3) < 1.5 and done > 8000, \
             f"set-up: the healthy cluster did not carry the load ({done:.0f} rows a second, {writer.errors[:1]})"
         struck = time.monotonic()
         fault(cluster)
         time.sleep(seconds)
-        return writer.longest_gap(struck), writer.errors[-1:]
+        return writer.longest_gap(struck), writer.longest_wait(struck), writer.errors[-1:]
     finally:
         writer.stop()
         for node in cluster.nodes:
@@ -384,29 +405,27 @@ def fullest_query_node(cluster):
 
 
 @bug(48)
-@pytest.mark.cores(6)
 def test_inserts_go_on_while_the_store_is_slow_for_one_query_node(up):
     """Promise 14. Each request of one query node to the object store takes a second, and the other two
     keep up. That must cost no more than the node's death would, so inserts must go on."""
-    gap, refusal = under_steady_inserts(up, lambda c: lose_store(c, fullest_query_node(c), "sleep 1s"), 40)
-    assert gap < 3, f"no insert was taken for {gap:.0f} s: {refusal}"
+    _, wait, refusal = under_steady_inserts(up, lambda c: lose_store(c, fullest_query_node(c), "sleep 1s"), 40)
+    assert wait < 3, f"an insert was not taken for {wait:.0f} s: {refusal}"
 
 
 @bug(48)
-@pytest.mark.cores(6)
 def test_inserts_go_on_while_one_query_node_is_paused(up):
     """Promise 9. One query node of three is paused under a steady load. Inserts must not stop for over 1.5 s."""
-    gap, refusal = under_steady_inserts(up, lambda c: c.signal(fullest_query_node(c), signal.SIGSTOP), 20, older_rows=200_000)
-    assert gap < 3, f"no insert was taken for {gap:.1f} s: {refusal}"
+    gap, wait, refusal = under_steady_inserts(up, lambda c: c.signal(fullest_query_node(c), signal.SIGSTOP), 20, older_rows=200_000)
+    assert gap < 1.5, f"no insert was taken for {gap:.1f} s: {refusal}"
+    assert wait < 3, f"an insert was not taken for {wait:.1f} s: {refusal}"
 
 
 @bug(49)
-@pytest.mark.cores(6)
 def test_inserts_go_on_while_the_store_is_slow_for_a_leader(up):
     """Promise 14. Each request of a shard's leader to the object store takes a second. The followers
     are well, and the rows are being sealed and served. Inserts must go on, as they do if the leader is dead."""
-    gap, refusal = under_steady_inserts(up, lambda c: lose_store(c, c.replicas()[0], "sleep 1s"), 40)
-    assert gap < 3, f"no insert was taken for {gap:.0f} s: {refusal}"
+    _, wait, refusal = under_steady_inserts(up, lambda c: lose_store(c, c.replicas()[0], "sleep 1s"), 40)
+    assert wait < 3, f"an insert was not taken for {wait:.0f} s: {refusal}"
 
 
 def coordinator(cluster):
@@ -414,7 +433,6 @@ def coordinator(cluster):
 
 
 @bug(51)
-@pytest.mark.cores(6)
 def test_inserts_resume_when_the_coordinator_cannot_reach_the_index_nodes(up):
     """The coordinator is cut off from both index nodes, which the other two meta nodes still reach. One of
     them should take over. This allows 20 s beyond what the backlog absorbs."""
@@ -423,8 +441,8 @@ def test_inserts_resume_when_the_coordinator_cannot_reach_the_index_nodes(up):
         for index in "index-1", "index-2":
             for direction in "to", "from":
                 cluster.failpoint([node], f"link/{direction}/{cluster.nodes[index]['addr']}", "fail")
-    gap, refusal = under_steady_inserts(up, cut, 50)
-    assert gap < 20, f"no insert was taken for {gap:.0f} s: {refusal}"
+    _, wait, refusal = under_steady_inserts(up, cut, 50)
+    assert wait < 20, f"an insert was not taken for {wait:.0f} s: {refusal}"
 
 
 @bug(47)
