@@ -193,7 +193,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [154](bug-154-retry-across-a-gap.md) | An old retry undoes a takedown that is missing from the record of last writes | shown impossible |
 | [155](bug-155-relisting-that-cannot-be-challenged.md) | A relisting fails if its caller cannot answer a challenge | partly fixed |
 | [156](bug-156-full-bucket-of-narrow-rows.md) | A bucket at its quota may have no room to seal the deletes that would empty it | tried and failed |
-| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | partly fixed |
+| [157](bug-157-first-count-after-a-bulk-delete.md) | The first counts after a bulk delete can wait over a second | fixed |
 | [158](bug-158-unbounded-compaction.md) | A region that cannot be compacted grows without a bound | fixed |
 | [159](bug-159-renewal-replaced-the-authority.md) | `tidewater certs` replaced a lost authority, and took hosts that no client could match | fixed |
 | [160](bug-160-any-certificate-made-a-member.md) | Any client certificate from an authority in ca.pem made a member | fixed |
@@ -480,7 +480,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
-| [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
+| [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | fixed |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
 | [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | open |

@@ -20,9 +20,11 @@ The waits ended 3.3 to 3.4 s after the cut began, which fits TCP's fourth retran
 
 Once the Fast lane has connected afresh to a peer, new Bulk calls avoid a connection that has been silent since before then, and take a [spare one](../../internal/net/transport/spare.go).
 The old connection stays, so the index jobs and transfers on it still survive the cut. Closing it would have thrown those away.
+9c5d3a5 refuses the spare lane, so it is used only from the cluster version `compat.Fenced`.
 
 ## Tests
 
+`TestTheSpareLaneWaitsForTheClusterVersion` covers rolling upgrades.
 `TestTheBulkLaneRecoversFromACutWithTheFastLane` shows the likely cause, with sockets that stall in place of dropped packets. No regression test plays the whole scenario, and we did not repeat it by hand.
 
 ## Cost

@@ -20,11 +20,11 @@ Such readers [wait together](../../internal/storage/growing/shared.go) for one u
 ## What is left
 
 In the work that commit e5c8c0f2 keeps, the scenario still failed under the race detector with these changes and several more. It passed without the detector. We did not run it under the detector here.
-A search still waits for the filing after its caller has left. The limiter always admits 64 reads for each core, which on a starved gateway is seconds of work.
+A search still files rows beyond its snapshot, even after its caller has left. The limiter always admits 64 reads for each core, which on a starved gateway is seconds of work.
 
 ## Tests
 
-`TestSearchesThatFindRowsUnfiledShareOneFiling`. Only the scenario shows what is left.
+`TestSearchesThatFindRowsUnfiledShareOneFiling`. `TestASearchDoesNotFileABacklogBeyondItsSnapshot` shows part of what is left, and is expected to fail.
 
 ## Cost
 

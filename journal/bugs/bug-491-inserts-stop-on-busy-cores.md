@@ -1,40 +1,45 @@
 # Bug 491: inserts stopped when other programs used the cores
 
-State: partly fixed
+State: fixed
 
 Found by: CI, where `test_inserts_go_on_while_one_query_node_is_paused` failed three times, and an independent test of the sealed side.
 
 ## How it showed
 
-A client wrote 10,000 rows a second of 768 dimensions for 30 s, to a cluster that shared three cores with nine busy loops. No node was paused.
+Clients offered 10,000 rows a second of 768 dimensions, to a cluster that shared three cores with busy loops. No node was paused. Each row is one run, of 30 to 60 s.
 
-| Build, one run each | Refused inserts | Longest gap | Calls in the slowest second, of 40 |
-|---|--:|--:|--:|
-| Before | 140 | 2.5 s | 0 |
-| After | 0 | 0.2 s | 13 |
+| Build | Busy loops | Callers | Refused inserts | Longest gap |
+|---|--:|--:|--:|--:|
+| 9c5d3a5 | 9 | 1 | 140 | 2.5 s |
+| Fixes 1 and 2 | 9 | 1 | 0 | 0.2 s |
+| Fixes 1 and 2 | 9 | 8 | 0 | 3.1 s |
+| Fixes 1 to 3 | 9 | 8 | 1 | 0.8 s |
+| Fixes 1 to 3 | 24 | 8 | 361 | 6.0 s |
+| All four | 24 | 8 | 0 | 0.8 s |
+| All four | 24 | 1 | 0 | 0.5 s |
 
-Other tests shared the second run's cores, so it wrote about 30 calls a second from the start. Its rate was still falling when it ended.
+## Causes and fixes
 
-## Cause
+1. Seals, and whole index nodes, ran at niceness 5, so other programs slowed them more than the inserts. They now keep the usual priority.
+2. Inserts ran at full speed until the backlog was full, and were then refused until a seal was published.
+   In the last quarter of its backlog, a leader now [slows them](../../internal/role/stream/shard/brake.go). Small inserts wait only for each other.
+3. A gateway released all the inserts that it had held at once, and the leader then took none until it had been paid for them. It now [releases large ones gradually](../../internal/cluster/shardclient/slowstart.go).
+4. Our first brake made the room last about 7 s, but starved seals came up to 15 s apart. It now follows how long the last seal took, and makes the room last up to about 35 s.
 
-Inserts ran at full speed until the backlog was full, and were then refused until a seal was published. The coordinator slows them for a backlog only if the collection is searched.
-Seals, and whole index nodes, also ran at niceness 5, so other programs slowed them more than the inserts. We did not time the two causes apart.
+We rejected three designs on paper. Braking from half of the backlog would slow bulk loads, which need a long one. A rate that falls to zero would never report a backlog that is not being sealed.
+Braking by the age of the oldest unsealed write would slow light traffic during an outage of the store, which the backlog is there to ride out.
 
-## Fix
+## Limits
 
-Seals and index nodes keep the usual priority. Compaction still lowers its own.
-In the last quarter of its backlog, a leader [slows large inserts](../../internal/role/stream/shard/brake.go) to the rate at which the room would last 2 s. That gives this load about 6 s more.
+If seals that were quick suddenly stop, or take many times as long, the backlog still fills and inserts are refused. A leader cannot tell that from an outage.
+An insert that has been held for 3 s is refused, as before, so many callers can see refusals while others' inserts go on.
 
-We rejected two designs on paper. Braking from half of the backlog would slow bulk loads, which need a long one. A rate that falls to zero would never report a backlog that is not being sealed.
-
-## What is left
-
-If no seal is published for longer than that, inserts are still refused.
-CI's last failure was in the set-up, at 6,875 rows a second with no refusal, while other stages shared its cores. We did not reproduce that, and this fix does not prevent it.
+Compaction still runs at niceness 10. Beside nine loops none ended in 45 s, and its debt slowed inserts to the least rate, 2 MiB a second.
 
 ## Tests
 
-`TestASealKeepsThePriorityOfInserts` and `TestInsertsSlowDownBeforeTheBacklogIsFull`. No kept test starves a whole cluster. The paused node's test is unchanged, and passed its one run.
+`TestASealKeepsThePriorityOfInserts`, `TestInsertsSlowDownBeforeTheBacklogIsFull`, `TestHeldInsertsAreReleasedGradually` and `TestTheBacklogLastsBetweenSlowSeals`. No kept test starves a whole cluster.
+The failures of the paused node's set-up had [another cause](../testing/flaky-tests.md#after-9c5d3a5).
 
 ## Cost
 

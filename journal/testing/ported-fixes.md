@@ -13,10 +13,13 @@ Commit e5c8c0f2 keeps that work as one diff from 9c5d3a5. We took the fixes of b
 | 332 | Partly ported | The budget of misses, and not the taper |
 | 349 | Partly ported | A former leader frees its copy of the written keys. The queue's lanes are speed work |
 | 359 | Open | Its test is expected to fail |
-| 339 | No time | Open here too: `storm-everywhere`, seed 21, fails under the race detector on three cores. It has no other test |
-| 342, 347 | No time | Both probably apply, at hundreds of millions of rows |
-| 240 | No time | The fix adds a lane that 9c5d3a5 does not know, so it needs a cluster version |
-| 157, 353 | Speed work | Both apply. The fixes build on code that was left out |
+| 339 | Partly ported | Readers wait together. Filing in steps builds on an index that was left out |
+| 342 | Ported | Without the part for near samples, which does not apply |
+| 347 | Partly ported | Nothing is resent into a full link. Busy leads do not spread, and catching up is not paced |
+| 240 | Ported | Its lane waits for the cluster version |
+| 157 | Ported | With its tests |
+| The simulator's further seeds | Ported | After the port of 347, none of 50 seeds had an election during a staged insert. More now run until one has |
+| 353 | Speed work | It applies. The fix builds on code that was left out |
 | 176, 184, 194, 262, 309 | Nothing to port | Still open there |
 | 336 to 338, 343 to 346, 355 | Not in this tree | They need the audit log, text search, second names of indexes, bulk import or guessed ceilings |
 | 329 to 331, 333, 334, 350 to 352, 360 | Judged separately | See the list of bugs |

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // growingWhileFiled is a tagger so slow that another row arrives for each that it tags.
@@ -48,4 +49,20 @@ func TestSearchesThatFindRowsUnfiledShareOneFiling(t *testing.T) {
 			t.Errorf("%d rows were filed for searches that needed one", len(cells.rows))
 		}
 	})
+}
+
+func TestASearchDoesNotFileABacklogBeyondItsSnapshot(t *testing.T) {
+	const backlog = 10_000
+	s := growingWhileFiled{New(0), make(chan struct{})}
+	close(s.resume)
+	for range backlog {
+		s.grow()
+	}
+	cells := NewCells(s.Segment, 0, s)
+	if _, err := cells.Nearest(1, []schema.Tag{{}}, 1, new(read.Nearest(vector.L2, []float32{1}, 10))); err != nil {
+		t.Fatal(err)
+	}
+	if len(cells.rows) >= backlog {
+		regression.Fatalf(t, 339, "%d rows were filed for a search that needed one", len(cells.rows))
+	}
 }
