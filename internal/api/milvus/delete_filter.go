@@ -3,11 +3,13 @@ package milvus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -43,45 +45,14 @@ type filterDelete struct {
 	began      hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others shardclient.Retry
-}
-
-// firstSnapshot is the Strong snapshot that an attempt asks for as soon as it arrives. The attempt need not
-// delete a row that is written after it. The request runs beside the attempt, so that it delays no challenge.
-type firstSnapshot struct {
-	arrived time.Time
-	at      hlc.Timestamp // set before done is closed
-	done    chan struct{}
-	cancel  context.CancelFunc
-}
-
-func (s *server) takeFirstSnapshot(ctx context.Context, c *collection, arrived time.Time) *firstSnapshot {
-	raceEnds := arrived.Add(protocol.RaceWindow)
-	ctx, cancel := context.WithDeadline(ctx, raceEnds)
-	f := &firstSnapshot{arrived: arrived, done: make(chan struct{}), cancel: cancel}
-	go func() {
-		defer close(f.done)
-		at, err := s.gateway.Now(ctx, c.ID)
-		if err == nil && time.Now().Before(raceEnds) {
-			f.at = at
-		}
-	}()
-	return f
-}
-
-// wait returns the snapshot, or zero if it did not come within protocol.RaceWindow of the attempt's arrival.
-func (f *firstSnapshot) wait() hlc.Timestamp {
-	<-f.done
-	return f.at
-}
-
-func (f *firstSnapshot) stop() {
-	f.cancel()
-	<-f.done
+	// overtaken is that dry run's error, once it has said so. The caller may then have moved on, so no row that is newer than began is deleted.
+	overtaken error
+	doubtful  int // the newer rows that were spared, and that may have matched throughout
 }
 
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's SDK resends
 // deletes, another attempt at the same call may run beside this one. Otherwise start is nil.
-func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, options deleteOptions, retry shardclient.Retry, start *firstSnapshot) (*milvuspb.MutationResult, error) {
+func (s *server) deleteMatching(ctx context.Context, c *collection, which *filter.Expr, options deleteOptions, retry shardclient.Retry, start *filterAttempt) (*milvuspb.MutationResult, error) {
 	// Its scans may take minutes, and must not use up the memory of deletes by key.
 	if err := callOf(ctx).moveTo(&s.budgets.FilterDeletes); err != nil {
 		return nil, err
@@ -89,23 +60,25 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
 	d.options = options
 	d.retry.Stated = retry.Stated
-	if start != nil {
-		d.others = shardclient.Retry{
-			Earliest: time.Now().Add(protocol.RaceWindow), Fingerprint: retry.Fingerprint,
-			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
-		}
-		d.began = start.wait()
-		if d.began == 0 {
-			// Nothing shows which rows are newer than this attempt, so any call that has ended since its arrival stops it.
-			d.others.Earliest = start.arrived
-		}
+	if start != nil && !s.gateway.Allows(compat.Fenced) {
+		start.snapshot() // An older gateway does not hold a retry, which could end between the question and the snapshot.
 	}
 	err := d.checkAge(ctx, retry)
+	if start != nil && err == nil {
+		d.began = start.snapshot()
+		d.others = shardclient.Retry{
+			Earliest: start.retryEndsAfter(), Fingerprint: retry.Fingerprint,
+			GuardFlags: protocol.GuardFlags{Unkeyed: true, DryRun: true},
+		}
+	}
 	if err == nil {
 		err = d.checkSpelling(ctx)
 	}
 	if err == nil {
 		err = d.deletePages(ctx)
+	}
+	if err == nil && d.doubtful > 0 {
+		err = fmt.Errorf("%d matching rows that were written during the call are left, since an identical call ended first: %w", d.doubtful, d.overtaken)
 	}
 	if errors.Is(err, shardclient.ErrSuperseded) && !retry.Late && s.noneMatch(ctx, c, which) {
 		err = nil // Its rows are gone, so there is nothing to repeat.
@@ -146,16 +119,19 @@ func (d *filterDelete) checkAge(ctx context.Context, retry shardclient.Retry) er
 	return err
 }
 
-// checkOthers returns shardclient.ErrSuperseded if another attempt at the call may have ended while this one was
+// checkOthers sets d.overtaken if another attempt at the call may have ended while this one was
 // running. The caller has then moved on, and the rows that this one has just found may be its later writes.
 func (d *filterDelete) checkOthers(ctx context.Context) error {
 	now := time.Now()
-	if d.others.Fingerprint == 0 || !now.After(d.others.Earliest) {
+	if d.others.Fingerprint == 0 || d.overtaken != nil || !now.After(d.others.Earliest) {
 		return nil
 	}
 	d.others.Began = d.began
 	_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: d.others})
 	d.others.Earliest = now // A long delete must not need the shards to remember back to its start.
+	if errors.Is(err, shardclient.ErrSuperseded) {
+		d.overtaken, err = err, nil
+	}
 	return err
 }
 
@@ -213,6 +189,9 @@ func (d *filterDelete) find(ctx context.Context, which *filter.Expr, limit int) 
 
 // deleteUnchanged is deleteKeys for a call with a condition of its own, which spares the keys that have changed.
 func (d *filterDelete) deleteUnchanged(ctx context.Context, keys []schema.Key, at hlc.Timestamp) error {
+	if d.mustStop() {
+		return d.overtaken
+	}
 	if d.options.unchangedSince > at {
 		return invalid("%s is later than the collection's newest snapshot", conditionKey)
 	}
@@ -266,6 +245,13 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 		if err != nil || len(skipped) == 0 {
 			return err
 		}
+		if d.mustStop() {
+			return d.overtaken
+		}
+		if d.overtaken != nil {
+			d.doubtful += len(skipped)
+			return nil
+		}
 		if len(skipped) == len(keys) {
 			fruitless++
 		} else {
@@ -275,6 +261,10 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 	return failure.Unavailable.Errorf("%d matching rows could not be deleted because they keep changing; "+
 		"retry, use a simpler filter, or delete them by key", len(keys))
 }
+
+// mustStop reports whether the attempt was overtaken before it deleted a row. Its first snapshot may then be later than
+// the other call's end, so it deletes nothing. A challenge can still clear it, since it has no count to lose.
+func (d *filterDelete) mustStop() bool { return d.overtaken != nil && d.deleted == 0 }
 
 // dropCovered returns the keys for which no identical call has done this one's work. The shards would go on skipping the others.
 func (d *filterDelete) dropCovered(ctx context.Context, keys []schema.Key) ([]schema.Key, error) {
@@ -295,6 +285,12 @@ func (d *filterDelete) dropCovered(ctx context.Context, keys []schema.Key) ([]sc
 
 // deleteIf deletes the keys that meet a condition, counts them, and returns the others in order.
 func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, condition protocol.Condition) ([]schema.Key, error) {
+	if d.mustStop() {
+		return slices.Clone(keys), nil
+	}
+	if d.overtaken != nil { // The log may have been trimmed past began, and FromClient looks further back.
+		condition = protocol.Condition{UnchangedSince: min(condition.UnchangedSince, d.began), FromClient: true}
+	}
 	copies := min(len(keys), len(d.collection.Shards)) // Each shard is sent the condition's filter.
 	if err := callOf(ctx).reserveScratch(int64(copies * condition.OrMatches.Size())); err != nil {
 		return nil, err

@@ -2,7 +2,9 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +31,7 @@ type twinShard struct {
 	clock              hlc.Timestamp
 	ended              time.Time      // when the other attempt did
 	owed               map[int64]bool // the rows that were written between the other attempt's first snapshot and this one's
+	recordsEnds        bool           // the other attempt is a real one, whose writes set ended
 	nowTakes           time.Duration
 	scans, deletes     int
 	onScan, onDeleting func(n int)
@@ -41,6 +44,9 @@ func newTwinShard(t *testing.T) (*twinShard, *server) {
 	g.onWrite = func(m gateway.Mutation) error {
 		if g.supersedes(m.Retry) {
 			return failure.Invalid.Errorf("%w", shardclient.ErrSuperseded)
+		}
+		if m.Confirm && !m.Retry.DryRun && g.recordsEnds {
+			g.ended = time.Now()
 		}
 		return nil
 	}
@@ -107,7 +113,7 @@ func (g *twinShard) delete(ctx context.Context, s *server) error {
 	return err
 }
 
-// Bugs 146, 195 and 207. The hooks play a retry that ends while the first attempt is held up.
+// Bugs 146 and 195. The hooks play a retry that ends while the first attempt is held up.
 func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 	const soon = protocol.RaceWindow / 4
 	for name, c := range map[string]struct {
@@ -158,14 +164,6 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 				}
 			}
 		}},
-		"a quick retry that overtook the first snapshot, and missed a row": {207, func(g *twinShard) {
-			g.nowTakes, g.owed = soon, map[int64]bool{1: true}
-			g.onScan = func(n int) {
-				if n == 1 {
-					g.endTwin(soon)
-				}
-			}
-		}},
 		"a quick retry, after some rows were deleted": {195, func(g *twinShard) {
 			g.onDeleting = func(n int) {
 				if n == 1 {
@@ -195,6 +193,99 @@ func TestADeleteByFilterSparesARowListedAfterItsRetry(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 207. The retry overtakes the first attempt's snapshot, and row 1 is written between theirs, so the retry does not cover it.
+func TestADeleteByFilterSparesARowThatItsRetryMissed(t *testing.T) {
+	id := []string{"tidewater-retry-id", strings.Repeat("a", 32), "tidewater-retry-expiry", "946684860000"}
+	for name, c := range map[string]struct {
+		timeout time.Duration
+		headers []string
+	}{
+		"a plain call":    {time.Minute, nil},
+		"a short timeout": {protocol.RaceWindow / 2, nil},
+		"a retry ID":      {time.Minute, id},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newTwinShard(t)
+			call := sdkCall(t, s, sdkretry.Go)
+			attempt := func(number string) error {
+				ctx, cancel := context.WithTimeout(call(0, append([]string{"x-retry-attempty", number}, c.headers...)...), c.timeout)
+				defer cancel()
+				return g.delete(ctx, s)
+			}
+			g.nowTakes, g.owed, g.recordsEnds = protocol.FirstBackoff, map[int64]bool{1: true}, true
+			g.onScan = func(n int) {
+				if n > 1 {
+					return
+				}
+				if err := attempt("1"); err != nil {
+					t.Errorf("%s: the retry failed: %v", name, err)
+				}
+				time.Sleep(time.Millisecond)
+				g.upsert(1)
+			}
+			_ = attempt("0") // Nobody reads its reply.
+			if g.written[1] == 0 || g.written[2] != 0 {
+				t.Errorf("%s: only the row that was written after the retry returned should be left: %v", name, g.written)
+			}
+		})
+	}
+}
+
+// Bug 260. The call has deleted row 0 when an identical one ends, which began before any of the rows were listed.
+func TestADeleteByFilterGoesOnAfterAnIdenticalOneEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		rewritten, owed bool // what is true of row 2
+		left            int
+		fails           bool
+	}{
+		"no row changes":                  {owed: true},
+		"a covered row is written":        {rewritten: true, left: 1},
+		"a row that it owes is rewritten": {rewritten: true, owed: true, left: 1, fails: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newTwinShard(t)
+			g.written[0], g.owed = 1, map[int64]bool{1: true, 2: c.owed}
+			g.onDeleting = func(n int) {
+				if n == 1 { // The shard skips two rows, which stand for a second page.
+					g.written = map[int64]hlc.Timestamp{0: 1}
+				}
+			}
+			g.onScan = func(n int) {
+				if n != 2 {
+					return
+				}
+				time.Sleep(time.Second)
+				g.ended, g.written[1], g.written[2] = time.Now(), 1, 1
+				if c.rewritten {
+					g.upsert(2)
+				}
+			}
+			err := g.delete(sdkCall(t, s, sdkretry.Go)(0), s)
+			if g.written[1] != 0 || len(g.written) != c.left || errors.Is(err, failure.Unknown) != c.fails || !c.fails && err != nil {
+				t.Errorf("%s: the rows are %v, and the error is %v", name, g.written, err)
+			}
+		})
+	}
+}
+
+// Bug 260. pymilvus with _async=True could not answer a challenge.
+func TestADeleteByFilterWithASlowFirstSnapshotIsNotChallenged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		g.nowTakes = protocol.RaceWindow / 2
+		ends := time.Now().Add(g.nowTakes / 2) // An identical call does.
+		g.onWrite = func(m gateway.Mutation) error {
+			if time.Now().After(ends) {
+				return conflicting(m)
+			}
+			return nil
+		}
+		if err := g.delete(sdkCall(t, s, sdkretry.Python)(0), s); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // The call must not be challenged, since pymilvus with _async=True cannot answer.

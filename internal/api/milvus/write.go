@@ -246,9 +246,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		}
 		call.Identify(sdkretry.Unkeyed, hash)
 	}
-	var start *firstSnapshot
+	var start *filterAttempt
 	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {
-		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
+		start = s.beginFilterAttempt(ctx, c, &call.Age, options)
 		defer start.stop()
 	}
 	if !sufficient && c.Origin != nil {
@@ -283,14 +283,17 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		confirm.Retry.Fingerprint = call.Fingerprint
 	}
 	if call.stopped && start != nil {
-		confirm.Retry.Began = start.wait()
+		confirm.Retry.Began = start.snapshot()
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		err = nil
 	}
 	if err == nil && !sufficient {
-		return result, s.forwardAgain(ctx, c, r)
+		err = s.forwardAgain(ctx, c, r)
+	}
+	if err == nil && start != nil {
+		err = s.outlastEarlierAttempts(ctx, c, start)
 	}
 	if err != nil && call.stopped && pastedByJava {
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
