@@ -134,6 +134,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)
 - [A delete by a misspelt field](api/misspelt-fields.md)
+- [Overlapping deletes by filter](api/overlapping-deletes-by-filter.md)
 - [Long reads and iterators keep their snapshots](api/pinned-snapshots.md)
 
 ## How fast it is

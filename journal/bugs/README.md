@@ -239,7 +239,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [198](bug-198-no-service-on-saturated-cores.md) | With very small seals on saturated cores, sealing falls behind the writes and every call slows | fixed |
 | [199](bug-199-node-strong-search.md) | A Node search that named Strong by its enum was served at the collection's level | fixed |
 | [200](bug-200-node-get-of-no-keys.md) | A Node get of no keys returned every row | fixed |
-| [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | tried and failed |
+| [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | fixed |
 | [202](bug-202-retry-id-dropped-the-send-time.md) | A retry ID switched off the check of a write's send time | fixed |
 | [203](bug-203-retry-restarted-by-a-new-schema.md) | A retry into a collection that was created anew became a new call, and undid a takedown | fixed |
 | [204](bug-204-own-client-sent-no-time.md) | The Go client's DeleteWhere and Drop had no send time | fixed |
@@ -475,7 +475,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | fixed |
 | [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | fixed |
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
-| [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
+| [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | fixed |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
@@ -553,6 +553,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [695](bug-695-repeat-from-a-client-that-answers-no-challenge.md) | K33 | A client that answers no challenge cannot repeat a write without a retry ID | open |
+| [696](bug-696-iterators-that-fetch-ahead.md) | K16 | An iterator that fetches ahead hands over a row after its takedown | open |
+| [697](bug-697-pages-by-offset.md) | K17 | Pages of a search by offset can repeat or skip a row | open |
 
 ### Known items with no number
 
@@ -562,8 +565,6 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K8 | Safety is opt-in. A queued upsert, a REST or proxy resend, or Java with a short backoff undoes a plain delete. Bans, retry IDs and `deletes_are_bans` are off by default. | open, with no case |
 | K13 | A restore holds back live, relisted rows until they are released by hand. It cannot warn of deletes that a rollback lost before any backup, and misses those of its last 6 to 11 ms. | open, with no case |
 | K15 | When a kind becomes harder, recall dips for 1,000 to 20,000 searches. The metric hides hard queries. Under IP, long rows missed k = 1 and 0.99. | open, with no case |
-| K16 | pymilvus's older search iterator, or one with `external_filter_func`, hands over rows after their takedown. Node's `searchIterator` ends silently on a failed page. | open, with no case |
-| K17 | Pages by `offset` repeat or skip rows (up to 4 and 6 of 60). A search iterator may skip 1 in 1,000. A pasted cursor is misread if its row is deleted. | open, with no case |
 | K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
 | K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | open, with no case |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
@@ -572,7 +573,6 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K30 | The new, own gRPC server has had no outside HTTP/2 suite, no Envoy and no frame flood on a real port. | open, with no case |
 | K31 | Nothing warns before the nodes' certificate expires. Revoking a token needs every node restarted. Whoever can write to the store controls the cluster. | a missing feature |
 | K32 | The brief's load never passed under steady compaction. The p99 was 126 ms on 600 machines; nothing ran on 1,000. Distant filters miss their rate. All figures are of earlier builds. | speed work |
-| K33 | Java's second takedown of a relisted key by `ids` fails. So do an unknown SDK's relisting, its creates and drops after 256 drops, and a plain gRPC repeat. | open, with no case |
 | K36 | The soak failed promise 17 on the catalog's bytes, and heaps crept up untraced. | open, with no case |
 | K37 | A resent append ends "outcome unknown". An iterator across a switch fails as "dropped and created again". A bounded query to an idle shard may wait for an election. | open, with no case |
 | K38 | An insert by Go SDK 2.4 never applied while its reply was withheld, with stateless gateways. | not explained yet |

@@ -1,6 +1,6 @@
 # Bug 207: a retry that overtakes a delete by filter does not protect a row that was written meanwhile
 
-State: tried and failed
+State: fixed
 
 Found by: the work on bug 195.
 
@@ -23,17 +23,18 @@ so the call must delete it, however often it is rewritten. Only the time at whic
 
 ## Fix
 
-We let any identical call stop an attempt whose first snapshot took over 10 ms, since a retry cannot overtake a quicker one. Honest takedowns then failed: 3 of 112 from pymilvus with `_async=True`,
-in one run of the comparison in [bug 195](bug-195-quick-retry-of-a-delete-by-filter.md#cost). With the limit at 200 ms, none did. Refusing new takedowns is worse, so that change was not kept.
+A call that may be a retry is not answered until 220 ms after it arrived, and records its end again first. So an attempt sees its own retry end after its first 200 ms, when it deletes no newer row.
+A timeout under 600 ms shortens both times. A call with a retry ID is not held: no other caller's is identical to it, so an identical call stops it from its arrival. See [the design](../api/overlapping-deletes-by-filter.md).
 
-Sparing the later version would break the promise to remove a row that matches throughout the call. Comparing the clocks of the two gateways would make a takedown depend on them, over a span of 10 ms.
+A gateway of 9c5d3a5 holds no retry, so the fix is whole once all gateways are upgraded. An attempt that was held up before it arrived, with nothing to show that, is [bug 40](bug-040-held-request-without-a-send-time.md).
 
-A delete by keys is not affected, so a caller can query the keys and delete those.
+Earlier we let any identical call stop an attempt whose first snapshot took over 10 ms. Honest takedowns then failed, 3 of 112 from pymilvus with `_async=True`, so that was not kept.
 
 ## Tests
 
-The case of `TestADeleteByFilterSparesARowListedAfterItsRetry` that is marked with this bug is expected to fail. `TestANewDeleteByFilterSucceedsBesideIdenticalOnes` has the honest history.
+`TestADeleteByFilterSparesARowThatItsRetryMissed` runs both attempts against a model of a shard. It replaces a case whose retry was scripted to end within 200 ms, which no retry now does.
+`TestANewDeleteByFilterSucceedsBesideIdenticalOnes` has the honest history.
 
 ## Cost
 
-None.
+A delete by filter from pymilvus, Node or Java takes at least 220 ms and one more write, unless it has a retry ID or `if_unchanged_since`. So does a delete that names a partition.

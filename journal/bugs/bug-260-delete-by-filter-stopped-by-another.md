@@ -1,6 +1,6 @@
 # Bug 260: a new delete by filter gives up half done when another caller's identical delete ends
 
-State: open
+State: partly fixed
 
 Found by: an independent tester of the fix of bug 195.
 
@@ -18,12 +18,28 @@ This is the cost of the fix of [bug 146](bug-146-delete-by-filter-outlives-its-r
 
 ## Fix
 
-None was tried. The attempt could go on, and delete only rows that are unchanged since its first snapshot. Until then, repeat a delete that fails.
+An attempt that has deleted rows now goes on, and deletes every matching row that is unchanged since it began. It succeeds if the other matching rows are new, or the other call has covered them.
+It also asks about earlier calls before it waits for its first snapshot, which the fix of bug 207 makes safe. See [the design](../api/overlapping-deletes-by-filter.md).
+
+On real processes, 9c5d3a5 left 283,616 of 300,000 rows in 2 of 2 trials. With the fix, a delete of 100,000 rows beside a stream of new listings succeeded in 2 of 2.
+
+## What remains
+
+The call still fails if a row matched at its start, the other call missed it, and it has been rewritten since. It removes all the other rows first: in 2 of 2 trials it left just that one.
+An attempt that is overtaken before it has deleted anything is challenged, as before. These histories give the gateways the same requests at the same times.
+
+| | What happened | The row |
+|---|---|---|
+| A | Two threads of a client send the delete. A row is listed between their first snapshots. The thread that missed it is answered, and the row is rewritten | Matched throughout the other thread's call, so it must go |
+| B | One thread sends it, and resends it when a proxy gives up. The retry takes its snapshot first, and the row is listed. The retry is answered, and the row is rewritten | Was written after the call, so it must stay |
+
+Only an error is right for both. The error is also given when the calls began further apart than in B. Telling that would rest on how long a request can have been under way, and was not tried.
 
 ## Tests
 
-`TestANewDeleteByFilterOutlastsAnIdenticalOneThatEndsLater`, on a model of a shard, is expected to fail.
+`TestADeleteByFilterGoesOnAfterAnIdenticalOneEnds`, `TestALongDeleteByFilterTellsNewRowsByItsSnapshot` and `TestADeleteByFilterWithASlowFirstSnapshotIsNotChallenged`.
+`TestANewDeleteByFilterOutlastsAnIdenticalOneThatEndsLater` has the rewritten row, and is expected to fail.
 
 ## Cost
 
-None.
+An SDK's delete of more than one page pins a snapshot, as an iterator does, until 10 s after its last full page. That becomes five minutes if it fails as above, or shares the pin.

@@ -18,7 +18,14 @@ The caller's own earlier deletes and writes then seem to follow it. We found thi
 
 ## Why it is not fixed
 
-The assumption keeps a delayed insert from undoing a takedown when the clocks really have stepped. Telling the two apart needs a witness that outlasts the outage, such as the client's own clock. That was not built.
+The assumption keeps a delayed insert from undoing a takedown when the clocks really have stepped. The client's own clock is no witness, since these histories give the same log and the same requests.
+
+| | What happened | What is right |
+|---|---|---|
+| A | All clocks are right. A key is deleted at 10 s. A call is made at 11 s, as the cluster stops. It arrives at 15 s | It applies |
+| B | The cluster's and the moderator's clocks are 2 s slow. The call is made at 11 s, and held up. The key is deleted at 12 s, which they read as 10 s. The cluster stops at 13 s, and starts with right clocks. The call arrives at 15 s | It is stopped |
+
+A start is just when clocks are stepped, so B cannot be ruled out. After the error in A, a call with a new ID succeeds.
 
 ## Tests
 

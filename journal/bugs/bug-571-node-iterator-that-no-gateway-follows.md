@@ -8,14 +8,17 @@ Found by: the work on [bug 162](bug-162-node-iterator-under-inserts.md), of whic
 
 A gateway fails an iteration that would skip rows only if it has served the describe, the count and every page, and has kept them in memory. The skip is still silent in these cases:
 
-- The gateway restarts, the calls go to several gateways, or a reply is lost and the page is asked for again.
+- The gateway restarts, or the calls go to several gateways.
 - The client counts with the same filter again before the first page, or runs two such iterators at once.
 - The first page comes over a minute after the count, or the filter or the greatest key has over 1 KiB.
 - The gateway serves over 16,384 other counts and pages of Node iterators between two pages.
 
 ## Fix
 
-None was tried. The first case needs the gateways to share and store every iteration. The second sends the same bytes as a program that must not fail.
+A page whose reply was lost used to end the following too. The gateway now knows the resent call by its send time (`TestAnIterationIsFollowedWhenAPageIsResent`).
+
+To a gateway that has not seen the count, an iterator's last page is the same bytes as a query by hand for `id > 20` with a limit. The first must fail if more rows follow, and the second must not.
+So the first case needs the gateways to share and store every Node count and page, which was not tried. The second sends the same bytes as a program that must not fail, as bug 162 shows.
 
 ## Tests
 

@@ -17,6 +17,11 @@ The SDK sends its last request ID, which holds the condition, with every later c
 A job that upserts one key and deletes another, both under one snapshot, sends the same bytes. Ignoring its condition would silently erase a newer listing.
 So the delete is refused, and the error says to give it a retry ID, which replaces the condition.
 
+| | What happened | What is right |
+|---|---|---|
+| A | `upsert(1)` with the condition, and then `delete(2)` with none | Row 2 goes |
+| B | `upsert(1)` and `delete(2)`, both with the condition | Row 2 stays, since it is newer than the snapshot |
+
 ## Tests
 
 `test_takedown_of_another_key_after_a_conditional_write`.

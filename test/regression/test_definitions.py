@@ -220,6 +220,6 @@ def test_pymilvus_switch_that_waits_for_a_stalled_gateway(up):
     switch_at_a_stalled_gateway(up(), dict)
 
 
-@bug(510)
+@bug(474)
 def test_switch_with_a_retry_id_that_waits_for_a_stalled_gateway(up):
     switch_at_a_stalled_gateway(up(), lambda: {"client_request_id": retry_id()})

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,9 +46,11 @@ type filterDelete struct {
 	began      hlc.Timestamp // see protocol.GuardFlags; zero until it has a snapshot
 	// others, unless zero, is the dry run that asks whether another attempt at the call has ended since its Earliest.
 	others shardclient.Retry
-	// overtaken is that dry run's error, once it has said so. The caller may then have moved on, so no row that is newer than began is deleted.
+	// overtaken is that dry run's error, once it has said so. The caller may then have moved on, so only rows that are
+	// unchanged since pinned, or else began, are deleted.
 	overtaken error
-	doubtful  int // the newer rows that were spared, and that may have matched throughout
+	doubtful  int           // the newer rows that were spared, and that may have matched throughout
+	pinned    hlc.Timestamp // see keepSnapshot
 }
 
 // deleteMatching finds rows by Strong scans, and deletes them a page at a time. If the caller's SDK resends
@@ -152,6 +155,11 @@ func (d *filterDelete) deletePages(ctx context.Context) error {
 		if err != nil || len(keys) == 0 {
 			return err
 		}
+		if !whole && len(keys) == limit {
+			if err := d.keepSnapshot(ctx); err != nil {
+				return err
+			}
+		}
 		live, err := d.deleteHidden(ctx, keys, at)
 		if err == nil {
 			err = d.deleteKeys(ctx, live, at)
@@ -249,7 +257,7 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 			return d.overtaken
 		}
 		if d.overtaken != nil {
-			d.doubtful += len(skipped)
+			d.doubtful += d.countDoubtful(ctx, skipped)
 			return nil
 		}
 		if len(skipped) == len(keys) {
@@ -260,6 +268,44 @@ func (d *filterDelete) recheck(ctx context.Context, keys []schema.Key) error {
 	}
 	return failure.Unavailable.Errorf("%d matching rows could not be deleted because they keep changing; "+
 		"retry, use a simpler filter, or delete them by key", len(keys))
+}
+
+// keepSnapshot pins a snapshot from before the attempt was overtaken, or renews the pin. Only a delete of several
+// pages needs one: the shards may stop being able to say which keys are covered, and the snapshot still shows which rows are new.
+func (d *filterDelete) keepSnapshot(ctx context.Context) error {
+	if d.others.Fingerprint == 0 || d.pinned == 0 && d.overtaken != nil {
+		return nil
+	}
+	// An empty page after the first counts as an iterator's last, so the pin keeps the deleted rows' bytes for only seconds more.
+	answer, ok := d.readPinned(ctx, nil)
+	if !ok || d.pinned != 0 {
+		return nil
+	}
+	err := d.checkOthers(ctx)
+	if err == nil && d.overtaken == nil {
+		d.pinned = answer.Snapshot
+		d.readPinned(ctx, nil)
+	}
+	return err
+}
+
+// countDoubtful returns how many of some keys, which match now, may have matched throughout the attempt.
+func (d *filterDelete) countDoubtful(ctx context.Context, keys []schema.Key) int {
+	if d.pinned != 0 {
+		if answer, ok := d.readPinned(ctx, keys); ok {
+			return len(answer.Results[0].Hits)
+		}
+	}
+	return len(keys)
+}
+
+// readPinned finds which keys match at d.pinned, or pins a new snapshot if that is zero. A takedown goes on without it if it fails.
+func (d *filterDelete) readPinned(ctx context.Context, keys []schema.Key) (_ gateway.Answer, ok bool) {
+	answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{
+		Requests: []read.Request{read.Scan(d.which.Among(&d.collection.Schema, keys), max(len(keys), 1))},
+		Page:     &gateway.Page{Snapshot: d.pinned}, Reserve: callOf(ctx).reserveScratch,
+	})
+	return answer, err == nil && answer.Epoch <= d.collection.Epoch
 }
 
 // mustStop reports whether the attempt was overtaken before it deleted a row. Its first snapshot may then be later than
@@ -288,8 +334,8 @@ func (d *filterDelete) deleteIf(ctx context.Context, keys []schema.Key, conditio
 	if d.mustStop() {
 		return slices.Clone(keys), nil
 	}
-	if d.overtaken != nil { // The log may have been trimmed past began, and FromClient looks further back.
-		condition = protocol.Condition{UnchangedSince: min(condition.UnchangedSince, d.began), FromClient: true}
+	if d.overtaken != nil { // The log may have been trimmed since, and FromClient looks further back.
+		condition = protocol.Condition{UnchangedSince: min(condition.UnchangedSince, cmp.Or(d.pinned, d.began)), FromClient: true}
 	}
 	copies := min(len(keys), len(d.collection.Shards)) // Each shard is sent the condition's filter.
 	if err := callOf(ctx).reserveScratch(int64(copies * condition.OrMatches.Size())); err != nil {

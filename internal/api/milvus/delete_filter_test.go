@@ -3,6 +3,7 @@ package milvus
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -268,6 +269,50 @@ func TestADeleteByFilterGoesOnAfterAnIdenticalOneEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pagedShard is a twinShard that pins snapshots, and whose scans have filters and limits. The filters may test only the key.
+type pagedShard struct{ *twinShard }
+
+func (g pagedShard) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gateway.Answer, error) {
+	if q.Page == nil {
+		g.scans++
+		g.onScan(g.scans)
+	}
+	at, request := g.clock, q.Requests[0]
+	if q.Page != nil && q.Page.Snapshot != 0 {
+		at = q.Page.Snapshot
+	}
+	var hits []read.Hit
+	for _, n := range slices.Sorted(maps.Keys(g.written)) {
+		if key := (schema.Key{Int: n}); len(hits) < request.Limit && g.written[n] <= at && request.Filter.Match(key, nil) {
+			hits = append(hits, read.Hit{Row: schema.Row{Key: key}})
+		}
+	}
+	return gateway.Answer{Results: []read.Result{{Hits: hits}}, Snapshot: at}, nil
+}
+
+// Bug 260. The shard cannot say that any key is covered, as after its log has been trimmed.
+func TestALongDeleteByFilterTellsNewRowsByItsSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newTwinShard(t)
+		const listed = read.MaxLimit + 10
+		s.gateway, g.owed = pagedShard{g}, map[int64]bool{listed: true}
+		for key := range int64(listed) {
+			g.written[key], g.owed[key] = 1, true
+		}
+		g.onScan = func(n int) {
+			if n == 2 {
+				time.Sleep(time.Second)
+				g.ended = time.Now()
+				g.upsert(listed)
+			}
+		}
+		_, err := s.delete(sdkCall(t, s, sdkretry.Go)(0), &milvuspb.DeleteRequest{CollectionName: g.catalog.Collections[0].Name, Expr: "id >= 0"})
+		if err != nil || len(g.written) != 1 || g.written[listed] == 0 {
+			t.Errorf("only the new row should be left, but %d are, and the error is %v", len(g.written), err)
+		}
+	})
 }
 
 // Bug 260. pymilvus with _async=True could not answer a challenge.

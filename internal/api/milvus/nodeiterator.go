@@ -39,13 +39,20 @@ type nodeIteration struct {
 type nodeIterations struct {
 	mu        sync.Mutex // guards the fields below
 	described bounded.Map[catalog.ID, time.Time]
-	byPage    bounded.Map[nodePage, nodeIteration] // by the page that each will ask for next
+	byPage    bounded.Map[nodePage, nodeIteration]   // by the page that each will ask for next
+	served    bounded.Map[servedPage, nodeIteration] // as each was before a page, in case the reply is lost
 }
 
 // nodePage names a request for a page. Its client is 0 if Connect had not yet returned.
 type nodePage struct {
 	collection     catalog.ID
 	client, filter uint64 // hashes
+}
+
+// servedPage names one call for a page. The SDK's attempts at a call share its send time.
+type servedPage struct {
+	page nodePage
+	sent uint64 // a hash
 }
 
 func pageAskedBy(ctx context.Context, c *collection, source string) nodePage {
@@ -94,10 +101,16 @@ func (n *nodeIterations) take(ctx context.Context, c *collection, source string)
 	page := pageAskedBy(ctx, c, source)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	call := servedPage{page, xxhash.Sum64String(header(ctx, "client-request-unixmsec"))}
 	it, found := n.byPage.Take(page)
 	if !found {
 		page.client = 0
 		it, found = n.byPage.Take(page)
+	}
+	if found {
+		n.served.Put(call, it)
+	} else {
+		it, found = n.served.Get(call)
 	}
 	return it, found && (it.counted.IsZero() || time.Since(it.counted) < iterationStart)
 }

@@ -93,3 +93,19 @@ func TestNoFailureOfANodePageLooksLikeTheEnd(t *testing.T) {
 		t.Errorf("an ordinary query that met an overload got %v", err)
 	}
 }
+
+// Bug 571.
+func TestAnIterationIsFollowedWhenAPageIsResent(t *testing.T) {
+	g, s := newStub(t)
+	c, err := s.collection(t.Context(), g.catalog.Collections[0].Name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.iterations.put(t.Context(), c, "id > 20", nodeIteration{remaining: 2})
+	for i, sent := range []string{"1000", "1000", "2000"} {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("client-request-unixmsec", sent))
+		if _, followed := s.iterations.take(ctx, c, "id > 20"); followed != (sent == "1000") {
+			t.Errorf("request %d, sent at %s, is followed: %v", i, sent, followed)
+		}
+	}
+}

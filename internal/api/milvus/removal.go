@@ -85,7 +85,7 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 		// A send time older than any retry shows a slow clock.
 		age = max(age, min(r.Arrived.Sub(r.retry.Sent.Time()), protocol.SendTimeLife))
 	}
-	if r.onlyWaitedForStall(r.Arrived.Add(-age)) {
+	if r.onlyWaitedForStall(r.Arrived.Add(-age), made, earlier) {
 		return false
 	}
 	return age > sdkretry.TransitJitter/2 && made >= r.server.gateway.FirstVersionAfter(r.Arrived.Add(-age))
@@ -93,9 +93,19 @@ func (r removal) mayPrecede(made uint64, earlier []catalog.Drop) bool {
 
 // onlyWaitedForStall reports whether nothing but this gateway's stall has held up a call that is no retry, and whose caller is still
 // waiting. The gateway cannot tell which changes of that time came first. But the call overlaps any that did not, so it may follow them all.
-func (r removal) onlyWaitedForStall(sent time.Time) bool {
-	first := r.Marked || r.idempotencyKey() == 0 // No challenge tests a call that has an ID.
+func (r removal) onlyWaitedForStall(sent time.Time, made uint64, earlier []catalog.Drop) bool {
+	first := r.Marked || r.idempotencyKey() == 0 || r.isStillDue(sent, made, earlier) // No challenge tests a call that has an ID.
 	return r.retry.New && first && !r.StalledSince.IsZero() && !sent.Before(r.StalledSince.Add(-sdkretry.TransitJitter))
+}
+
+// isStillDue reports whether no attempt at a call can have applied since it was first sent, and this one
+// was sent after the gateway had seen a version of the catalog. Its caller was then still waiting after that change.
+func (r removal) isStillDue(sent time.Time, version uint64, earlier []catalog.Drop) bool {
+	since := r.server.gateway.FirstVersionAfter(sent.Add(-protocol.RaceWindow)) // A retry ID dates its call that loosely.
+	if slices.ContainsFunc(earlier, func(d catalog.Drop) bool { return d.Version == 0 || d.Version >= since }) {
+		return false
+	}
+	return r.Client.ClockMeasured && version < r.server.gateway.FirstVersionAfter(r.Arrived.Add(-max(r.Client.SentAgo, r.Client.PossibleDelay)))
 }
 
 // record checks a release or a drop of an index from a definition that is being altered, and keeps it there.

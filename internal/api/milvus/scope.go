@@ -7,8 +7,11 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -113,6 +116,28 @@ func (c *collection) inTarget(which *filter.Expr) *filter.Expr {
 		return which
 	}
 	return which.And(c.InPartitions(c.target))
+}
+
+// checkMovedKeys follows a delete in a named partition, and fails if that listed a key which is live in the default one.
+// A write that names no partition moves its row there, so the caller may believe that the row has been taken down.
+func (s *server) checkMovedKeys(ctx context.Context, c *collection, which *filter.Expr, mayHaveDeleted bool) error {
+	if _, _, byKeys := which.Keys(); !byKeys || c.target == nil || c.target[0].ID == 0 {
+		return nil
+	}
+	inDefault := which.And(c.visibleIn([]catalog.Partition{{}}, s.gateway.ExpiryTime(c.Collection)))
+	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{read.Scan(inDefault, 1)}})
+	if err != nil {
+		return failure.Unknown.Errorf("the keys were deleted in partition %q, but could not be looked up in %q: %v", c.target[0].Name, catalog.DefaultPartition, err)
+	}
+	if len(answer.Results[0].Hits) == 0 {
+		return nil
+	}
+	code := failure.Invalid
+	if mayHaveDeleted {
+		code = failure.Unknown
+	}
+	return code.Errorf("key %.200s was not deleted, since it is in %q and not in %q; a write that names no partition moves its row there. "+
+		"To take it down, name no partition", answer.Results[0].Hits[0].Key, catalog.DefaultPartition, c.target[0].Name)
 }
 
 // timezoneKey names a parameter of a read, and a property of a collection.

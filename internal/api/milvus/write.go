@@ -292,6 +292,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err == nil && !sufficient {
 		err = s.forwardAgain(ctx, c, r)
 	}
+	if err == nil && !sufficient {
+		err = s.checkMovedKeys(ctx, c, anywhere, call.deleted > 0 || call.stopped)
+	}
 	if err == nil && start != nil {
 		err = s.outlastEarlierAttempts(ctx, c, start)
 	}
