@@ -26,7 +26,7 @@ Each figure is one run of 6 s with the whole cluster on one core. No call failed
 
 | Callers | Median at 9c5d3a5, ms | With the change |
 |---|---|---|
-| 1 | OLD1 | NEW1 |
-| 4 | OLD4 | NEW4 |
+| 1 | 182 | 239 and 257 |
+| 4 | 215 | 242 and 243 |
 
 Those calls repeat a filter, so they were already challenged. Any other now takes at least 220 ms too. The rows go as early as before.

@@ -556,7 +556,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
 | [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
 | [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
-| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
+| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | fixed |
 | [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
 | [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
 | [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
@@ -573,8 +573,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
-| [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | open |
-| [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | open |
+| [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | fixed |
+| [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | fixed |
 | [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | open |
 | [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | open |
 | [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | open |

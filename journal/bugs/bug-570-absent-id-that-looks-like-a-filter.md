@@ -9,6 +9,8 @@ Found by: the work on [bug 223](bug-223-key-that-looks-like-a-filter.md), of whi
 The SDKs paste ids into a filter without escaping them. With only the keys `a` and `b`, `delete(ids=["a','b"])` removes both.
 So does that call for a live key, if the gateway cannot read it within 0.5 s or the list's runs exceed 8 MiB. Node's `delete({ids: []})` removes a row whose key is the empty string.
 
+An iterator's last key is pasted too. If it has quotes and is deleted before the next page, that page can skip rows.
+
 ## Fix
 
 None is possible for a key that is not live. These two histories have the same rows, `a` and `b`, and send the same bytes, `id in ['a','b']`.

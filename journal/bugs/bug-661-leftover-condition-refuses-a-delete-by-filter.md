@@ -8,9 +8,20 @@ Found by: an independent test of the clients.
 
 The client upserted a row with `if_unchanged_since`, and then deleted by `price == 1`. That was refused, and the row stayed. Unlike in bug 576, the error neither says that the condition is left over nor names a form that works.
 
-## Likely cause
+## Cause
 
 `deleteRows` asks `StickyIDs.Spent` only if the filter lists keys. A delete by another filter does not set `sticky` in its error either.
+
+## Why it is open
+
+These histories send the same bytes.
+
+| | What happened | What is right |
+|---|---|---|
+| A | A row is upserted with the condition, and a plain delete by filter follows | The row goes |
+| B | A job refreshes some rows, and then deletes the rest by a filter, all under one snapshot | The row stays, since it has changed |
+
+So the refusal stays. Its error now says that the condition may be left over, and that a retry ID replaces it.
 
 ## Tests
 

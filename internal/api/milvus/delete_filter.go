@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -97,7 +98,10 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		result.Timestamp = uint64(t)
 	}
 	if err == nil && len(d.changed) > 0 {
-		return nil, &changedError{keys: d.changed, applied: int(d.deleted), at: hlc.Timestamp(result.Timestamp), resent: usesSDK(ctx)}
+		return nil, &changedError{
+			keys: d.changed, applied: int(d.deleted), at: hlc.Timestamp(result.Timestamp),
+			resent: usesSDK(ctx), sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID),
+		}
 	}
 	if errors.Is(err, gateway.ErrDecodeAgain) && result.DeleteCnt > 0 {
 		return result, gateway.DecodeAgainError(true)

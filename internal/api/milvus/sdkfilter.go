@@ -53,7 +53,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		quote = `'`
 	}
 	if s.joinsLiveKey(ctx, c, list, quote, freshness) {
-		return invalid("the SDK does not escape a list of ids, and a live key has quotes that would be read as several of these; %s", c.templateAdvice())
+		return invalid("the SDK does not escape a list of ids, and a live key has quotes that would be read as part of the filter; %s", c.templateAdvice())
 	}
 	if !renamed && !strings.Contains(list, `\`) {
 		return nil
@@ -95,15 +95,16 @@ const (
 	maxJoinedBytes = 8 << 20
 )
 
-// joinsLiveKey reports whether adjacent strings in a list, with the quotes between them, are known to spell a live key.
+// joinsLiveKey reports whether some text of a list that has quotes in it is known to spell a live key.
 // Every takedown of several string keys has that form, so one that cannot be checked is taken as it is written.
 func (s *server) joinsLiveKey(ctx context.Context, c *collection, list, quote string, freshness shardclient.Freshness) bool {
 	separator := quote + "," + quote
 	inside, quoted := strings.CutPrefix(list, quote)
-	if c.key.Type != schema.String || !quoted || !strings.Contains(inside, separator) {
+	inside = strings.TrimSuffix(inside, quote)
+	if c.key.Type != schema.String || !quoted || !strings.Contains(inside, quote) {
 		return false
 	}
-	runs, bytes := joinedIDs(strings.TrimSuffix(inside, quote), separator, c.key.MaxLength)
+	runs, bytes := joinedIDs(inside, separator, c.key.MaxLength)
 	if len(runs) == 0 || callOf(ctx).reserveScratch(int64(bytes)) != nil {
 		return false
 	}
@@ -113,18 +114,23 @@ func (s *server) joinsLiveKey(ctx context.Context, c *collection, list, quote st
 	return live
 }
 
-// joinedIDs returns the runs of two or more ids in a list that are short enough to be a key, and the memory that they would take
+// joinedIDs returns the runs of ids in a list that hold a quote and are short enough to be a key, and the memory that they would take
 // in a filter. Runs of fewer ids come first, and there are no more than maxJoinedBytes allows.
 func joinedIDs(list, separator string, maxLength int) (runs []string, bytes int) {
-	starts := []int{0} // of each id, and of one that would follow the last
-	for id := range strings.SplitSeq(list, separator) {
-		starts = append(starts, starts[len(starts)-1]+len(id)+len(separator))
+	starts := []int{0}         // of each id, and of one that would follow the last
+	for i := range len(list) { // Separators overlap if an id ends with the start of one.
+		if strings.HasPrefix(list[i:], separator) {
+			starts = append(starts, i+len(separator))
+		}
 	}
-	for width, fits := 2, true; fits; width++ {
+	starts = append(starts, len(list)+len(separator))
+	for width, fits := 1, true; fits; width++ {
 		fits = false
 		for i := 0; i+width < len(starts) && bytes < maxJoinedBytes; i++ {
-			if run := list[starts[i] : starts[i+width]-len(separator)]; len(run) <= maxLength {
-				runs, bytes, fits = append(runs, run), bytes+len(run)+filter.ValueBytes, true
+			run := list[starts[i]:max(starts[i], starts[i+width]-len(separator))]
+			fits = fits || len(run) <= maxLength
+			if len(run) <= maxLength && strings.Contains(run, separator[:1]) {
+				runs, bytes = append(runs, run), bytes+len(run)+filter.ValueBytes
 			}
 		}
 	}
@@ -175,15 +181,24 @@ func (c *collection) pastedIDs(list, quote string) (ids []schema.Value) {
 // The key may have been deleted since, so no read can show that the filter was escaped. An SDK's page is therefore always
 // refused. Any other query of that form was probably written by hand, and is refused only if the pasted key is live.
 func (s *server) checkCursor(ctx context.Context, c *collection, source string, isPage, limited bool) error {
-	if _, isGRPC := grpc.Method(ctx); !isGRPC || !strings.Contains(source, `\`) {
+	if _, isGRPC := grpc.Method(ctx); !isGRPC || !strings.Contains(source, c.key.Name+" > ") {
 		return nil
+	}
+	advice := "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead, or put a filter that was written by hand in parentheses"
+	if cursors := c.quotedCursors(source); len(cursors) > 0 && (isPage || limited) {
+		live, err := s.anyLive(ctx, c, cursors, shardclient.Freshness{Level: shardclient.Strong}, advice)
+		if live {
+			return invalid("the SDK's iterator does not escape its last key, and a live key has quotes that would be read as part of this filter; %s", advice)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	cursor, quote := pastedCursor(source, c.key.Name)
 	// The parser keeps the backslashes of these two escapes, which belong to patterns.
 	if strings.Count(cursor, `\`) == strings.Count(cursor, `\%`)+strings.Count(cursor, `\_`) {
 		return nil
 	}
-	advice := "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead, or put a filter that was written by hand in parentheses"
 	refusal := invalid("the SDK's iterator does not escape its last key, %.80q, so it cannot go on; %s", cursor, advice)
 	if isPage && usesSDK(ctx) || quote == `'` && sdkretry.MayBeNode(ctx) {
 		return refusal
@@ -196,6 +211,38 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 		return refusal
 	}
 	return err
+}
+
+// quotedCursors returns the keys with quotes in them that an iterator may have pasted into a filter, as many as maxJoinedBytes allows.
+func (c *collection) quotedCursors(source string) (keys []schema.Value) {
+	if c.key.Type != schema.String {
+		return nil
+	}
+	bound, work := c.key.Name+" > ", 0
+	for rest := source; work < maxJoinedBytes; {
+		before, after, found := strings.Cut(rest, bound)
+		if !found || after == "" {
+			break
+		}
+		pasted := len(rest) == len(source) && before == "" || strings.HasSuffix(before, " and ")
+		rest = after
+		quote, text := after[0], after[1:]
+		if !pasted || quote != '"' && quote != '\'' {
+			continue
+		}
+		quotes := 0
+		for i := 0; i < len(text) && i <= c.key.MaxLength && work < maxJoinedBytes; i++ {
+			work++
+			if text[i] != quote {
+				continue
+			}
+			quotes++
+			if next := text[i+1:]; quotes > 1 && (next == "" || strings.HasPrefix(next, " and ") || strings.HasPrefix(next, " && ")) {
+				keys, work = append(keys, stringValue(text[:i])), work+i+filter.ValueBytes
+			}
+		}
+	}
+	return keys
 }
 
 // pastedCursor returns the key that an iterator would have pasted into a filter, and the quote round it, or nothing if the

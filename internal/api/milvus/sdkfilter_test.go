@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -131,6 +132,27 @@ func TestJoinedIDs(t *testing.T) {
 	}
 	if _, bytes := joinedIDs(strings.Repeat(`a','`, 100_000), `','`, 65535); bytes > 2*maxJoinedBytes {
 		t.Errorf("the runs of a long list take %d bytes", bytes)
+	}
+}
+
+// Bugs 655 and 656.
+func TestAPastedKeyWithQuotesIsAlwaysLookedUp(t *testing.T) {
+	_, _, c := withStringKeys(t)
+	for _, key := range []string{`a', 'b`, `x'] or id in ['y`, `a',`, `,'a`, `'`, `','`, `b' && id > 'y`, `b' and id > 'y`, `b' or id == 'a`} {
+		for _, ids := range [][]string{{key}, {"p", key, "q"}, {key, key}} {
+			if runs, _ := joinedIDs(strings.Join(ids, `','`), `','`, c.key.MaxLength); !slices.Contains(runs, key) {
+				t.Errorf("of the ids %q, only %q are looked up", ids, runs)
+			}
+		}
+		for _, form := range []string{`id > 'KEY'`, `id > 'KEY' && (n > 1)`, `(n > 1) and id > 'KEY'`} {
+			source := strings.Replace(form, "KEY", key, 1)
+			if !slices.ContainsFunc(c.quotedCursors(source), func(v schema.Value) bool { return string(v.Bytes) == key }) {
+				t.Errorf("the last key in %s is not looked up", source)
+			}
+		}
+	}
+	if keys := c.quotedCursors(`id > 'a' && (title == 'b')`); keys != nil {
+		t.Errorf("an ordinary page looks up %v", keys)
 	}
 }
 

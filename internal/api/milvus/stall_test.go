@@ -7,9 +7,11 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 func (*stub) HasStatelessGateways() bool { return false }
+func (*stub) LatelyIdle(catalog.ID) bool { return false }
 
 // Bug 490.
 func TestAPacedInsertRacesNoDelete(t *testing.T) {

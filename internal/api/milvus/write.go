@@ -179,7 +179,6 @@ func itself(key schema.Key) schema.Key { return key }
 func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
 	call, err := s.beginWrite(ctx)
 	if err == nil {
-		call.watchForStall()
 		err = call.applyHorizon(s.gateway.Horizon())
 	}
 	if err == nil && namespace != "" {
@@ -189,6 +188,9 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 		return nil, call, err
 	}
 	c, err := s.target(ctx, name, partition)
+	if err == nil {
+		call.watchForStall(c)
+	}
 	return c, call, err
 }
 

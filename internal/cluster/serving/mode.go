@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // mode says where a node's collections have their read replicas. It follows cluster.ReplicaLayout, and so may change while the node runs.
@@ -107,6 +108,12 @@ func (h *Host) HasReplica() bool { return h.modes.mode() == modeLocal }
 
 // HasStatelessGateways reports whether some gateway of the cluster may be taking writes with no replica, and so with no lease.
 func (h *Host) HasStatelessGateways() bool { return h.modes.anyStateless.Load() }
+
+// LatelyIdle reports whether this gateway's replica of a collection may have lacked leases a moment ago, for want of use.
+func (h *Host) LatelyIdle(id catalog.ID) bool {
+	c := h.Opened(id)
+	return c != nil && c.logs != nil && c.logs.LatelyIdle()
+}
 
 // replicaHosts lists the nodes whose replicas this node is to use.
 func (h *Host) replicaHosts() []transport.Addr {
