@@ -32,6 +32,14 @@ func addHeldFlags(cmd *cobra.Command) *heldFlags {
 	return f
 }
 
+// check refuses an empty list of names, such as an unset variable gives. The command would otherwise be a whole restore.
+func (f *heldFlags) check(cmd *cobra.Command) error {
+	if cmd.Flags().Changed("release-deleted-in") && len(f.deletedIn) == 0 {
+		return errors.New("--release-deleted-in needs the name of a collection")
+	}
+	return nil
+}
+
 func (f *heldFlags) given() bool { return f.list || len(f.keys) > 0 || len(f.deletedIn) > 0 }
 
 func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, backups []*backup.Manifest, accepted bool) error {

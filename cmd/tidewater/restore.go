@@ -48,6 +48,9 @@ func restoreCommand() *cobra.Command {
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	held := addHeldFlags(cmd)
 	transfer(cmd, func(job backup.Job, place string) error {
+		if err := held.check(cmd); err != nil {
+			return err
+		}
 		store, err := blob.OpenPlace(place)
 		if err != nil {
 			return err

@@ -42,6 +42,7 @@ func TestAReleaseUndoesNoLaterChange(t *testing.T) {
 	}
 	s.delete("a", 6)
 	s.refuses("held no row with the key -5", "restore", "a", place, "--as", "b", "--release=7", "--release=-5")
+	s.refuses("needs the name of a collection", "restore", "a", place, "--as", "unmade", "--release-deleted-in=") // Bug 685.
 	s.refuses("released only by its key", "restore", "a", place, "--as", "b", "--release-deleted-in", "a,staging")
 	s.release("a", place, "b", rows{2: 9, 4: 9}, 2, 3, 4, 5, 6)
 	if out := s.run("restore", "a", place, "--as", "b", "--release-deleted-in", "staging"); !strings.Contains(out, "Released 4994 rows") || !strings.Contains(out, "5 rows were not") {

@@ -119,6 +119,26 @@ def test_release_after_a_second_restore_undoes_no_ban_by_filter(up, tmp_path, ca
     assert ids(client) == [0, 2, 4], "rows of a seller who was taken down under this name are back"
 
 
+@bug(624)
+def test_later_restores_treat_a_filter_over_held_rows_as_their_delete(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    client.delete("staging", ids=[0, 1, 2, 3])
+    client.drop_collection("c")
+    restores.restore_holding(k, "c", place)
+    folder = k.dir / f"store/collections/{client.describe_collection('c')['collection_id']}"
+    client.delete("c", filter="seller == 1")
+    client.drop_collection("c")
+    assert eventually(lambda: not list(folder.glob("restore/*"))), "set-up: the dropped collection's files were not deleted"
+    k.cli("restore", "c", place, "--ignore-deletes-in", "staging")
+    assert ids(client) == [0, 2, 4], "rows of a seller who was taken down under this name are back"
+    k.cli("restore", "c", place, "--release", "1")
+    assert ids(client) == [0, 1, 2, 4], "a row that was released by its key is missing"
+
+
 @pytest.mark.parametrize("case", ["alias_moved", "control"])
 @bug(625)
 def test_restore_reports_the_bans_that_only_a_staging_copys_alias_brought(up, tmp_path, case):

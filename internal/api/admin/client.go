@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 )
+
+// errNoRoute is matched by the error of a call that the node's release lacks.
+var errNoRoute = errors.New("unknown call")
 
 // Client talks to one node, or to any gateway.
 type Client struct {
@@ -73,6 +77,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		if response.StatusCode == http.StatusNotFound && strings.HasPrefix(path, root) {
+			return fmt.Errorf("%s: %w: %s", c.url, errNoRoute, bytes.TrimSpace(why))
+		}
 		return fmt.Errorf("%s: %s", c.url, bytes.TrimSpace(why))
 	}
 	return read(response.Body)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -64,6 +65,36 @@ func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
 		}
 	}
 	return out.answer(damaged)
+}
+
+// Filters returns the deletes by filter of a restored collection, which may have been dropped, oldest first. It reports whether they are all there.
+func (c Client) Filters(ctx context.Context, id catalog.ID) (calls []gateway.DeleteByFilter, whole bool, err error) {
+	err = c.call(ctx, "filters", id, &whole, func(next chunk) error {
+		calls = append(calls, gateway.DeleteByFilter{})
+		return codec.Unmarshal(next.Data, &calls[len(calls)-1])
+	})
+	if errors.Is(err, errNoRoute) {
+		return nil, true, nil // Such a gateway stores none.
+	}
+	slices.SortFunc(calls, func(a, b gateway.DeleteByFilter) int { return cmp.Compare(a.Time, b.Time) })
+	return calls, whole, err
+}
+
+func (s *Server) filters(ctx context.Context, id catalog.ID, out reply) error {
+	_, all, err := s.allCollections(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == id && def.Origin != nil })
+	if i < 0 {
+		return out.answer(false)
+	}
+	var unsent error
+	err = s.Gateway.EachDeleteByFilter(ctx, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
+	if err != nil && !errors.Is(err, failure.Invalid) {
+		return err
+	}
+	return cmp.Or(unsent, out.answer(err == nil))
 }
 
 // Changes passes to visit every key that was written or deleted in a restored collection after some time.
@@ -169,7 +200,7 @@ func (s *Server) dropRemoved(ctx context.Context, def *catalog.Collection, rows 
 	if visible != nil {
 		mark(visible.Not())
 	}
-	if err := s.Gateway.EachDeleteByFilter(ctx, def, mark); err != nil {
+	if err := s.Gateway.EachDeleteByFilter(ctx, def, func(call gateway.DeleteByFilter) { mark(call.Filter) }); err != nil {
 		return nil, err
 	}
 	var kept schema.Rows

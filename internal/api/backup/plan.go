@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -20,6 +21,7 @@ type records interface {
 	Relatives(ctx context.Context, of admin.Snapshot) (cluster string, relatives []admin.Relative, err error)
 	Forgotten(ctx context.Context) (hlc.Timestamp, error)
 	Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (admin.Reading, error)
+	Filters(ctx context.Context, id catalog.ID) (calls []gateway.DeleteByFilter, whole bool, err error)
 	Settled(ctx context.Context, id catalog.ID, visit func(file []byte) error) (damaged int, err error)
 }
 
@@ -62,6 +64,8 @@ type Plan struct {
 	leftOut rowSet     // held or banned
 	expired rowSet
 	refused []schema.Key // by the target, as banned, during the load
+	// unreadFilters has a gap for each collection whose deletes by filter may cover held rows, and are not all known.
+	unreadFilters []admin.Gap
 	// replacesOriginal says that the backup is of a copy, and the target has the name under which its rows were first written.
 	replacesOriginal bool
 }
@@ -167,8 +171,11 @@ func (p *Plan) readDeletes(ctx context.Context) error {
 		return err
 	}
 	here, err := p.readCluster(ctx, 0)
+	if err != nil {
+		return err
+	}
 	p.Gaps = slices.Concat(p.Gaps, elsewhere, p.gapsOfForgotten(forgotten, relatives), here)
-	return err
+	return p.readFilters(ctx)
 }
 
 // readKnown reads the backup's list of the deletes that it knew of.

@@ -136,6 +136,11 @@ func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error)
 	if err := l.plan.readDeletes(ctx); err != nil {
 		return Released{}, err
 	}
+	for _, gap := range l.plan.unreadFilters {
+		if len(choice.DeletedIn) > 0 && !slices.Contains(choice.DeletedIn, gap.Name) { // No earlier delete stops a release by key.
+			l.plan.Gaps = append(l.plan.Gaps, gap)
+		}
+	}
 	var needsConsent bool
 	r.Gaps, needsConsent = l.gapsSinceRestore()
 	if needsConsent && !choice.AcceptGaps {

@@ -149,7 +149,7 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 		unlisted = errors.Join(unlisted, err)
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
-			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) {
+			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) && !c.KeepsFilter(id, object.Name, time.Now()) {
 				dropped = append(dropped, object)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -30,18 +31,30 @@ const (
 // SettledFolder has the files in which a collection's restore lists the deletes that it settled, and so the rows that it held.
 func SettledFolder(id catalog.ID) string { return id.Folder() + "restore/" }
 
-func filterFolder(id catalog.ID) string { return id.Folder() + "filters/" }
-
-func filterName(id catalog.ID, encoded []byte) string {
-	return fmt.Sprintf("%s%x", filterFolder(id), sha256.Sum256(encoded))
+// DeleteByFilter is a delete, a ban or a truncate. Its time is that of the first call with that filter.
+type DeleteByFilter struct {
+	Time   hlc.Timestamp
+	Filter *filter.Expr
 }
 
-// filterLife runs from a restore. It outlasts the record of the collection's changes, which a release needs too.
-func (g *Gateway) filterLife() time.Duration { return g.Horizon() + 24*time.Hour }
+// Encode implements codec.Encoder.
+func (d *DeleteByFilter) Encode(w *codec.Writer) {
+	w.Uint64(uint64(d.Time))
+	d.Filter.Encode(w)
+}
+
+// Decode implements codec.Decoder.
+func (d *DeleteByFilter) Decode(r *codec.Reader) {
+	*d = DeleteByFilter{hlc.Timestamp(r.Uint64()), filter.Decode(r)}
+}
+
+func (d *DeleteByFilter) objectIn(def *catalog.Collection) string {
+	return fmt.Sprintf("%s%x", def.FilterFolder(), sha256.Sum256(codec.Marshal(d.Filter)))
+}
 
 // keepsFilters reports whether a collection was restored so lately that its rows may yet be released.
 func (g *Gateway) keepsFilters(def *catalog.Collection) bool {
-	return def.Origin != nil && time.Since(def.Origin.Opened.Time()) < g.filterLife()
+	return def.Origin != nil && time.Since(def.Origin.Opened.Time()) < g.State.Catalog().FilterLife()
 }
 
 // NoteDeleteByFilter is called before such a delete reads its rows. A takedown must not
@@ -50,16 +63,16 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 	if !def.Restoring() && !g.keepsFilters(def) {
 		return
 	}
-	encoded, done := codec.Marshal(which), make(chan struct{})
-	size := int64(len(encoded) + filterOverhead)
+	call, done := &DeleteByFilter{g.Clock(def), which}, make(chan struct{})
+	size := int64(len(codec.Marshal(call)) + filterOverhead)
 	crowded := g.unstoredFilterBytes.Add(size) > maxUnstoredFilterBytes
 	go func() { // It outlives the call if need be, and ends with the outage or the collection.
 		defer close(done)
 		defer g.unstoredFilterBytes.Add(-size)
 		ctx := blob.UsingReserve(context.WithoutCancel(ctx))
-		err := g.storeFilter(ctx, def.ID, encoded)
+		err := g.storeFilter(ctx, def.ID, call)
 		for err != nil && !crowded && !g.State.Catalog().Closed(def.ID) && wait.Sleep(ctx, filterPatience) == nil {
-			err = g.storeFilter(ctx, def.ID, encoded)
+			err = g.storeFilter(ctx, def.ID, call)
 		}
 		if err != nil {
 			g.Log.Warn("a delete by filter must be repeated after any release of held rows", "collection", def.Name, "error", err)
@@ -71,21 +84,25 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 	}
 }
 
-func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, encoded []byte) error {
+func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call *DeleteByFilter) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if settled, err := g.Store.List(ctx, SettledFolder(id)); err != nil || len(settled) == 0 {
 		return err
 	}
-	if err := g.Store.Put(ctx, filterName(id, encoded), encoded); !errors.Is(err, blob.ErrExists) {
+	def := g.State.Catalog().Get(id)
+	if def == nil || def.Restoring() { // The name of the folder is not known until it opens.
+		return errors.New("the collection is not open")
+	}
+	if err := g.Store.Put(ctx, call.objectIn(def), codec.Marshal(call)); !errors.Is(err, blob.ErrExists) {
 		return err
 	}
 	return nil
 }
 
 // EachDeleteByFilter visits the filters of the deletes, bans and truncates that a collection has had since its restore.
-func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collection, visit func(*filter.Expr)) error {
-	objects, err := g.Store.List(ctx, filterFolder(def.ID))
+func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collection, visit func(DeleteByFilter)) error {
+	objects, err := g.Store.List(ctx, def.FilterFolder())
 	if err != nil {
 		return err
 	}
@@ -97,11 +114,11 @@ func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collectio
 		if err != nil {
 			return err
 		}
-		which := filter.Decode(codec.NewReader(encoded))
-		if which == nil || filterName(def.ID, encoded) != object.Name {
+		var call DeleteByFilter
+		if codec.Unmarshal(encoded, &call) != nil || call.Filter == nil || call.objectIn(def) != object.Name {
 			return ReleaseUnsafeError(def)
 		}
-		visit(which)
+		visit(call)
 	}
 	return nil
 }
@@ -121,8 +138,8 @@ func (g *Gateway) eraseOldFilters(ctx context.Context, erased map[catalog.ID]boo
 			continue
 		}
 		// One clock that is ahead must not erase them early.
-		if now, err := g.Now(ctx, def.ID); err == nil && now > def.Origin.Opened.Add(g.filterLife()) {
-			objects, err := g.Store.List(ctx, filterFolder(def.ID))
+		if now, err := g.Now(ctx, def.ID); err == nil && now > def.Origin.Opened.Add(g.State.Catalog().FilterLife()) {
+			objects, err := g.Store.List(ctx, def.FilterFolder())
 			erased[def.ID] = err == nil && blob.DeleteAll(ctx, g.Store, objects) == nil
 		}
 	}

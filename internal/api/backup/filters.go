@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// A delete by filter in a restored collection does not find the rows that its restore held, so the record of takedowns lacks
+// their keys. This file adds the deletes that it would have made. The rule of a restore then treats them like any others.
+
+// readFilters adds those deletes of every related collection, and sets p.unreadFilters. It follows the reading of all other deletes.
+func (p *Plan) readFilters(ctx context.Context) error {
+	for _, s := range p.sources.all {
+		isTarget := s.local && !s.Dropped && s.Name == p.target // Its gateway tests each row as it is released.
+		if !s.Restored || isTarget || s.GlobalID() == p.subject().GlobalID() {
+			continue
+		}
+		if err := p.readFiltersOf(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
+	lacked, found, err := p.heldAt(s.Since)
+	if err != nil || !found {
+		return err
+	}
+	var filters []gateway.DeleteByFilter
+	whole := false
+	if s.local {
+		filters, whole, err = p.records.Filters(ctx, s.ID)
+	}
+	if !whole {
+		reason := "its restore may have held some of these rows, and the filters of its deletes have expired, are damaged or are in another cluster"
+		p.unreadFilters = append(p.unreadFilters, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{After: s.Since, Through: hlc.Max}, Reason: reason})
+	}
+	if err != nil || len(filters) == 0 {
+		return err
+	}
+	add, next := p.adder(s, collectionOf(s.Relative)), uint64(0)
+	return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
+		first := next
+		next += uint64(rows.Len())
+		for i, key := range rows.Keys {
+			if !lacked.has(first + uint64(i)) {
+				continue
+			}
+			earliest := slices.IndexFunc(filters, func(f gateway.DeleteByFilter) bool { return f.Filter.Match(key, rows.Attrs[i]) })
+			if earliest < 0 {
+				continue
+			}
+			if err := add(takedown.Entry{Key: takedown.DigestOf(key), Time: filters[earliest].Time}); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// heldAt returns the rows that a restore which opened at some time may have held, less those that this one has as taken down anyway.
+func (p *Plan) heldAt(opened hlc.Timestamp) (rows rowSet, found bool, err error) {
+	rows = newRowSet(p.keys.rows)
+	earlier := func(x deletion) bool { return x.time <= opened && !x.flags.has(known|banned) }
+	takenDown := func(x deletion) bool { return p.holds(x) && p.isTakedownSince(x) }
+	err = p.deletes.each(func(r row, deletions []deletion) error {
+		if slices.ContainsFunc(deletions, earlier) && !slices.ContainsFunc(deletions, takenDown) {
+			rows.add(r.number)
+			found = true
+		}
+		return nil
+	})
+	return rows, found, err
+}
