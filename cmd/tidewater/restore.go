@@ -224,7 +224,7 @@ func describeForwarding(cmd *cobra.Command, p *backup.Plan, target string) {
 	if p.Settings.NotResumed != nil {
 		say(cmd, "WARNING: if takedowns were forwarded to or from %s, set tidewater.forward_takedowns_to again: %v.", target, p.Settings.NotResumed)
 	}
-	if p.Settings.Last.Successor != 0 {
+	if p.Settings.Successor != "" {
 		say(cmd, "WARNING: the collection that was backed up forwarded its takedowns, and %s does not. Set tidewater.forward_takedowns_to if it should.", target)
 	}
 }

@@ -190,8 +190,31 @@ def test_O7_takedowns_are_still_forwarded_after_a_restore(up, tmp_path, restored
         printed = k.cli("restore", restored, place).stdout
     client.create_alias("v1", "listings")
     client.delete("listings", ids=[2])
+    if restored == "v1":  # Only the operator can say that v2 is still a copy (bug 622), so the switch may ask.
+        reply = rest_call(k, "aliases/alter", collectionName="v2", aliasName="listings")
+        if "forward_takedowns_to again" in reply.get("message", ""):
+            client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
     client.alter_alias("v2", "listings")
     assert 2 not in ids(client, "listings"), f"a row that was taken down shows again at the switch; the restore printed {printed!r}"
+    assert ids(client, "listings") == [0, 1, 3, 4], "live rows are missing after the switch"
+
+
+@bug(422)
+def test_switch_after_restores_of_both_ends_waits_for_the_operators_choice(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    for name in "v1", "v2":
+        create(client, name)
+    client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
+    for name in "v1", "v2", "v1":
+        k.cli("backup", name, place)
+        k.rest("collections/drop", {"collectionName": name})
+        k.cli("restore", name, place)
+    client.rename_collection("v1", "old")
+    reply = rest_call(k, "collections/rename", collectionName="v2", newCollectionName="v1")
+    assert "since it was restored" in reply.get("message", ""), f"a name passed to a successor that gets no takedowns: {reply}"
+    client.drop_collection_properties("old", ["tidewater.forward_takedowns_to"])
+    client.rename_collection("v2", "v1")
 
 
 @pytest.mark.parametrize("case", ["partition_dropped", "control"])

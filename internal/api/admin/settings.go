@@ -12,6 +12,17 @@ type Settings struct {
 	Properties catalog.Properties
 	Expired    map[string]int64 `json:",omitempty"`
 	Successor  catalog.ID       `json:",omitempty"`
+	// LapsedSuccessor is that of its catalog.Origin.
+	LapsedSuccessor catalog.GlobalID `json:",omitempty"`
+}
+
+// SettingsOf returns those of a definition.
+func SettingsOf(def *catalog.Collection) Settings {
+	settings := Settings{Properties: def.Properties, Expired: def.Expired, Successor: def.Naming.Successor}
+	if def.Origin != nil {
+		settings.LapsedSuccessor = def.Origin.LapsedSuccessor
+	}
+	return settings
 }
 
 // Forwarding names a collection, and the one that gets its takedowns too.

@@ -139,7 +139,7 @@ func (s *Server) relativesAmong(current *catalog.Catalog, all []*catalog.Collect
 		r := Relative{Cluster: s.ClusterID, ID: def.ID, Created: def.Created(), Root: def.Root(s.ClusterID)}.Named(def)
 		r.Dropped, r.DroppedAt = current.Dropped(def.ID), def.DroppedAt()
 		if def.ChangedIn != 0 {
-			r.Settings = &Settings{def.Properties, def.Expired, def.Naming.Successor}
+			r.Settings = new(SettingsOf(def))
 		}
 		if def.Origin != nil {
 			r.Restored, r.Since, r.Namesakes = true, def.Origin.Opened, def.Origin.Namesakes

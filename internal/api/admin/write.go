@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -40,6 +41,9 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 }
 
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
+	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 && !current.Allows(compat.Fenced) {
+		def.Origin.LapsedSuccessor = ""
+	}
 	err := catalog.CheckName(def.Name)
 	if err == nil {
 		err = def.Schema.Check()

@@ -21,6 +21,8 @@ type Settings struct {
 	Last admin.Settings
 	// Target is the definition that the new collection is made like.
 	Target catalog.Collection
+	// Successor, unless empty, got the backed-up collection's takedowns, and does not get the target's.
+	Successor catalog.GlobalID
 	// Resumed is the forwarding of takedowns that the restore has set again. NotResumed, unless nil, says why it could not.
 	Resumed    []admin.Forwarding
 	NotResumed error
@@ -68,9 +70,9 @@ func (p *Plan) inheritExpired(def *catalog.Collection) {
 // chooseSettings sets p.Settings.
 func (p *Plan) chooseSettings() {
 	def := *p.Collection
-	last := admin.Settings{Properties: def.Properties, Successor: def.Naming.Successor}
+	last, cluster := admin.SettingsOf(&def), p.Cluster
 	if s := p.lastInPlace(func(s *source) bool { return s.latest.Settings != nil }); s != nil {
-		last = *s.latest.Settings
+		last, cluster = *s.latest.Settings, s.Cluster
 	}
 	def.Properties.DeletesAreBans = def.Properties.DeletesAreBans || last.Properties.DeletesAreBans
 	was, is := def.Properties.TTL, last.Properties.TTL
@@ -90,7 +92,18 @@ func (p *Plan) chooseSettings() {
 			p.inheritExpired(&def)
 		}
 	}
-	p.Settings = Settings{Last: last, Target: def}
+	p.Settings = Settings{Last: last, Target: def, Successor: last.LapsedSuccessor}
+	if last.Successor != 0 {
+		p.Settings.Successor = last.Successor.In(cluster)
+	}
+}
+
+// lapsedSuccessor returns the target's catalog.Origin.LapsedSuccessor. A copy that is made beside its original has none.
+func (p *Plan) lapsedSuccessor() catalog.GlobalID {
+	if p.target != p.Collection.Name && p.lastInPlace(func(s *source) bool { return !s.Dropped }) != nil {
+		return ""
+	}
+	return p.Settings.Successor
 }
 
 // resumeForwarding is for a target that takes the place of a dropped collection. The target is whole even if it fails.

@@ -207,7 +207,7 @@ func (m *Manifest) clusters() []string {
 func (p *Plan) origin() *catalog.Origin {
 	origin := &catalog.Origin{
 		Root: p.Collection.Root(p.Cluster), Parent: p.Collection.ID.In(p.Cluster), BackupTime: p.Time, Phase: catalog.RestoreLoading,
-		Clusters: p.clusters(), HeldRows: new(p.Held.Total()), Namesakes: &catalog.Namesakes{},
+		Clusters: p.clusters(), HeldRows: new(p.Held.Total()), Namesakes: &catalog.Namesakes{}, LapsedSuccessor: p.lapsedSuccessor(),
 		Replayed: map[catalog.GlobalID]hlc.Timestamp{}, Drops: map[catalog.GlobalID]hlc.Timestamp{},
 	}
 	for _, s := range p.sources.all {

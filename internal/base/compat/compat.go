@@ -31,7 +31,7 @@ const (
 	Extensible
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
-	//   - The catalog has Move.Unfenced, Collection.EndingTTL and the notes "redefined:FIELD".
+	//   - The catalog has Move.Unfenced, Collection.EndingTTL, Origin.LapsedSuccessor and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	Fenced

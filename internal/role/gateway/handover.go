@@ -31,6 +31,9 @@ const (
 
 // passName publishes a change that gives to a name which from has, or last had.
 func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, change func(*catalog.Catalog) error) error {
+	if err := g.checkNotLapsed(from, to); err != nil {
+		return err
+	}
 	if from == nil || !from.AwaitsSwitchTo(to) {
 		return g.change(ctx, change)
 	}
@@ -66,6 +69,16 @@ func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, ch
 		return failure.Unknown.Errorf("the name has moved, but a takedown that failed during this call may have reached only %q: %v", from.Name, err)
 	}
 	return nil
+}
+
+// checkNotLapsed refuses to pass a name to a successor that has missed takedowns since a restore. Only the operator
+// knows whether it is still a copy, which must get them, or is in use by now, so that they would remove live rows.
+func (g *Gateway) checkNotLapsed(from, to *catalog.Collection) error {
+	if from == nil || !from.HasLapsedSuccessor(to, g.Net.Cluster()) {
+		return nil
+	}
+	return failure.Invalid.Errorf("the name has not moved, because %q has forwarded no takedown to %q since it was restored; "+
+		"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", from.Name, to.Name)
 }
 
 // renewSuccessor does nothing unless from's successor has been dropped. If to has been restored or made anew since the

@@ -188,7 +188,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
+		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom(), g.checkNotLapsed(from, to)); err != nil {
 			return err
 		}
 		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
@@ -295,7 +295,22 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 				return err
 			}
 		}
-		return g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID))
+		if err := g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID)); err != nil {
+			return err
+		}
+		return g.forgetLapsedSuccessor(ctx, from)
+	})
+}
+
+func (g *Gateway) forgetLapsedSuccessor(ctx context.Context, def *catalog.Collection) error {
+	if def.Origin == nil || def.Origin.LapsedSuccessor == "" {
+		return nil
+	}
+	return g.change(ctx, func(c *catalog.Catalog) error {
+		if newest := c.Get(def.ID); newest != nil {
+			newest.Origin.LapsedSuccessor = ""
+		}
+		return nil
 	})
 }
 

@@ -142,6 +142,9 @@ type Origin struct {
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
 	Namesakes *Namesakes `json:"Namesakes,omitempty"`
+	// LapsedSuccessor got the takedowns of the collection that this one replaces. It is cleared when
+	// a successor is set or dropped, and no name passes to it until then. It needs compat.Fenced.
+	LapsedSuccessor GlobalID `json:"LapsedSuccessor,omitempty"`
 	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
 	CatchUp *CatchUp `json:"CatchUp,omitempty"`
 }

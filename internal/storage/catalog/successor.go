@@ -55,3 +55,12 @@ func (c *Catalog) HasLostSuccessor(def *Collection) bool {
 	id := def.Naming.Successor
 	return id != 0 && c.Closed(id) && !slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) })
 }
+
+// HasLapsedSuccessor reports whether next is c's Origin.LapsedSuccessor, or was restored from it.
+func (c *Collection) HasLapsedSuccessor(next *Collection, cluster string) bool {
+	if c.Origin == nil || c.Origin.LapsedSuccessor == "" {
+		return false
+	}
+	lapsed := c.Origin.LapsedSuccessor
+	return next.ID.In(cluster) == lapsed || next.Origin != nil && (next.Origin.Root == lapsed || next.Origin.Parent == lapsed)
+}
