@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/parcelbright/tidewater/internal/api/backup"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
@@ -56,7 +57,11 @@ func importCommand() *cobra.Command {
 }
 
 func runImport(cmd *cobra.Command, x backup.Import) error {
-	banned := int64(0)
+	var banned, deleted int64
+	x.Deleted = func(key schema.Key) {
+		deleted++
+		say(cmd, "Left out the row with the deleted key %v.", key)
+	}
 	x.Banned = func(key schema.Key) {
 		banned++
 		say(cmd, "Left out the row with the banned key %v.", key)
@@ -70,15 +75,22 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 	}
 	done, err := x.Run(cmd.Context())
 	switch {
+	case done.Start != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
+		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began", err, &backup.ResumePoint{Start: done.Start})
 	case err != nil && done.Rows > 0 && !x.DryRun && !errors.Is(err, backup.ErrFileChanged):
 		return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
+	case err != nil && done.Start != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.
+		return fmt.Errorf("%w; to resume, add --skip %v", err, &done)
 	case err != nil:
 		return err
 	case x.DryRun:
 		say(cmd, "All %d rows fit. Nothing was changed.", done.Rows-x.Skip.Rows)
 		return nil
 	}
-	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-banned)
+	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-banned-deleted)
+	if deleted > 0 {
+		say(cmd, "Left out %d more, whose keys have been deleted since the import began. A new import would write them.", deleted)
+	}
 	if banned > 0 {
 		say(cmd, "Left out %d more, whose keys are banned.", banned)
 	}

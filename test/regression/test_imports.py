@@ -102,7 +102,8 @@ def test_held_import_that_meets_no_takedown_of_its_rows_succeeds(held_import):
 
 
 @pytest.mark.parametrize("again", ["restarted", "resumed"])
-@bug(498)
+@bug(498, case="restarted")
+@bug(686, case="resumed")
 def test_second_run_of_an_unfinished_import_revives_no_row(up, tmp_path, again):
     k, n, file = up(), 100_000, tmp_path / "rows.jsonl"
     client = k.client()

@@ -1,5 +1,6 @@
 """Finds in imports that are run again, and in restores beside other collections. Each case asserts what is right."""
 import json
+import re
 import signal
 import time
 
@@ -23,12 +24,19 @@ def import_and_mend(k, file, rows, bad_row="{}\n"):
     """Imports a file whose last row is bad, and then takes that row out of it."""
     good = "".join(json.dumps(row(key, source="feed")) + "\n" for key in range(rows))
     file.write_text(good + bad_row)
-    assert bool(k.cli("import", "c", file, check=False).returncode) == bool(bad_row), "set-up"
+    stopped = k.cli("import", "c", file, check=False)
+    assert bool(stopped.returncode) == bool(bad_row), "set-up"
     file.write_text(good)
+    return stopped
+
+
+def printed_skip(stopped):
+    return re.findall(r"--skip \d+|$", stopped.stdout)[0].split()
 
 
 @pytest.mark.parametrize("case", ["during", "before"])
-@bug(620)
+@bug(620, case="during")
+@bug(498, case="before")
 def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_path, case):
     """The command is paused only so that the delete certainly comes before its row's batch is read."""
     k, file = up(), tmp_path / "rows.jsonl"
@@ -176,12 +184,28 @@ def test_import_writes_the_rows_that_expired_after_a_failed_run(up, tmp_path, ca
 @pytest.mark.parametrize("case", ["switched", "restored", "no_move"])
 @bug(627)
 def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
+    k, client, file, _ = stopped_import_and_move(up, tmp_path, case)
+    k.cli("import", "c", file, check=False)
+    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+
+
+@pytest.mark.parametrize("case", ["switched", "restored"])
+@bug(686)
+def test_import_that_is_continued_as_it_says_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
+    k, client, file, stopped = stopped_import_and_move(up, tmp_path, case)
+    if case == "switched":
+        client.delete("v1", [2])  # It has lost the name, so this is no takedown.
+    k.cli("import", "c", file, *printed_skip(k.cli("import", "c", file, *printed_skip(stopped), check=False)))
+    assert ids(client, among=[0, 1, 2]) == [0, 2] and total(client) == 99_999, "just the row that was deleted under the name must be left out"
+
+
+def stopped_import_and_move(up, tmp_path, case):
     k, file, place = up(), tmp_path / "rows.jsonl", tmp_path / "backups"
     client = k.client()
     create(client, "v1" if case == "switched" else "c")
     if case == "switched":
         client.create_alias("v1", "c")
-    import_and_mend(k, file, 100_000)
+    stopped = import_and_mend(k, file, 100_000)
     client.delete("c", [1])
     if case == "switched":
         create(client, "v2")
@@ -190,8 +214,7 @@ def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp
         k.cli("backup", "c", place)
         client.drop_collection("c")
         k.cli("restore", "c", place)
-    k.cli("import", "c", file, check=False)
-    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+    return k, client, file, stopped
 
 
 @pytest.mark.parametrize("case", ["ttl_removed", "control"])

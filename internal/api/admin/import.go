@@ -7,9 +7,11 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // Importer sends the batches of one import, one at a time. A batch applies only while the name is its collection's,
@@ -17,6 +19,11 @@ import (
 type Importer struct {
 	Client Client
 	Name   string
+	// Deleted is told the key of each row that is left out because it has been deleted since the import's start.
+	Deleted func(schema.Key)
+
+	deleted map[takedown.Digest]bool
+	through hlc.Timestamp // up to which deleted is complete, or zero if it is not kept up
 	// began is when the rows that are not yet acknowledged were first sent, in whatever form.
 	began time.Time
 }
@@ -26,12 +33,19 @@ func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *sch
 	if x.began.IsZero() {
 		x.began = time.Now()
 	}
-	request := writeRequest{Collection: def.ID, SkipBanned: true, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
-	err = x.Client.write(ctx, request, x.began, &banned)
-	if err == nil {
-		x.began = time.Time{}
+	rows, deleted, err := x.withoutDeleted(ctx, def.ID, rows)
+	if err == nil && rows.Len() > 0 {
+		request := writeRequest{Collection: def.ID, SkipBanned: true, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
+		err = x.Client.write(ctx, request, x.began, &banned)
 	}
-	return banned, err
+	if err != nil {
+		return nil, err
+	}
+	x.began = time.Time{}
+	for _, key := range deleted {
+		x.Deleted(key)
+	}
+	return banned, nil
 }
 
 // importedAs is the name that a batch was sent to, and the definition that it was built for. A restore's batch has neither.

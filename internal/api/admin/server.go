@@ -91,6 +91,7 @@ func (s *Server) Handler() http.Handler {
 	route("clock", s.Gateway != nil, decoded(s.readClock))
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("insert", s.Gateway != nil, decoded(s.insert))
+	route("import-deletes", s.Gateway != nil, decoded(s.importDeletes))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("forgotten", s.Gateway != nil, decoded(s.forgotten))

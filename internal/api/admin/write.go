@@ -189,4 +189,4 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 
 // errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
 var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
-	"it may have been written; importing it again brings back such a row, unless you first remove it from the file")
+	"it may have been written; a new import brings back such a row, as does a resumed one if the collection has a TTL")

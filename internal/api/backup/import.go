@@ -35,7 +35,12 @@ type Import struct {
 	Created func(*catalog.Collection)
 	// Banned is told the key of each row that is left out because it is banned.
 	Banned func(schema.Key)
+	// Deleted is told the key of each that is left out because it has been deleted since the import began.
+	Deleted func(schema.Key)
 }
+
+// ErrNameMoved means that an import's name has passed to another collection, or to none.
+var ErrNameMoved = errors.New("import all the rows again")
 
 // Creation is what files cannot say about a new collection.
 type Creation struct {
@@ -53,24 +58,37 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 	if err != nil {
 		return x.Skip, err
 	}
-	if err := x.Data.Verify(&def.Schema, options); err != nil {
-		return x.Skip, err
+	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection, Deleted: x.Deleted}
+	begin := func() (err error) {
+		if !x.DryRun && !options.WithoutKeys {
+			x.Skip.Start, err = importer.Begin(ctx, def.ID, x.Skip.Start)
+		}
+		return err
 	}
-	if isNew && !x.DryRun {
-		def, err = x.Gateway.Create(ctx, x.Collection, *def, nil)
-		if err != nil {
+	verify := func() error { return x.Data.Verify(&def.Schema, options) }
+	create := func() (err error) {
+		if !x.DryRun {
+			def, err = x.Gateway.Create(ctx, x.Collection, *def, nil)
+		}
+		if err == nil {
+			x.Created(def)
+		}
+		return err
+	}
+	steps := []func() error{begin, verify} // Verifying may take minutes, whose deletes count too.
+	if isNew {
+		steps = []func() error{verify, create, begin}
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
 			return x.Skip, err
 		}
 	}
-	if isNew {
-		x.Created(def)
-	}
-	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection}
 	done, err := x.write(ctx, importer, def, options)
 	for err != nil && !x.DryRun {
 		changed, lookup := x.Gateway.Describe(ctx, x.Collection)
 		if errors.Is(lookup, failure.NotFound) || lookup == nil && changed.ID != def.ID {
-			return ResumePoint{}, fmt.Errorf("%q no longer names the collection that took the first %d rows; import all the rows again", x.Collection, done.Rows)
+			return ResumePoint{Start: done.Start}, fmt.Errorf("%q no longer names the collection that took the first %d rows; %w", x.Collection, done.Rows, ErrNameMoved)
 		}
 		if lookup != nil || !errors.Is(err, failure.Invalid) || changed.DecodesLike(def) {
 			break
@@ -83,7 +101,7 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 
 // resumeUnder builds the rows that are not done for a new definition of their collection.
 func (x Import) resumeUnder(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, done ResumePoint) (_ ResumePoint, err error) {
-	x.Skip = ResumePoint{Rows: done.Rows} // The checksum is of the rows as they were built before.
+	x.Skip = ResumePoint{Rows: done.Rows, Start: done.Start} // The checksum is of the rows as they were built before.
 	options.Check = rowCheck(def)
 	options.Defaults, err = milvus.Defaults(def)
 	if err != nil {

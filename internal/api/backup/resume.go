@@ -9,40 +9,55 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // ErrFileChanged means that an import was resumed on a file that does not begin with the rows already done in that collection.
 var ErrFileChanged = errors.New("the file does not begin with the rows that --skip stands for, or they went to another collection; " +
-	"put those back as they were and edit only later ones, or import the file without --skip")
+	"put those back as they were and edit only later ones, or start again")
 
-// ResumePoint is how far an import has got. Its text is one number: the count of rows done, and then twelve digits
-// of their checksum. That covers no later row, so a bad one can be mended. A shorter number is a bare count.
+// ResumePoint is how far an import has got. Its text is one number: the count of rows done, twelve digits of their checksum, and
+// twenty of the Start if there is one. The checksum covers no later row, so a bad one can be mended. A shorter number is a bare count.
 type ResumePoint struct {
 	Rows     int64
 	checksum string
+	// Start, unless zero, is when the import's first run began. No key that has been deleted since is written.
+	Start hlc.Timestamp
 }
 
 const checksumDigits, checksumModulus = 12, 1_000_000_000_000
 
+const startDigits = 20
+
 // Checked reports whether the point tells which rows are done, and not only how many.
 func (p *ResumePoint) Checked() bool { return p.checksum != "" }
 
-func (p *ResumePoint) String() string { return strconv.FormatInt(p.Rows, 10) + p.checksum }
+func (p *ResumePoint) String() string {
+	if p.Start == 0 || p.Rows > 0 && !p.Checked() {
+		return strconv.FormatInt(p.Rows, 10) + p.checksum
+	}
+	return fmt.Sprintf("%d%0*s%0*d", p.Rows, checksumDigits, p.checksum, startDigits, uint64(p.Start))
+}
 
 // Type names the flag's value in a command's help.
 func (p *ResumePoint) Type() string { return "number" }
 
 // Set parses what String returned.
 func (p *ResumePoint) Set(text string) error {
+	start := "0"
+	if cut := len(text) - startDigits; cut > checksumDigits {
+		text, start = text[:cut], text[cut:]
+	}
 	count, checksum := text, ""
 	if cut := len(text) - checksumDigits; cut > 0 {
 		count, checksum = text[:cut], text[cut:]
 	}
 	rows, err := strconv.ParseUint(count, 10, 63)
-	*p = ResumePoint{int64(rows), checksum}
-	return err
+	began, badStart := strconv.ParseUint(start, 10, 64)
+	*p = ResumePoint{int64(rows), checksum, hlc.Timestamp(began)}
+	return errors.Join(err, badStart)
 }
 
 // importProgress follows a file's rows from the goroutine that reads them to the one that writes them.
@@ -78,6 +93,9 @@ func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error
 		if p.rows == p.skip.Rows && p.skip.Checked() && p.point() != p.skip {
 			return ErrFileChanged
 		}
+		if p.rows == p.skip.Rows {
+			p.done = p.point() // A bare count gains its checksum. The writer has had no batch yet.
+		}
 	}
 	if skipped == batch.Len() {
 		return nil
@@ -98,7 +116,7 @@ func (p *importProgress) add(row schema.Row) {
 }
 
 func (p *importProgress) point() ResumePoint {
-	return ResumePoint{p.rows, fmt.Sprintf("%0*d", checksumDigits, p.hash.Sum64()%checksumModulus)}
+	return ResumePoint{p.rows, fmt.Sprintf("%0*d", checksumDigits, p.hash.Sum64()%checksumModulus), p.skip.Start}
 }
 
 // end returns an error if the file has ended among the rows to skip.

@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// An import's files are older than its start, so it writes no key that has been deleted under its name since then.
+// It catches up with the deletes before each batch, and the batch's own guard covers the time from there on.
+
+// maxDeletedSince keeps the command's memory to about 2 GB.
+const maxDeletedSince = 50_000_000
+
+type importDeletesRequest struct {
+	Collection catalog.ID
+	After      hlc.Timestamp
+	// EarlierHoldersOf, unless empty, also asks for the deletes that other collections took under this name.
+	EarlierHoldersOf string
+}
+
+// Begin precedes the first Write. It takes the start of the run that this one continues, or zero, and returns the
+// import's start. That is zero if its deletes cannot be told, and every row is then written.
+func (x *Importer) Begin(ctx context.Context, id catalog.ID, start hlc.Timestamp) (hlc.Timestamp, error) {
+	x.deleted = map[takedown.Digest]bool{}
+	if start != 0 {
+		return start, x.readDeletes(ctx, importDeletesRequest{id, start, x.Name})
+	}
+	err := x.readDeletes(ctx, importDeletesRequest{Collection: id, After: hlc.Max})
+	return x.through, err
+}
+
+func (x *Importer) readDeletes(ctx context.Context, r importDeletesRequest) error {
+	var through hlc.Timestamp
+	err := persist(ctx, func(ctx context.Context) error {
+		return x.Client.call(ctx, "import-deletes", r, &through, decodeEntries(func(entries []takedown.Entry) error {
+			for _, e := range entries {
+				x.deleted[e.Key] = true
+			}
+			if len(x.deleted) > maxDeletedSince {
+				return fmt.Errorf("over %d keys have been deleted since the import began; import newer files", maxDeletedSince)
+			}
+			return nil
+		}))
+	})
+	if errors.Is(err, errNoRoute) {
+		return nil // The gateway has yet to be upgraded.
+	}
+	if err == nil {
+		x.through = through
+	}
+	return err
+}
+
+// withoutDeleted returns the rows that may be written, and the others' keys.
+func (x *Importer) withoutDeleted(ctx context.Context, id catalog.ID, rows *schema.Rows) (kept *schema.Rows, deleted []schema.Key, err error) {
+	if x.through != 0 {
+		err = x.readDeletes(ctx, importDeletesRequest{Collection: id, After: x.through})
+	}
+	if err != nil || len(x.deleted) == 0 {
+		return rows, nil, err
+	}
+	kept = &schema.Rows{}
+	for i, key := range rows.Keys {
+		if x.deleted[takedown.DigestOf(key)] {
+			deleted = append(deleted, key)
+		} else {
+			kept.Append(rows.Row(i))
+		}
+	}
+	return kept, deleted, nil
+}
+
+// importDeletes answers with the time up to which it has sent the deletes, or with zero if the collection expiresRows.
+// It needs the object store only for deletes that have been sealed, so an import goes on through an outage.
+func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out reply) error {
+	recent, err := s.recentDeletes(ctx, r.Collection, r.After)
+	def := s.State.Catalog().Get(r.Collection)
+	switch {
+	case s.State.Catalog().Closed(r.Collection):
+		return failure.NotFound.Errorf("the collection has been dropped")
+	case err != nil:
+		return failure.Unavailable.Errorf("cannot read what has been deleted since the import began: %v", err)
+	case expiresRows(def):
+		return out.answer(0)
+	}
+	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
+	reading, err := s.readLive(ctx, def, clientsAfter(def, r.After), recent, only(clientsAfter(def, r.After), hlc.Max, send))
+	if err == nil {
+		err = checkWhole(def, reading)
+	}
+	if err == nil && r.EarlierHoldersOf != "" {
+		err = s.earlierHoldersDeletes(ctx, def, r, send)
+	}
+	if err != nil {
+		return err
+	}
+	return out.answer(reading.Through)
+}
+
+// earlierHoldersDeletes sends the deletes that other collections took before they gave up the name.
+func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Collection, r importDeletesRequest, send sendEntries) error {
+	left := map[catalog.ID]hlc.Timestamp{}
+	for _, move := range s.State.Catalog().MovesOf(r.EarlierHoldersOf) {
+		if move.At > r.After {
+			left[move.From] = move.At
+		}
+	}
+	if len(left) == 0 && holder.Created() <= r.After {
+		return nil
+	}
+	_, all, err := s.allCollections(ctx)
+	if err != nil {
+		return err
+	}
+	for _, def := range all {
+		until := left[def.ID]
+		if def.HasName(r.EarlierHoldersOf) && def.DroppedAt() > r.After {
+			until = hlc.Max
+		}
+		if until == 0 || def.ID == holder.ID || def.Restoring() || expiresRows(def) {
+			continue
+		}
+		reading, err := s.readTakedowns(ctx, takedownsRequest{def.ID, clientsAfter(def, r.After)}, only(r.After, until, send))
+		if err == nil {
+			err = checkWhole(def, reading)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expiresRows reports whether some of a collection's deletes may be purges. The record does not tell
+// those from takedowns, and an import must write the rows that have only expired.
+func expiresRows(def *catalog.Collection) bool {
+	return def.Properties.TTL != catalog.TTL{} || def.EndingTTL != catalog.TTL{} || len(def.Expired) > 0
+}
+
+// clientsAfter moves a time past the deletes that a collection's restore replayed.
+func clientsAfter(def *catalog.Collection, after hlc.Timestamp) hlc.Timestamp {
+	if def.Origin != nil {
+		return max(after, def.Origin.Opened)
+	}
+	return after
+}
+
+// only passes on the entries of an interval.
+func only(after, through hlc.Timestamp, send sendEntries) sendEntries {
+	return func(entries []takedown.Entry) error {
+		return send(slices.DeleteFunc(entries, func(e takedown.Entry) bool { return e.Time <= after || e.Time > through }))
+	}
+}
+
+func checkWhole(def *catalog.Collection, reading Reading) error {
+	if len(reading.Gaps) == 0 {
+		return nil
+	}
+	return failure.Unavailable.Errorf("the record of the deletes in %q since the import began has expired or cannot be read; "+
+		"to do without it, remove the deleted rows from the file and give --skip a plain count", def.Name)
+}
