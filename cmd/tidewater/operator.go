@@ -68,6 +68,7 @@ func atGateway(cmd *cobra.Command, run func(gateway admin.Client, args []string)
 		if err != nil {
 			return err
 		}
+		cmd.SetContext(admin.ReportingWaits(cmd.Context(), func(err error) { cmd.PrintErrf("Still trying: %v\n", err) }))
 		return run(gateway, args)
 	})
 }

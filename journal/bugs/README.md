@@ -408,7 +408,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
-| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
+| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
@@ -547,12 +547,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | fixed |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
-| [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | open |
+| [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | fixed |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
 | [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [685](bug-685-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | fixed |
+| [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
+| [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
+| [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 
 ### Known items with no number
 
@@ -632,7 +636,6 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A TTL that is raised during a change of model is not compared at the switch.
 - Several exports of a collection, imported into it together, are refused after a lowered limit, though each passes alone.
-- An empty `--release-deleted-in=` runs a whole restore. A restore into a full store waits in silence.
 - Three quick fault scenarios broke promise 9 while two suites shared the same cores and disk, with syncs of up to 1.2 s. The soak failed once on shared cores.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host.
 

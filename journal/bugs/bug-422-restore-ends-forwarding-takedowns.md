@@ -1,6 +1,6 @@
 # Bug 422: A restore ends the forwarding of takedowns
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools (O7).
 
@@ -17,15 +17,16 @@ Forwarding names its successor by ID, and a restored collection has a new ID and
 A successor that is restored in a dropped one's place gets the forwarded takedowns again.
 Deletes that were made while the successor did not exist are not replayed, and the restore says so.
 
-## What remains
+A restored predecessor forwards nothing. Resuming that end was tried, and let it empty its live replacement (bug 622). Replaying its deletes at the switch would do the same, only later.
+So it remembers the successor as `Origin.LapsedSuccessor`, and no name passes to that one, or to one restored from it, until the operator has set or dropped `tidewater.forward_takedowns_to`.
+Once it is set, the switch compares the two collections, and removes the rows that were taken down meanwhile.
 
-A restored predecessor forwards nothing until `tidewater.forward_takedowns_to` is set again, and the restore only warns of that. A row that is deleted in it meanwhile shows again at the switch.
-Resuming that end was tried, and let a restored predecessor empty its live replacement (bug 622).
+As in any change of model, nothing checks clients that move to the successor by its own name, or after the predecessor has been dropped.
 
 ## Tests
 
-`test_O7_takedowns_are_still_forwarded_after_a_restore`.
+`test_O7_takedowns_are_still_forwarded_after_a_restore`, whose case `v1` now follows the refusal's advice, and `test_switch_after_restores_of_both_ends_waits_for_the_operators_choice`.
 
 ## Cost
 
-None.
+Such a switch takes one more call. The check needs cluster version 34 at the time of the restore.

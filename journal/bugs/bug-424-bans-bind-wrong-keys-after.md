@@ -18,6 +18,8 @@ Bans of integers, other than 0, now bind their decimal strings too, since the di
 
 Still open, and not attempted: a string's digest cannot be reversed, so a ban of "7" does not bind 7. Every write of an integer would have to look up its text too, in the bans of another shard.
 And 0 and "" have one digest, which stored ledgers fix.
+Two other ways were weighed, and not built. Banning 7 along with "7" would double the bans of every collection whose strings are numbers, and would miss those already stored.
+Refusing integer keys under a name with bans of strings would stop every such change, since digests do not show whether any string was a number.
 
 ## Tests
 

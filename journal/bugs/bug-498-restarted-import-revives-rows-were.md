@@ -16,8 +16,13 @@ Runs were matched by a checksum of their first batch. Names would match tomorrow
 An independent test found that this lost listings in ordinary work, which is worse than the bug. A job that truncates and imports again had 17,758 of 100,000 rows (621).
 Rows that had only expired were left out (626), and an import came to need the store (630). It also missed deletes made during the second run (620), or under a name that had moved (627).
 
-The record of takedowns does not say why a key was deleted. A next attempt should have the operator say that a run is a restart, as `--skip` does, and carry the first run's time in that number.
+## What remains
+
+The `--skip` that a stopped import prints now carries its start, and a run that is given it revives nothing (bug 686).
+A run without it still writes every row, and an import that is killed prints none.
+
+To the cluster, "import, take rows down, import again" and "import, clear rows, load them again" are the same calls, and their right outcomes are opposite. So no guess can serve both.
 
 ## Tests
 
-`test_second_run_of_an_unfinished_import_revives_no_row`, expected to fail.
+The case `restarted` of `test_second_run_of_an_unfinished_import_revives_no_row`, expected to fail.

@@ -23,4 +23,4 @@ The case of bug 622 in `test_reruns_and_restores_finds.py`.
 
 ## Cost
 
-The predecessor's half of bug 422 is open again: at the restore, the catalog is the same in both stories.
+At the restore, the catalog is the same in both stories, so the operator must choose before a switch (bug 422).

@@ -9,10 +9,14 @@ Found by: an independent test of the fixes of imports and restores.
 An import by a name failed, and a row was deleted under that name. The alias was switched, or the collection was dropped and restored. The second run brought the row back without a word.
 9c5d3a5 does the same.
 
-## Likely cause
+## Cause
 
-Bug 498's note and its deletes go by the collection's ID, though an import goes by name.
+Nothing tells a second run from a new import (bug 498).
+
+## What remains
+
+A run that is given the `--skip` which the last one printed now leaves out the deletes of the name's earlier holders (bug 686). One without it still writes every row.
 
 ## Tests
 
-The case of bug 627 in `test_reruns_and_restores_finds.py`.
+The cases of bug 627 in `test_reruns_and_restores_finds.py`, expected to fail.

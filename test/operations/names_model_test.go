@@ -72,15 +72,39 @@ func (m *modelCluster) dropWithAliases(c *modelCollection) {
 }
 
 // checkRestore restores a backup of c under a new name. It must have no row that c lacks, and all that c has unless it fails with a warning.
-func checkRestore(to *site, c *modelCollection, name, place, as string) {
-	out, err := to.try("restore", name, place, "--as", as, "--accept-missing-takedowns")
-	to.says(out, "Restored "+as)
-	if err == nil {
-		to.expect(as, c.rows)
-		to.says(out, fmt.Sprintf(" %d were restored", len(c.rows)))
-	} else {
-		to.says(out, "in a related collection")
+// With release, that copy then deletes every key, so a second restore must hold every row, and a release must bring back the same ones.
+func checkRestore(to *site, c *modelCollection, name, place, as string, release bool) {
+	restore := func(as string, flags ...string) []string {
+		return append([]string{"restore", name, place, "--as", as, "--accept-missing-takedowns"}, flags...)
 	}
+	out, err := to.try(restore(as)...)
+	to.says(out, "Restored "+as)
+	defer checkBansAndDrop(to, c, as)
+	if err != nil {
+		to.says(out, "in a related collection")
+		return
+	}
+	to.expect(as, c.rows)
+	to.says(out, fmt.Sprintf(" %d were restored", len(c.rows)))
+	if !release {
+		return
+	}
+	again := as + "_again"
+	var every []int64
+	for key := range int64(modelKeys) {
+		every = append(every, key)
+	}
+	to.delete(as, every...)
+	to.exits(heldForOthers, restore(again)...)
+	to.expect(again, rows{})
+	takenDown := slices.Max(slices.Collect(maps.Keys(c.rows)))
+	to.delete(again, takenDown)
+	to.run(restore(again, "--release-deleted-in", as)...)
+	to.expect(again, c.rows.less(takenDown))
+	checkBansAndDrop(to, c, again)
+}
+
+func checkBansAndDrop(to *site, c *modelCollection, as string) {
 	for key, state := range c.bans {
 		if state == inForce {
 			to.expectBanned(to.open(as), int64(key))
@@ -125,7 +149,7 @@ func TestRandomHistoriesOfNamesLoseNoRowAndFreeNoBan(t *testing.T) {
 				m.relist(c)
 			case action < 5:
 				m.run("backup", name, place)
-				checkRestore([]*site{first, second}[step%2], c, name, place, fmt.Sprintf("copy%d_%d", seed, step))
+				checkRestore([]*site{first, second}[step%2], c, name, place, fmt.Sprintf("copy%d_%d", seed, step), step%3 == 0)
 			case name == c.name:
 				m.dropWithAliases(c)
 			case other != nil:

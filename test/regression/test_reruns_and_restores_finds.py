@@ -34,18 +34,21 @@ def printed_skip(stopped):
     return re.findall(r"--skip \d+|$", stopped.stdout)[0].split()
 
 
-@pytest.mark.parametrize("case", ["during", "before"])
-@bug(620, case="during")
+@pytest.mark.parametrize("case", ["during", "during_with_ttl", "before"])
+@bug(686, case="during")
+@bug(620, case="during_with_ttl")
 @bug(498, case="before")
 def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_path, case):
     """The command is paused only so that the delete certainly comes before its row's batch is read."""
     k, file = up(), tmp_path / "rows.jsonl"
     client = k.client()
     create(client)
+    if case == "during_with_ttl":
+        client.alter_collection_properties("c", {"collection.ttl.seconds": 9999})
     import_and_mend(k, file, 400_000)
     key = total(client) - 1
     client.upsert("c", [row(0, source="edit")])
-    if case != "during":
+    if case == "before":
         client.delete("c", [key])
     command = k.spawn([BINARY, "import", "c", file, "--node", k.dir])
     assert eventually(lambda: client.query("c", "id == 0 and source == 'feed'", consistency_level="Strong"), every=0.005), "set-up"
@@ -256,3 +259,28 @@ def test_import_goes_on_while_the_store_takes_no_writes(up, s3, tmp_path, case):
     file.write_text(json.dumps(row(50)))
     status = attempt(k.spawn([BINARY, "import", "c", file, "--node", k.dir]).wait, 15)
     assert status == 0 and ids(client, among=[50]) == [50], "the log takes writes, but the import does not finish"
+
+
+@pytest.mark.parametrize("case", ["backup", "switch"])
+@bug(497, case="backup")
+@bug(688, case="switch")
+def test_copy_of_bans_notices_that_a_file_of_them_is_lost(up, tmp_path, case):
+    k = up()
+    client, ledger = k.client(), k.dir / "store/bans/c"
+    for name in "c", "next":
+        create(client, name, shards=1)
+    client.create_alias("c", "listings")
+    k.cli("ban", "listings", "1", "--reason", "counterfeit")
+    client.flush("c")
+    assert eventually(lambda: list(ledger.glob("tallies/*-1"))), "set-up: the ban was not counted"
+    files = [file.rename(tmp_path / file.name) for file in list(ledger.glob("*.[ab]"))]
+    assert files, "set-up: the ban is in no file"
+    if case == "backup":
+        assert "lost a file" in k.cli("backup", "c", tmp_path / "backups", check=False).stdout, "a backup lacks a ban, and does not say so"
+        return
+    attempt(k.rest, "aliases/alter", {"collectionName": "next", "aliasName": "listings"})
+    assert client.describe_alias("listings")["collection_name"] == "c", "a name moved without one of its bans"
+    for file in files:
+        file.rename(ledger / file.name)
+    client.alter_alias("next", "listings")
+    assert not attempt(client.upsert, "listings", [row(1)]), "a banned key was written"

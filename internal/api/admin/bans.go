@@ -3,12 +3,10 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -32,19 +30,6 @@ type banRequest struct {
 
 func (r banRequest) note(ctx context.Context) (ban.Note, error) {
 	return ban.Note{Time: hlc.At(time.Now()), Caller: auth.CallerOf(ctx), Reason: r.Reason}, ban.CheckReason(r.Reason)
-}
-
-// persist repeats an idempotent call for as long as it fails in a way that may pass, up to writePatience.
-func persist(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
-	for {
-		err := call(ctx)
-		passing := []failure.Code{failure.Overloaded, failure.Unavailable, failure.Unknown}
-		if !slices.Contains(passing, failure.CodeOf(err)) || wait.Sleep(ctx, pause) != nil {
-			return err
-		}
-	}
 }
 
 // Ban deletes and bans keys, which must be of the collection's type, and returns the ban's ID.

@@ -113,7 +113,7 @@ func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Coll
 			left[move.From] = move.At
 		}
 	}
-	if len(left) == 0 && holder.Created() <= r.After {
+	if len(left) == 0 && clientsAfter(holder, holder.Created()) <= r.After {
 		return nil
 	}
 	_, all, err := s.allCollections(ctx)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -137,6 +138,15 @@ func (g *Gateway) importUnderFreeName(ctx context.Context, name string, records 
 		}
 	}
 	return ban.NewLedger(g.Store, ledger).AddAndCompact(ctx, records)
+}
+
+// checkBansWhole precedes a change by which a live collection gives up a name. The next holder gets
+// a copy of its bans, in which no loss would show. Any other fault is left for that copy to report.
+func (g *Gateway) checkBansWhole(ctx context.Context, def *catalog.Collection, name string) error {
+	if _, err := ban.NewLedger(g.Store, def.RecordName()).LoadWhole(ctx, ban.All); errors.Is(err, ban.ErrLost) {
+		return failure.Invalid.Errorf("the name %q has not moved, because some of its bans would not follow it: %v", name, err)
+	}
+	return nil
 }
 
 // leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans, and no earlier holder's.

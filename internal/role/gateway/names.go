@@ -122,6 +122,9 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 			err = before.CheckRename(def, to)
 		}
 		if err == nil {
+			err = g.checkBansWhole(ctx, def, from)
+		}
+		if err == nil {
 			err = g.leaveBans(ctx, def, from)
 		}
 		if err != nil {
@@ -191,6 +194,9 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if err := cmp.Or(call.Check(from.NamedIn(), before.DropsOf(alias)), to.CheckAliasRoom(), g.checkNotLapsed(from, to)); err != nil {
 			return err
 		}
+		if err := g.checkBansWhole(ctx, from, alias); err != nil {
+			return err
+		}
 		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
 			return err
 		}
@@ -251,6 +257,9 @@ func (g *Gateway) DropAlias(ctx context.Context, alias string, call CatalogCall)
 			return g.finishLeaving(ctx, lastHolder(before, alias), alias)
 		}
 		err = call.Check(def.NamedIn(), before.DropsOf(alias))
+		if err == nil {
+			err = g.checkBansWhole(ctx, def, alias)
+		}
 		if err == nil {
 			err = g.leaveBans(ctx, def, alias)
 		}

@@ -20,26 +20,29 @@ const (
 	alwaysTallied, tallyStep = 1 << 16, 64
 )
 
+// ErrLost is matched by the error for a ledger that has fewer records than it once had.
+var ErrLost = errors.New("the store has lost a file")
+
 type tally struct {
 	Range
 	records int
 	object  blob.Object
 }
 
-// tallies returns those of the ranges that lie within one.
+// tallies returns those of the ranges that overlap one.
 func (l Ledger) tallies(ctx context.Context, within Range) (found []tally, err error) {
 	objects, err := l.store.List(ctx, l.folder+tallyFolder)
 	for _, object := range objects {
 		t := tally{object: object}
 		_, err := fmt.Sscanf(path.Base(object.Name), tallyFormat, &t.First, &t.Last, &t.records)
-		if err == nil && within.contains(t.First) && within.contains(t.Last) {
+		if err == nil && t.overlaps(within) {
 			found = append(found, t)
 		}
 	}
 	return found, err
 }
 
-// LoadWhole is Load, except that it fails if the range has fewer records than Tally has counted in it.
+// LoadWhole is Load, except that it fails with ErrLost if a range that overlaps this one has fewer records than Tally has counted.
 func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 	tallies, err := l.tallies(ctx, within) // First, so that they count no record that is stored after the load.
 	if err != nil {
@@ -50,9 +53,16 @@ func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 		return nil, err
 	}
 	for _, t := range tallies {
-		if found := set.lenIn(t.Range); found < t.records {
-			return nil, fmt.Errorf("the store has lost a file under %s, which has %d of %d bans and lifts; put the file back, or run "+
-				"tidewater bans sync with a place that has a copy; failing both, delete %s and repeat the bans", l.folder, found, t.records, l.folder+tallyFolder)
+		counted := set
+		if !within.contains(t.First) || !within.contains(t.Last) { // An earlier collection had another number of shards.
+			counted, err = l.Load(ctx, t.Range)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if found := counted.lenIn(t.Range); found < t.records {
+			return nil, fmt.Errorf("%w under %s, which has %d of %d bans and lifts; put the file back, or run "+
+				"tidewater bans sync with a place that has a copy; failing both, delete %s and repeat the bans", ErrLost, l.folder, found, t.records, l.folder+tallyFolder)
 		}
 	}
 	return set, nil

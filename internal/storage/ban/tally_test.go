@@ -28,7 +28,12 @@ func TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack(t *testing.T) {
 	if _, err := l.LoadWhole(ctx, All); err == nil {
 		t.Fatal("a ledger that has lost a ban was taken for whole")
 	}
+	if _, err := l.LoadWhole(ctx, ShardRange(first[0].Key.Shard(5), 5)); err == nil {
+		t.Fatal("a shard of a later collection, which has more of them, did not notice the loss")
+	}
 	check(l.Add(ctx, first))
+	_, err = l.LoadWhole(ctx, ShardRange(2, 5))
+	check(err)
 	_, err = l.LoadWhole(ctx, All)
 	check(err)
 }
