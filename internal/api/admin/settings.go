@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -12,15 +13,16 @@ type Settings struct {
 	Properties catalog.Properties
 	Expired    map[string]int64 `json:",omitempty"`
 	Successor  catalog.ID       `json:",omitempty"`
-	// LapsedSuccessor is that of its catalog.Origin.
+	// LapsedSuccessor and BackupTime are those of its catalog.Origin.
 	LapsedSuccessor catalog.GlobalID `json:",omitempty"`
+	BackupTime      hlc.Timestamp    `json:",omitempty"`
 }
 
 // SettingsOf returns those of a definition.
 func SettingsOf(def *catalog.Collection) Settings {
 	settings := Settings{Properties: def.Properties, Expired: def.Expired, Successor: def.Naming.Successor}
 	if def.Origin != nil {
-		settings.LapsedSuccessor = def.Origin.LapsedSuccessor
+		settings.LapsedSuccessor, settings.BackupTime = def.Origin.LapsedSuccessor, def.Origin.BackupTime
 	}
 	return settings
 }

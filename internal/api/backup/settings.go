@@ -67,12 +67,24 @@ func (p *Plan) inheritExpired(def *catalog.Collection) {
 	}
 }
 
+// hasLaterTTL leaves out a collection that has only kept the TTL of an older backup.
+func (p *Plan) hasLaterTTL(s *source) bool {
+	settings := s.latest.Settings
+	return settings != nil && !slices.ContainsFunc(p.backups, func(m *Manifest) bool {
+		return m.Time == settings.BackupTime && m.Time < p.Time && m.Collection.Properties.TTL == settings.Properties.TTL
+	})
+}
+
 // chooseSettings sets p.Settings.
 func (p *Plan) chooseSettings() {
 	def := *p.Collection
 	last, cluster := admin.SettingsOf(&def), p.Cluster
 	if s := p.lastInPlace(func(s *source) bool { return s.latest.Settings != nil }); s != nil {
 		last, cluster = *s.latest.Settings, s.Cluster
+	}
+	last.Properties.TTL = def.Properties.TTL
+	if s := p.lastInPlace(p.hasLaterTTL); s != nil {
+		last.Properties.TTL, last.Expired = s.latest.Settings.Properties.TTL, s.latest.Settings.Expired
 	}
 	def.Properties.DeletesAreBans = def.Properties.DeletesAreBans || last.Properties.DeletesAreBans
 	was, is := def.Properties.TTL, last.Properties.TTL

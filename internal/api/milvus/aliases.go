@@ -136,20 +136,23 @@ func (s *server) forwardAgain(ctx context.Context, c *collection, r *milvuspb.De
 	if c.Naming.Successor == 0 {
 		return nil
 	}
-	return s.gateway.ForwardAgain(ctx, c.Collection, func(def *catalog.Collection) *filter.Expr {
-		next, err := s.collections.get(def, newCollection)
-		if err == nil && r.PartitionName != "" {
-			next, err = next.writing(r.PartitionName)
-		}
-		if err != nil {
-			return nil
-		}
-		which, err := next.filter(ctx, r.Expr, r.ExprTemplateValues)
-		if err != nil {
-			return nil
-		}
-		return next.inTarget(which)
-	})
+	return s.gateway.ForwardAgain(ctx, c.Collection, func(def *catalog.Collection) *filter.Expr { return s.filterIn(ctx, def, r) })
+}
+
+// filterIn returns a delete's filter as a successor reads it, or nil if it has no meaning there.
+func (s *server) filterIn(ctx context.Context, def *catalog.Collection, r *milvuspb.DeleteRequest) *filter.Expr {
+	next, err := s.collections.get(def, newCollection)
+	if err == nil && r.PartitionName != "" {
+		next, err = next.writing(r.PartitionName)
+	}
+	if err != nil {
+		return nil
+	}
+	which, err := next.filter(ctx, r.Expr, r.ExprTemplateValues)
+	if err != nil {
+		return nil
+	}
+	return next.inTarget(which)
 }
 
 // describedProperties adds successorProperty, which is stored as an ID, to the declared ones.

@@ -46,6 +46,7 @@ type Gateway interface {
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
+	NoteForwardedFilter(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr)
 	NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr)
 	Purge(ctx context.Context, id catalog.ID) error
 	AwaitTTL(ctx context.Context, id catalog.ID) error

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // putRequest is what an insert and an upsert have in common.
@@ -253,6 +254,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	}
 	if !sufficient && c.Origin != nil {
 		s.gateway.NoteDeleteByFilter(ctx, c.Collection, which)
+	}
+	if !sufficient && c.Naming.Successor != 0 {
+		s.gateway.NoteForwardedFilter(ctx, c.Collection, func(next *catalog.Collection) *filter.Expr { return s.filterIn(ctx, next, r) })
 	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)

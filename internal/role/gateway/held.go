@@ -84,6 +84,17 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 	}
 }
 
+// NoteForwardedFilter is NoteDeleteByFilter for def's successor. The keys that are forwarded leave out the rows that its restore held.
+func (g *Gateway) NoteForwardedFilter(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr) {
+	next := g.State.Catalog().Get(def.Naming.Successor)
+	if next == nil || !g.keepsFilters(next) {
+		return
+	}
+	if matching := which(next); matching != nil {
+		g.NoteDeleteByFilter(ctx, next, matching)
+	}
+}
+
 func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call *DeleteByFilter) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
