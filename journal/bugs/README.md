@@ -553,21 +553,29 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
-| [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
-| [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
-| [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
-| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | open |
-| [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | open |
-| [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | open |
-| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | open |
-| [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | open |
-| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | open |
-| [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
+| [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
+| [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
+| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
+| [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
+| [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
+| [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
+| [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
+| [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
+| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
+| [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | fixed |
+| [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | fixed |
+| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | fixed |
+| [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | fixed |
+| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
+| [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | fixed |
 | [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
-| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | open |
+| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
+| [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
+| [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
+| [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 
 ### Known items with no number
 
@@ -609,11 +617,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
 | K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
-| K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | not undone yet |
+| K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | undone: it runs, and is expected to fail as bug 40 |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |
-| K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | not undone yet |
-| K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | not undone yet |
+| K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | undone: those two must fail the story of tickets |
+| K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | undone: it runs 100 seeds, of which two may fall short. One does, at 0.948, where 44 did |
 | K64 | 67d46653: restore tests that required a relisted row now release it by hand first. | not undone yet |
 | K65 | `TestSealsWaitForACompactionThatTheyHaveOutrun` was deleted. `TestWideRowsTakeAnEighthOfTheirOriginals` went from 384 bytes to 400. The protocol's golden file can be updated with no new version. Tests of 210 and 241 went with their code. | a changed test, admitted in the reviews |
 | K66 | `TestPlantedBugsAreCaught/snapshot_early` failed in two CI runs, and now has a fake clock (journal/testing/flaky-tests.md). | mended |
@@ -643,7 +651,6 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 **Leads with no case**
 
-- A release may undo a delete by filter that was forwarded to a restored successor.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A TTL that is raised during a change of model is not compared at the switch.
 - Several exports of a collection, imported into it together, are refused after a lowered limit, though each passes alone.
