@@ -75,6 +75,9 @@ func (g *stub) View(context.Context, catalog.ID) (*view.View, error)    { return
 
 func (g *stub) NoteDeleteByFilter(context.Context, *catalog.Collection, *filter.Expr) {}
 
+func (g *stub) NoteForwardedFilter(context.Context, *catalog.Collection, func(*catalog.Collection) *filter.Expr) {
+}
+
 func (g *stub) FirstVersionAfter(t time.Time) uint64 {
 	if t.Before(g.seen) {
 		return 0
