@@ -70,6 +70,7 @@ type Collection struct {
 	retries      admission.RetryQueue
 	outage       readOutage
 	lastTest     recentTest
+	cutOffChecks atomic.Int64 // see watchReplicaIsolation
 	samples      sampleRelay
 	catchUp      catchUp
 

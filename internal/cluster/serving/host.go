@@ -138,6 +138,7 @@ func (h *Host) Run(ctx context.Context) error {
 	helpers.Go(func() { h.followByProxy(ctx) })
 	helpers.Go(func() { h.keepReportingDamage(ctx) })
 	helpers.Go(func() { h.keepPrefetchingMasks(ctx) })
+	helpers.Go(func() { h.watchReplicaIsolation(ctx) })
 	if h.modes.gateway {
 		helpers.Go(func() { h.remotes.Run(ctx, h.replicaHosts) })
 		helpers.Go(func() { h.keepClockCorrected(ctx) })

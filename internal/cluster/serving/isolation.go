@@ -36,6 +36,28 @@ func (h *Host) watchIsolation(ctx context.Context) {
 	}
 }
 
+// watchReplicaIsolation is watchIsolation for the replicas that stateless gateways use. For each collection it counts
+// the latest checks, in a row, at which this node could not reach the query nodes and another replica's node could.
+func (h *Host) watchReplicaIsolation(ctx context.Context) {
+	for wait.Sleep(ctx, outageCheckEvery) == nil {
+		var names []string
+		if h.modes.hosting(wait.Elapsed()) {
+			names = failingReads(ctx, h.unreachableCollections())
+		}
+		onlyHere := len(names) > 0 && len(gather(ctx, h, h.otherReplicaHosts(), protocol.ProveReadMethod, names)) > 0
+		for _, c := range *h.open.Load() {
+			if onlyHere && slices.Contains(names, c.name) {
+				c.cutOffChecks.Add(1)
+			} else {
+				c.cutOffChecks.Store(0)
+			}
+		}
+	}
+}
+
+// cutOff reports whether gateways are better off at another replica, because this one cannot reach the query nodes.
+func (c *Collection) cutOff() bool { return c.cutOffChecks.Load() >= outageChecks }
+
 // outdatedCollections returns those whose calls are being refused, because they have changed and the catalog cannot be read.
 func (h *Host) outdatedCollections() (outdated []*Collection) {
 	if h.State.CatalogWait(time.Now()) < RefreshTimeout {

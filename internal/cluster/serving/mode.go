@@ -121,6 +121,11 @@ func (h *Host) otherReplicas() []transport.Addr {
 	return slices.DeleteFunc(h.ReadReplicas().All(), func(addr transport.Addr) bool { return addr == h.Net.Self() })
 }
 
+// otherReplicaHosts lists those of them that stateless gateways use.
+func (h *Host) otherReplicaHosts() []transport.Addr {
+	return slices.DeleteFunc(slices.Clone(h.ReadReplicas().Hosts), func(addr transport.Addr) bool { return addr == h.Net.Self() })
+}
+
 // followMode replaces a collection that was opened in another mode. Its successor takes over only once it can answer,
 // and the iterators that began without it have ended, so clients notice nothing.
 func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudget, helpers *sync.WaitGroup) {

@@ -158,6 +158,9 @@ func (h *Host) watchOutages(ctx context.Context) {
 		if len(down) == 0 || time.Since(began) > settling {
 			h.readiness.started.Store(true)
 		}
+		if len(down) == 0 && h.mayBeCutOff() {
+			h.proveSome()
+		}
 		if len(down) > 0 && !h.proveSome() {
 			h.readiness.unprovenChecks.Add(1)
 		} else {
@@ -170,6 +173,9 @@ func (h *Host) watchOutages(ctx context.Context) {
 		h.readiness.record(ids, askNodes(ctx, h, h.OtherGateways(), protocol.AvailableMethod, ids))
 	}
 }
+
+// mayBeCutOff reports whether this node has lost etcd or some peer. Idle collections would not notice a cut by themselves.
+func (h *Host) mayBeCutOff() bool { return !h.Meta.Connected() || len(h.Net.Unreachable()) > 0 }
 
 // proveSome reports whether any collection is proven. If not, it wakes some idle ones, so that the next check can tell.
 func (h *Host) proveSome() bool {

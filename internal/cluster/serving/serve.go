@@ -124,7 +124,7 @@ func (h *Host) answerCall(ctx context.Context, call *replicarpc.Call, handler fu
 		return dropped, nil
 	case errors.Is(reply.Err, shardclient.ErrClosed):
 		return reply, errNoReplica
-	case errors.Is(reply.Err, failure.Overloaded):
+	case errors.Is(reply.Err, failure.Overloaded), fanout.Retryable(reply.Err) && c.cutOff():
 		return reply, reply.Err
 	}
 	return reply, nil
@@ -151,7 +151,7 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 		switch c := h.localReplica(id); {
 		case c != nil:
 			replica.Status = c.logs.Status()
-			replica.Status.Ready = replica.Status.Ready && !c.stuck()
+			replica.Status.Ready = replica.Status.Ready && !c.stuck() && !c.cutOff()
 			replica.Samples = c.samples.exchange(use.Samples)
 			held := c.views()
 			for _, v := range held {
