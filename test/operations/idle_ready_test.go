@@ -46,3 +46,22 @@ func TestAnIdleCollectionDoesNotKeepAGatewayReady(t *testing.T) {
 	}
 	readUntilUnready(gateways[1])
 }
+
+// Bug 494.
+func TestAGatewayWithNoCallsNoticesThatItIsCutOff(t *testing.T) {
+	t.Parallel()
+	env := []string{"TIDEWATER_IDLE_AFTER=1s", "TIDEWATER_FAILPOINTS=1", "TIDEWATER_READ_REPLICA=local"}
+	s := start(t, local.Options{Gateways: 2, Query: 1, Index: 1, Env: env})
+	s.create("unused")
+	gateways := s.WithRole(meta.GatewayRole)
+
+	s.awaitQuiescence()
+	s.setFailpoint(gateways[0], "link/to/*", "fail")
+	s.eventually("the gateway that is cut off to be unready", func() bool {
+		status, err := gateways[0].Status(t.Context())
+		return err == nil && !status.Ready
+	})
+	s.setFailpoint(gateways[0], "link/to/*", "")
+	s.awaitReady(gateways...)
+	s.awaitQuiescence()
+}

@@ -28,6 +28,9 @@
 // While the Limiter is refusing reads, those that it lets in also start a few at a time, so that rank 1 does
 // not wait behind them for a processor.
 //
+// A stateless gateway's searches use the processors of read replicas on other nodes, so a [ReplicaLimit]
+// does for those what the Limiter does for its own.
+//
 // Reads that have failed and are to be tried again take turns in a [RetryQueue], so that an outage of
 // the query nodes does not become an overload of the gateway.
 //

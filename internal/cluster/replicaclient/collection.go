@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
@@ -20,6 +21,9 @@ import (
 // Collection is one collection's replicas. It takes the place of a shardclient.Follower
 // and of a readreplica.Replica, which document its methods. It is safe for concurrent use.
 type Collection struct {
+	// Limit is for the caller to pass its searches through.
+	Limit admission.ReplicaLimit
+
 	client    *Client
 	id        catalog.ID
 	windows   windows

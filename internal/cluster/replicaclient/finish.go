@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
@@ -61,6 +62,9 @@ func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, b
 	at, asked := request.At, c.client.ticketClock()
 	finished := replicarpc.Finished{Outcomes: buf[len(buf):]}
 	err := c.sendFinish(ctx, request, &finished)
+	if errors.Is(err, failure.Overloaded) { // Only its code and its text have crossed the network.
+		err = admission.ErrReplicasBusy
+	}
 	switch {
 	case err != nil && at.Taken():
 		return failEach(request, buf, err), nil

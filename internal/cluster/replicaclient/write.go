@@ -82,6 +82,11 @@ func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timest
 	w.SetAges(c.client.origin, now)
 	f := shardclient.Forward(now, w, c.client.nextName())
 	bytes, rows := w.Size()
+	if rows > 0 {
+		if err := c.Limit.Insert(time.Now(), rows); err != nil {
+			return 0, nil, err
+		}
+	}
 	window := c.windows.of(bytes, rows)
 	taken, err := window.enter(ctx, bytes, replicaWait)
 	if err != nil {

@@ -69,11 +69,17 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error)
 	}
 }
 
-func (c *Collection) readOrForward(ctx context.Context, q Query) (Answer, error) {
+func (c *Collection) readOrForward(ctx context.Context, q Query) (answer Answer, err error) {
 	if c.remote != nil && !q.onlySearches() {
 		return c.forward(ctx, c.remote, q)
 	}
-	answer, err := c.read(ctx, q)
+	if c.remote != nil {
+		if err := c.remote.Limit.Enter(time.Now()); err != nil {
+			return Answer{}, err
+		}
+		defer func() { c.remote.Limit.Leave(time.Now(), err) }()
+	}
+	answer, err = c.read(ctx, q)
 	if errors.Is(err, readreplica.ErrNeedsMirrors) {
 		return c.forward(ctx, c.remote, q)
 	}
