@@ -46,7 +46,7 @@ var limitProbes = []limitProbe{
 	{"fields to group by", queryRoute, 16, 60000, func(n int) object { return object{"groupByFields": numbered(n, "d%d")} }},
 	{"path to group by", queryRoute, 0, 10 << 20, func(n int) object { return object{"groupByFields": []string{"info" + strings.Repeat("[0]", n)}} }},
 	{"aggregates", queryRoute, 64, 60000, func(n int) object {
-		return object{"groupByFields": []string{"n"}, "filter": "n > 0", "outputFields": numbered(n, "max(d%d)")}
+		return object{"groupByFields": []string{"kind"}, "outputFields": numbered(n, "max(d%d)")}
 	}},
 	{"groups of facets", queryRoute, maxRows, 1 << 20, func(n int) object { return object{"groupByFields": []string{"id"}, "filter": fmt.Sprint("id < ", n)} }},
 	{"aggregates of a long default", queryRoute, 0, maxRows, func(n int) object {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
@@ -24,8 +25,9 @@ var page embed.FS
 // Console serves the paths under /console/.
 type Console struct {
 	http.ServeMux
-	node    cluster.Node
-	gateway *gateway.Gateway // or nil, and then there is no search
+	node     cluster.Node
+	gateway  *gateway.Gateway // or nil, and then there is no search
+	searches *admission.Queue
 }
 
 var vitalsMethod = protocol.Control[struct{}, Vitals](protocol.KindVitals)
@@ -33,7 +35,7 @@ var vitalsMethod = protocol.Control[struct{}, Vitals](protocol.KindVitals)
 // New returns a node's console, and has the node answer other nodes' consoles.
 func New(node cluster.Node, g *gateway.Gateway, status func() protocol.Status, metrics prometheus.Gatherer) *Console {
 	vitalsMethod.Serve(node.Net, 16, func(context.Context, struct{}) (Vitals, error) { return vitals(status(), metrics) })
-	c := &Console{node: node, gateway: g}
+	c := &Console{node: node, gateway: g, searches: admission.NewConsoleQueue()}
 	c.HandleFunc("GET /console/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		http.ServeFileFS(w, r, page, path.Join("page", r.PathValue("file")))

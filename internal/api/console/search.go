@@ -38,6 +38,10 @@ func (c *Console) search(ctx context.Context, name, like, where string) (found, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
+	if err := c.searches.Acquire(ctx, 0); err != nil {
+		return found{}, err
+	}
+	defer c.searches.Release()
 	def, err := c.gateway.Collection(ctx, name)
 	if err != nil {
 		return found{}, err

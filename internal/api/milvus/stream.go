@@ -43,6 +43,7 @@ func (c *grpcCall) receiveMessage(b *admission.Budget, limit int) ([]byte, error
 		return nil, err
 	}
 	c.stream.Budgeted()
+	defer c.stream.DoneReading()
 	c.request.Await(c)
 	prefix := c.prefix[:]
 	if _, err := c.stream.Read(prefix); err != nil {

@@ -27,6 +27,13 @@ func NewLargeReplyQueue() *Queue {
 	return &Queue{policy: queuePolicy{name: "large replies", slots: 1}}
 }
 
+// NewConsoleQueue returns a gateway's queue for the searches of its console, which pass through no budget or Limiter.
+func NewConsoleQueue() *Queue {
+	return &Queue{policy: queuePolicy{
+		name: "console", slots: 4, maxWaiting: 64, refusal: failure.Overloaded.Errorf("this console has too many searches waiting; retry later"),
+	}}
+}
+
 // RetryInterval is how long a read that is tried again keeps its slot in a RetryQueue, unless it succeeds.
 const RetryInterval = 100 * time.Millisecond
 

@@ -16,7 +16,7 @@ func (x sample) takeWithBlend(ctx context.Context) (cells int) {
 	request := read.Nearest(s.request.Metric, nil, s.request.Limit)
 	request.Filter = s.request.Filter
 	cells = x.take(ctx)
-	if len(s.host.samples) > 1 || s.calibration.SampleIsUrgent() {
+	if len(s.sampleQueue()) > 1 || s.calibration.SampleIsUrgent() {
 		return cells
 	}
 	return cells + x.checkBlend(ctx, request)

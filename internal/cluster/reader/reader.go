@@ -7,7 +7,7 @@ package reader
 
 import (
 	"log/slog"
-	"time"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,12 +20,13 @@ import (
 
 // Host is what the readers of one process share.
 type Host struct {
-	fanout     *fanout.Client
-	log        *slog.Logger
-	searches   admission.SearchQueue
-	bulkyReads *admission.Queue
-	samples    chan sample // those that wait for TakeSamples
-	metrics    struct{ reasks, rounds, duplicates, keyedToQuery prometheus.Counter }
+	fanout        *fanout.Client
+	log           *slog.Logger
+	searches      admission.SearchQueue
+	bulkyReads    *admission.Queue
+	samples       chan sample // those that wait for TakeSamples
+	costlySamples chan sample // and for TakeCostlySamples
+	metrics       struct{ reasks, rounds, duplicates, keyedToQuery prometheus.Counter }
 }
 
 // NewHost returns a Host, and registers its metrics. It adds to keyedCalls the calls that it makes for reads by key.
@@ -34,6 +35,7 @@ func NewHost(client *fanout.Client, log *slog.Logger, registry prometheus.Regist
 		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	h := &Host{fanout: client, log: log, bulkyReads: admission.NewLargeReplyQueue(), samples: make(chan sample, maxWaitingSamples)}
+	h.costlySamples = make(chan sample, maxWaitingSamples)
 	h.metrics.reasks = counter("tidewater_read_reasks_total", "Reads asked again because too few rows were left.")
 	h.metrics.rounds = counter("tidewater_search_extra_rounds_total", "Rounds of probing that searches needed after their first.")
 	h.metrics.duplicates = counter("tidewater_merge_duplicates_total", "Rows that a merge found twice. Anything but zero is a bug.")
@@ -47,7 +49,7 @@ type Reader struct {
 	replica    readreplica.Finisher
 	onPanic    func(work string, recovered any)
 	calibrator recall.Calibrator
-	nextAudit  time.Duration // when a sample is next due a full reference; it belongs to the sampler
+	nextAudit  atomic.Int64 // the elapsed time at which a sample is next due a full reference
 }
 
 // Open returns a reader whose reads a replica finishes. If the sampling of one of its

@@ -54,17 +54,26 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 		return
 	}
 	// The common kinds can keep the sampler busy, so the rest of the queue is kept for urgent samples.
-	waiting := len(s.host.samples)
-	if waiting == cap(s.host.samples) || waiting > 0 && !s.calibration.SampleIsUrgent() {
+	queue := s.sampleQueue()
+	waiting := len(queue)
+	if waiting == cap(queue) || waiting > 0 && !s.calibration.SampleIsUrgent() {
 		return
 	}
 	s.view.Readers.Add(1)
 	select {
-	case s.host.samples <- s.sample(sealed, hits):
+	case queue <- s.sample(sealed, hits):
 		s.calibration.BeginSample(now)
 	default:
 		s.view.Readers.Add(-1)
 	}
+}
+
+// sampleQueue keeps the samples of costly filters apart, because each can take all of sampleTimeout.
+func (s *search) sampleQueue() chan sample {
+	if s.request.Filter.Costly() {
+		return s.host.costlySamples
+	}
+	return s.host.samples
 }
 
 // sample returns the means to check the search's answer.
@@ -95,10 +104,15 @@ type sample struct {
 }
 
 // TakeSamples checks one answer at a time, until ctx ends.
-func (h *Host) TakeSamples(ctx context.Context) {
+func (h *Host) TakeSamples(ctx context.Context) { takeSamples(ctx, h.samples) }
+
+// TakeCostlySamples is TakeSamples for searches with costly filters.
+func (h *Host) TakeCostlySamples(ctx context.Context) { takeSamples(ctx, h.costlySamples) }
+
+func takeSamples(ctx context.Context, queue <-chan sample) {
 	for {
 		select {
-		case next := <-h.samples:
+		case next := <-queue:
 			cells := next.takeWithBlend(ctx)
 			_ = wait.Sleep(ctx, next.timeFor(cells, restPerCell))
 		case <-ctx.Done():
@@ -137,11 +151,12 @@ func (x sample) take(ctx context.Context) (cells int) {
 			return x.nearCells
 		}
 		seen = missed(x.hits, near.Hits, limit)
-		if now < s.nextAudit && !s.calibration.NeedsAudit() {
+		if int64(now) < s.nextAudit.Load() && !s.calibration.NeedsAudit() {
 			s.calibration.AddNearSample(seen)
 			return x.nearCells
 		}
-		s.nprobe, s.nextAudit = 0, now+x.timeFor(all, auditGapPerCell)
+		s.nprobe = 0
+		s.nextAudit.Store(int64(now + x.timeFor(all, auditGapPerCell)))
 	}
 	truth, err := s.run(ctx)
 	switch {

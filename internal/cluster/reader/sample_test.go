@@ -4,11 +4,13 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/recall"
@@ -84,7 +86,7 @@ func TestNearReferencesTakeOverFromAuditsAndGiveTheSameRecall(t *testing.T) {
 	var truth float64
 	samples, audits := 0, 0
 	for query := range uint64(searches) {
-		s.nextAudit = math.MaxInt64 // Only the calibrator asks for audits.
+		s.nextAudit.Store(math.MaxInt64) // Only the calibrator asks for audits.
 		request := read.Nearest(vector.L2, shopData.Query(query), 10)
 		got := s.search(request, target)
 		if len(s.host.samples) == 0 {
@@ -103,5 +105,22 @@ func TestNearReferencesTakeOverFromAuditsAndGiveTheSameRecall(t *testing.T) {
 	t.Logf("%d of %d samples searched every cell; the recall is %.3f, and is estimated at %.3f", audits, samples, truth, estimate)
 	if audits == 0 || 2*audits > samples || math.Abs(truth-estimate) > 0.02 {
 		t.Error("want a few such samples, and an estimate within 0.02")
+	}
+}
+
+// Bug 701.
+func TestCostlyFiltersHaveASamplerOfTheirOwn(t *testing.T) {
+	store := blob.NewMemory()
+	s := newShopper(t, store, writeShop(t, store), vector.L2, vector.L2)
+	key, frontier := shopSchema.Key.Name, s.view.Frontier
+	costly, err := filter.Parse(strings.Repeat(key+" % 2 >= 0 or ", 600)+key+" > 0", shopSchema, nil)
+	must(t, err)
+	request := read.Nearest(vector.L2, shopData.Query(0), 10)
+	request.Filter = costly
+	search := search{Reader: s.Reader, view: s.view, request: request, snapshot: SnapshotAt(frontier, growing.New(frontier))}
+	_, err = search.answer(t.Context(), recall.Default)
+	must(t, err)
+	if len(s.host.samples) != 0 || len(s.host.costlySamples) != 1 {
+		t.Errorf("%d samples wait with the usual ones, and %d apart", len(s.host.samples), len(s.host.costlySamples))
 	}
 }

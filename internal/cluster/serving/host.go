@@ -127,7 +127,8 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	var helpers sync.WaitGroup
 	defer panics.WaitOrExit(&helpers)
-	helpers.Go(func() { h.keepSampling(ctx) })
+	helpers.Go(func() { h.keepSampling(ctx, h.readers.TakeSamples) })
+	helpers.Go(func() { h.keepSampling(ctx, h.readers.TakeCostlySamples) })
 	helpers.Go(func() { h.WarmLinks(ctx, transport.Fast) })
 	helpers.Go(func() { h.fanout.Run(ctx, h.Meta.Members) })
 	helpers.Go(func() { h.keeper.Run(ctx) })

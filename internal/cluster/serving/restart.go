@@ -142,8 +142,8 @@ func (c *Collection) adoptNewest(ctx context.Context, id catalog.ID) {
 }
 
 // keepSampling measures recall until ctx ends, and starts again after a panic.
-func (h *Host) keepSampling(ctx context.Context) {
-	for h.Panics.Catch("", "the sampling of recall", func() { h.readers.TakeSamples(ctx) }) != nil {
+func (h *Host) keepSampling(ctx context.Context, takeSamples func(context.Context)) {
+	for h.Panics.Catch("", "the sampling of recall", func() { takeSamples(ctx) }) != nil {
 		_ = wait.Sleep(ctx, restartPause)
 	}
 }

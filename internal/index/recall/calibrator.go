@@ -19,6 +19,9 @@ const (
 	// maxKinds bounds the memory and the metrics of one collection. The kind that has gone
 	// unused for longest makes way, and starts again from the prior if it returns.
 	maxKinds = 128
+	// Each of a kind's first creditedSearches makes its last use count as creditPerSearch searches later.
+	// So a caller who cycles through new kinds evicts those, and not the kinds that others use again and again.
+	creditedSearches, creditPerSearch = 64, 1024
 	// Limits that differ in their first limitBits binary digits are calibrated apart.
 	limitBits = 4
 	// fewSamples give a kind's recall to within about 0.015.
@@ -83,6 +86,10 @@ type kind struct {
 	probed     float64 // cells that those searches probed
 }
 
+func (k *kind) creditedUse() uint64 {
+	return k.lastUsed + creditPerSearch*uint64(min(k.searches, creditedSearches))
+}
+
 // usualNProbe is about what data as hard as SIFT needs for the default recall. It only sets
 // the scale of the first round, so that this keeps up as a collection grows.
 func usualNProbe(cells, limit int) float64 {
@@ -133,7 +140,7 @@ func (c *Calibrator) addKind(of Kind) *kind {
 	if len(c.kinds) == maxKinds {
 		var oldest *kind
 		for _, k := range c.kinds {
-			if oldest == nil || k.lastUsed < oldest.lastUsed {
+			if oldest == nil || k.creditedUse() < oldest.creditedUse() {
 				oldest = k
 			}
 		}

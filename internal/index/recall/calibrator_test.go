@@ -229,3 +229,29 @@ func TestASearchGoesOnWhileItsRowsAreFarBeyondItsCells(t *testing.T) {
 		t.Errorf("%+v goes on", p)
 	}
 }
+
+// Bug 701.
+func TestKindsThatAreUsedOnceEvictNoRegularKind(t *testing.T) {
+	var c Calibrator
+	search := func(filter string) *kind {
+		s := c.Begin(Kind{Filter: filter, Limit: 8, Target: Default}, 1000)
+		s.Finish(MinNProbe, false, 0)
+		return s.kind
+	}
+	regular := search("regular")
+	for range 10 {
+		search("regular")
+	}
+	for i := range 5000 {
+		search(string(rune(i)))
+	}
+	if search("regular") != regular {
+		t.Error("the regular kind has lost its calibration")
+	}
+	for i := range 20000 {
+		search(string(rune(i)))
+	}
+	if search("regular") == regular || len(c.kinds) != maxKinds {
+		t.Errorf("a kind that has long been unused is still among the %d", len(c.kinds))
+	}
+}

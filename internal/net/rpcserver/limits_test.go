@@ -344,3 +344,22 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+// Bug 700.
+func TestBytesAfterARequestAreNotKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newRawClient()
+		c.start(t)
+		c.discardReplies()
+		id := c.open("Hang", false)
+		c.WriteData(id, false, make([]byte, 1000))
+		c.send()
+		stream := c.conn.streams[id]
+		stream.DoneReading()
+		c.WriteData(id, false, make([]byte, 1000))
+		c.send()
+		if stream.input != nil {
+			t.Errorf("the call holds %d bytes that it will never read", len(*stream.input))
+		}
+	})
+}

@@ -39,6 +39,7 @@ type Stream struct {
 	input         *[]byte // from inputBuffers, or nil; what has arrived, and was not being waited for
 	inputRead     int
 	inputEnded    bool
+	doneReading   bool        // the handler has all that it wants
 	wanted        []byte      // the unfilled part of the buffer of a Read that is waiting
 	filled        wait.Signal // wakes that Read
 	receiveWindow int
@@ -118,12 +119,20 @@ func (s *Stream) receive(data []byte, last bool) {
 			s.openWindow() // Padding may have used it up.
 		}
 	}
-	if len(data) > 0 && s.handling && s.ending == nil {
+	if len(data) > 0 && s.handling && s.ending == nil && !s.doneReading {
 		if s.input == nil {
 			s.input = inputBuffers.Get().(*[]byte)
 		}
 		*s.input = append(*s.input, data...)
 	}
+}
+
+// DoneReading discards whatever the client sends after what has been read, which no budget would count.
+func (s *Stream) DoneReading() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.doneReading = true
+	s.dropInput()
 }
 
 func (s *Stream) dropInput() {
