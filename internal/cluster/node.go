@@ -58,6 +58,33 @@ func (n Node) Members(ctx context.Context) []meta.Member {
 	return known
 }
 
+// ServeMembers answers other nodes' calls of Members and BorrowMembers.
+func ServeMembers(net *transport.Network, members func() []meta.Member) {
+	membersMethod.Serve(net, maxShareCalls, func(context.Context, struct{}) ([]meta.Member, error) { return members(), nil })
+}
+
+// BorrowMembers returns the members as some stream node last heard of them, or nil. It is for a node that has not reached etcd.
+func (n Node) BorrowMembers(ctx context.Context) []meta.Member {
+	const maxAsked = 8
+	nodes := logMembers(n.State.Catalog())
+	nodes = nodes[:min(len(nodes), maxAsked)]
+	ctx, cancel := context.WithTimeout(ctx, sharePatience/4)
+	defer cancel()
+	lists := make(chan []meta.Member, len(nodes))
+	for _, addr := range nodes {
+		go func() {
+			list, _ := membersMethod.Call(ctx, n.Net, addr, struct{}{}) // A node that fails knows of none.
+			lists <- list
+		}()
+	}
+	for range nodes {
+		if list := <-lists; len(list) > 0 {
+			return list
+		}
+	}
+	return nil
+}
+
 // reportTimeout bounds one report of damage.
 const reportTimeout = time.Second
 

@@ -43,8 +43,7 @@ const (
 )
 
 // ServeShares answers the nodes that AskShares.
-func (s *State) ServeShares(net *transport.Network, members func() []meta.Member) {
-	membersMethod.Serve(net, maxShareCalls, func(context.Context, struct{}) ([]meta.Member, error) { return members(), nil })
+func (s *State) ServeShares(net *transport.Network) {
 	d := &dealer{state: s, decks: map[catalog.ID]*deck{}}
 	protocol.NewsMethod.Serve(net, maxShareCalls, d.news)
 }

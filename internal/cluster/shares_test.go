@@ -34,7 +34,7 @@ func TestAQueryNodeGetsItsShareFromAMetaNodeOrElseTheStore(t *testing.T) {
 	askerNet, err := transport.Listen(transport.Config{Addr: "127.0.0.1:0"})
 	must(err)
 	defer askerNet.Close()
-	server.ServeShares(serverNet, nil)
+	server.ServeShares(serverNet)
 	looks := 0
 	asker.AskShares(askerNet, func() []meta.Member {
 		if looks++; looks == 1 { // etcd is not up yet

@@ -60,12 +60,14 @@ type parts struct {
 	state   *cluster.State
 	meta    *meta.Client
 	members func(context.Context) []meta.Member
-	etcd    *meta.Server     // or nil
-	contact *cluster.Contact // or nil
-	roles   []role
-	disks   disks
-	admin   http.Handler
-	stream  interface{ LeaderOf() []string } // or nil
+	// borrowMembers stands in for it until etcd has been reached.
+	borrowMembers func(context.Context) []meta.Member
+	etcd          *meta.Server     // or nil
+	contact       *cluster.Contact // or nil
+	roles         []role
+	disks         disks
+	admin         http.Handler
+	stream        interface{ LeaderOf() []string } // or nil
 }
 
 // Run runs a node until ctx ends or a role fails.
@@ -196,8 +198,9 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 		return err
 	}
 	state.Subscribe(func(context.Context) { network.RequireVersion(state.Catalog().ClusterVersion) })
+	cluster.ServeMembers(network, p.meta.Members)
 	if n.has(meta.MetaRole) {
-		state.ServeShares(network, p.meta.Members)
+		state.ServeShares(network)
 	} else if n.only(meta.QueryRole) {
 		state.AskShares(network, p.meta.Members)
 	}
@@ -214,7 +217,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 		p.contact = cluster.NewContact()
 	}
 	env.Contact = p.contact
-	p.members = env.Members
+	p.members, p.borrowMembers = env.Members, env.BorrowMembers
 	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
 	operator.Log = n.log
 	if len(n.Etcd) == 0 {

@@ -104,10 +104,13 @@ func (n *node) onceStarted(serve func(*parts, http.ResponseWriter, *http.Request
 	}
 }
 
-// members lists the cluster's nodes, as this one knows them. A node that has not reached etcd since it started lists
-// itself alone, since a gateway serves without etcd, and operators' commands find their gateway in this list.
+// members lists the cluster's nodes, as this one knows them. A node that has not reached etcd since it started asks
+// the stream nodes, or else lists itself alone, since a gateway serves without etcd, and operators' commands find their gateway in this list.
 func members(p *parts, w http.ResponseWriter, r *http.Request) {
 	known := p.members(r.Context())
+	if len(known) == 0 && !p.meta.Self().Has(meta.GatewayRole) {
+		known = p.borrowMembers(r.Context())
+	}
 	if len(known) == 0 {
 		known = []meta.Member{p.meta.Self()}
 	}

@@ -193,6 +193,18 @@ def test_ban_at_a_gateway_that_has_not_reached_etcd(up):
     assert done.returncode == 0 and live(k) == [], f"the row was not banned: {done.stdout}"
 
 
+@bug(494)
+def test_ban_at_another_node_that_has_not_reached_etcd(up):
+    k = up(gateways=1)
+    one_sealed_row(k)
+    k.kill("meta-1")
+    k.kill("index-1")
+    k.start("index-1")
+    assert eventually(lambda: "index-1" in k.page("index-1", "/members")), "set-up: the node did not start"
+    done = k.cli("ban", "c", "1", "--reason", "counterfeit", node="index-1", check=False)
+    assert done.returncode == 0 and live(k) == [], f"the row was not banned: {done.stdout}"
+
+
 @bug(328)
 def test_restore_waits_for_its_new_logs(up):
     """The log replicas stall for 8 s just as a restore creates its collection."""

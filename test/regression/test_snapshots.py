@@ -235,6 +235,30 @@ def test_iterator_after_a_pause_of_its_gateway(up):
     assert [r["id"] for r in seen] == list(range(1000))  # No message, because wrong rows are not the expected failure.
 
 
+@bug(702)
+def test_iterator_after_a_pause_of_the_only_gateway(up):
+    """The gateway stops before it has heard that its own write was applied. The logs are trimmed past that write before it goes on."""
+    k = up(gateways=1)
+    client = k.client()
+    create(client)
+    client.insert("c", [row(key) for key in range(1000)])
+    pages = client.query_iterator("c", batch_size=100, filter="id >= 0")
+    pages.next()
+    k.failpoint(k.streams, f"link/to/{k.nodes['gateway-1']['addr']}", "fail")
+    attempt(client.insert, "c", [row(1000)], timeout=0.5)
+    k.signal("gateway-1", SIGSTOP)
+    time.sleep(10)
+    k.failpoint(k.streams, f"link/to/{k.nodes['gateway-1']['addr']}", "")
+    k.signal("gateway-1", SIGCONT)
+    assert eventually(lambda: client.get("c", [0], consistency_level="Strong")), "set-up: the gateway did not recover"
+    try:
+        page = pages.next()
+    except Exception as error:
+        assert "snapshot" in str(error), f"set-up: {error}"
+        pytest.fail(f"the iterator failed, though no node had restarted: {error}")
+    assert [r["id"] for r in page] == list(range(100, 200))
+
+
 @bug(46)
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_bounded_snapshot_after_an_outage(up, fault):
