@@ -466,9 +466,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
 | [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | fixed |
 | [479](bug-479-web-page-evicts-an-etcd-member.md) | G1 | A web page of another site could evict an etcd member | fixed |
-| [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
-| [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
-| [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | open |
+| [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | fixed |
+| [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | fixed |
+| [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | fixed |
 | [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | fixed |
 | [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | fixed |
 | [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | fixed |
@@ -480,7 +480,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | open |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
-| [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | open |
+| [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | fixed |
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
@@ -553,6 +553,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [700](bug-700-console-searches-and-stray-bytes-had-no-bound.md) | K28 | Console searches, and bytes after a gRPC request, had no bound | fixed |
+| [701](bug-701-one-caller-could-undo-calibration.md) | K29 | One caller could evict others' calibration of recall, or hold the sampler | fixed |
+| [702](bug-702-iterator-of-a-paused-only-gateway.md) | K25 | An iterator fails if the cluster's only gateway is paused while a write is sealed | open |
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
 
 ### Known items with no number
@@ -568,8 +571,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
 | K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | open, with no case |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
-| K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. A call can hold 64 KiB uncharged. Console searches have no budget. | open, with no case |
-| K29 | A caller can evict others' recall calibration, or hold the sampler for 10 s. A writer could craft two vectors that a read confuses (compare 45). | open, with no case |
+| K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. Its other parts are bug 700. | open, with no case |
 | K30 | The new, own gRPC server has had no outside HTTP/2 suite, no Envoy and no frame flood on a real port. | open, with no case |
 | K31 | Nothing warns before the nodes' certificate expires. Revoking a token needs every node restarted. Whoever can write to the store controls the cluster. | a missing feature |
 | K32 | The brief's load never passed under steady compaction. The p99 was 126 ms on 600 machines; nothing ran on 1,000. Distant filters miss their rate. All figures are of earlier builds. | speed work |
