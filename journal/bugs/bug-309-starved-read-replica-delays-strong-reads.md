@@ -22,6 +22,18 @@ It repeated the starvation six times, with a trace of each gateway's link measur
 On the shared cores, the traced gateway passed over the starved replica within about 0.5 s, and until it had recovered. Of 440 slow calls, 413 had gone to the healthy replicas.
 The strong median doubled along with the p99. So the cluster seems to have been short of processor time. This scenario seals every 150 ms, where the others of promise 14 seal every 2 s.
 
+A control has since confirmed that. We added a step with no fault, and ran the scenario twice with each pace of sealing, on two cores of its own.
+
+| Strong p99, ms | No fault | All to one replica delayed | One replica starved |
+|---|---|---|---|
+| A seal every 150 ms | 187, 95 | 191, 178 | 129, 117 |
+| A seal every 2 s | 82, 60 | 82, 71 | 62, 68 |
+
+So the limit is missed with no slow replica at all, and sealing 13 times as often as usual doubles the p99. In a traced run on two cores, 993 of the 1,148 `Finish` calls that took over 50 ms had gone to the healthy replicas,
+which had waited that long for 640 snapshots. No hedge can shorten that. On four cores the scenario passed, with a strong p99 of 52 to 79 ms.
+
+The scenario is unchanged. Giving it the usual seals would change its workload, which needs a review first.
+
 ## Fix
 
 A lone approximate search is now [hedged](../../internal/cluster/replicaclient/finish.go) even if it has a ticket. Another replica finishes it at a snapshot of its own.
