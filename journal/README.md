@@ -155,6 +155,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
 - [The API fuzzer](testing/api-fuzzer.md)
+- [Fuzzing the limits](testing/fuzzing-the-limits.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [Four leads that nobody had reproduced](testing/leads.md)
 - [The fault scenarios on S3](testing/fault-suite-on-s3.md)

@@ -89,3 +89,4 @@ Cores are not the whole cause: with six, bug 51's case then failed its set-up at
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.
 That run had half of three cores, and its 400 queries a second take 2.65, since each scans every unsealed row of so small a collection. On two cores it answered 225 to 362.
 The test now measures how much of its cores' time other programs and virtual machines took, and lowers its floor of 300 by that share. With its cores to itself it is as it was. Much slower cores would still fail it.
+In one of eight repeats its cluster did not start: the harness reserved two ports for its eight gateways, and another cluster had the fifth. It now reserves one for each.

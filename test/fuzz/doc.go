@@ -15,4 +15,7 @@
 // To add a kind of call, write a method of caller that fills in a call and passes it
 // to read, write or alter, and give it a line in actions_test.go. The flag -without
 // leaves out actions by name, which helps to narrow down a failure.
+//
+// With -limits, TestLimits sends the calls in limit_probes_test.go at and past their limits. It fails
+// if a node exits or passes a cap on its memory, or if a delete is held up.
 package fuzz

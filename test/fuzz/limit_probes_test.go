@@ -110,11 +110,13 @@ var limitProbes = []limitProbe{
 	{"rows with versions", upsertRoute, maxRows, maxList, func(n int) object {
 		return object{"data": rowsWith(0, n, object{"vector": origin[0], "n": n}), "writeCondition": object{"field": "n", "op": "gt"}}
 	}},
-	{"keys of a conditional delete", deleteRoute, maxRows, maxList, func(n int) object {
+	{"keys of a conditional delete", deleteRoute, 0, maxRows, func(n int) object {
 		return object{"filter": "id in {ids}", "exprParams": object{"ids": upTo(n)}, "if_unchanged_since": 1 << 58}
 	}},
 
-	{"keys to ban", "bans/create", maxList, 1 << 20, func(n int) object { return object{"collectionName": "wide", "id": upTo(n), "reason": letters(1024)} }},
+	{"keys to ban", "bans/create", maxList, 1 << 20, func(n int) object {
+		return object{"collectionName": "wide", "id": upTo(n), "banId": letters(16), "reason": letters(1024)}
+	}},
 	{"reason of a ban", "bans/create", 1024, 60 << 20, func(n int) object { return object{"id": -1, "reason": letters(n)} }},
 	{"bans to get", "bans/get", maxRows, 1 << 20, func(n int) object { return object{"collectionName": "wide", "id": upTo(n)} }},
 	{"bans to list", "bans/list", maxRows, math.MaxInt, func(n int) object { return object{"collectionName": "wide", "limit": n} }},
