@@ -204,7 +204,7 @@ def test_delete_by_filter_leaves_no_value_beyond_compactions_reach(up, tmp_path,
     client.insert("c", [row(1)])
     restore_holding_key_1(k, client, tmp_path / "backups")
     client.insert(name, [row(2, email="forget-me@example.org")])
-    assert client.delete(name, filter='email == "forget-me@example.org"') == {"delete_count": 1}, "set-up: nothing was deleted"
+    assert client.delete(name, filter='email == "forget-me@example.org"')["delete_count"] == 1, "set-up: nothing was deleted"
     client.compact(name)
     others = [file for file in (k.dir / "store").rglob("*") if file.parent.name != "files"]
     left = [file.parent.name for file in others if b"forget-me" in (attempt(file.read_bytes) or b"")]
