@@ -1,6 +1,6 @@
 # Bug 676: An empty `--release-deleted-in=` runs a whole restore
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -8,10 +8,18 @@ Found by: an independent test of the operator's tools.
 
 With a target that does not exist, the command creates and fills it, and exits with 0. An empty `--release=` is refused.
 
-## Likely cause
+## Cause
 
-The command probably chooses a release by the length of the list, and not by whether the flag was given.
+The command chooses a release by the length of the list, and not by whether the flag was given.
+
+## Fix
+
+The command refuses the empty list.
 
 ## Tests
 
 `test_empty_release_restores_nothing`.
+
+## Cost
+
+None.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -40,6 +41,9 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 }
 
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
+	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 && !current.Allows(compat.Fenced) {
+		def.Origin.LapsedSuccessor = ""
+	}
 	err := catalog.CheckName(def.Name)
 	if err == nil {
 		err = def.Schema.Check()
@@ -185,4 +189,4 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 
 // errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
 var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
-	"it may have been written; importing it again brings back such a row, unless you first remove it from the file")
+	"it may have been written; a new import brings back such a row, as does a resumed one if the collection has a TTL")

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // putRequest is what an insert and an upsert have in common.
@@ -179,7 +180,6 @@ func itself(key schema.Key) schema.Key { return key }
 func (s *server) writable(ctx context.Context, name, namespace, partition string) (*collection, writeCall, error) {
 	call, err := s.beginWrite(ctx)
 	if err == nil {
-		call.watchForStall()
 		err = call.applyHorizon(s.gateway.Horizon())
 	}
 	if err == nil && namespace != "" {
@@ -189,6 +189,9 @@ func (s *server) writable(ctx context.Context, name, namespace, partition string
 		return nil, call, err
 	}
 	c, err := s.target(ctx, name, partition)
+	if err == nil {
+		call.watchForStall(c)
+	}
 	return c, call, err
 }
 
@@ -246,13 +249,16 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		}
 		call.Identify(sdkretry.Unkeyed, hash)
 	}
-	var start *firstSnapshot
+	var start *filterAttempt
 	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {
-		start = s.takeFirstSnapshot(ctx, c, call.Arrived)
+		start = s.beginFilterAttempt(ctx, c, &call.Age, options)
 		defer start.stop()
 	}
 	if !sufficient && c.Origin != nil {
 		s.gateway.NoteDeleteByFilter(ctx, c.Collection, which)
+	}
+	if !sufficient && c.Naming.Successor != 0 {
+		s.gateway.NoteForwardedFilter(ctx, c.Collection, func(next *catalog.Collection) *filter.Expr { return s.filterIn(ctx, next, r) })
 	}
 	var result *milvuspb.MutationResult
 	possible := possibleKeys(keys)
@@ -283,14 +289,20 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		confirm.Retry.Fingerprint = call.Fingerprint
 	}
 	if call.stopped && start != nil {
-		confirm.Retry.Began = start.wait()
+		confirm.Retry.Began = start.snapshot()
 	}
 	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		err = nil
 	}
 	if err == nil && !sufficient {
-		return result, s.forwardAgain(ctx, c, r)
+		err = s.forwardAgain(ctx, c, r)
+	}
+	if err == nil && !sufficient {
+		err = s.checkMovedKeys(ctx, c, anywhere, call.deleted > 0 || call.stopped)
+	}
+	if err == nil && start != nil {
+		err = s.outlastEarlierAttempts(ctx, c, start)
 	}
 	if err != nil && call.stopped && pastedByJava {
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
