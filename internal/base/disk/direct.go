@@ -1,10 +1,8 @@
 package disk
 
 import (
-	"errors"
 	"os"
 	"sync"
-	"syscall"
 	"unsafe"
 )
 
@@ -25,26 +23,6 @@ func OpenDurable(path string, perm os.FileMode) (DurableFile, error) {
 		BypassCache(f)
 	}
 	return DurableFile{f}, err
-}
-
-// WriteAt implements io.WriterAt.
-func (f DurableFile) WriteAt(p []byte, offset int64) (int, error) {
-	return f.transfer((*os.File).WriteAt, p, offset)
-}
-
-// ReadAt implements io.ReaderAt.
-func (f DurableFile) ReadAt(p []byte, offset int64) (int, error) {
-	return f.transfer((*os.File).ReadAt, p, offset)
-}
-
-// transfer turns to the page cache for good if the file system refuses the alignment, as one with larger blocks does. Writes stay durable.
-func (f DurableFile) transfer(do func(*os.File, []byte, int64) (int, error), p []byte, offset int64) (int, error) {
-	n, err := do(f.File, p, offset)
-	if errors.Is(err, syscall.EINVAL) {
-		useCache(f.File)
-		return do(f.File, p, offset)
-	}
-	return n, err
 }
 
 // Buffer is memory for direct I/O.

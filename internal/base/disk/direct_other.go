@@ -10,8 +10,6 @@ const durableFlags = 0
 // BypassCache asks for direct I/O only on Linux.
 func BypassCache(*os.File) {}
 
-func useCache(*os.File) {}
-
 // Extend sets space aside only on Linux.
 func (DurableFile) Extend(_, _ int64) {}
 
