@@ -5,7 +5,7 @@ import threading
 import time
 
 import pytest
-from pymilvus import DataType
+from pymilvus import DataType, MilvusException
 
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import background, bare_schema
@@ -177,7 +177,7 @@ def test_relisting_outlasts_a_polite_stop_of_another_gateway(up, node):
             try:
                 client.delete("c", ids=[first + version], timeout=15)
                 client.upsert("c", [row(first + version)], timeout=15)
-            except Exception as error:
+            except MilvusException as error:
                 failures.append(str(error)[:150])
 
     clients = [k.client(0) for _ in range(16)]
