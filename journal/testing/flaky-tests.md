@@ -89,6 +89,10 @@ We caught it at 27 to 33 calls a second, of 40, with no limit on inserts, a back
 Each call then took about 6 ms of processor time in the client, 10 in the gateway, 13 in the leader and 6 in a follower, one after another. In another run those were about a quarter less.
 
 Six callers now share one schedule, so the load arrives until calls take about 150 ms. No limit is looser: each batch's own wait is held to the limit that the gap had, since one caller could otherwise be stuck unseen.
-The paused node's case also holds the gap to the promised 1.5 s. The cases keep six cores, because the load with older rows takes about 2.7.
+The paused node's case also holds the gap to the promised 1.5 s. The cases keep six cores, because the load with older rows takes about 2.7. They passed eight runs of eight on three.
 
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.
+
+`slow-gateway`, seed 18161087426881122294, failed once after the port of bug 347. Beside the starved gateway, the p99 of strong calls was 88 ms, where 80 are allowed.
+Bounded calls took 39 ms too, against under 10 with the other faults, and the machine's load average was about 60. So we suspect the machine, but did not prove it.
+That seed then gave 7 and 20 ms before the port, and 14 and 7 ms after it, in alternate runs.

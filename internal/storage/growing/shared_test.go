@@ -29,7 +29,7 @@ func (s growingWhileFiled) Retag(hint schema.Tag, _ []float32) schema.Tag {
 	return hint
 }
 
-// Bug 339. Searches that queued for the lock would never count as blocked, and the test would hang.
+// Bug 339.
 func TestSearchesThatFindRowsUnfiledShareOneFiling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := growingWhileFiled{New(0), make(chan struct{})}
