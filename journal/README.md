@@ -31,6 +31,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## From growing to sealed
 
 - [Handoff, and what may be deleted](handoff/handoff.md)
+- [Loading a region from its image alone](handoff/salvage-from-images.md)
 - [Deletes and compaction](handoff/deletes-and-compaction.md)
 - [A budget for compaction, and seals that never wait](handoff/compaction-budget.md)
 - [Cheaper compaction](handoff/cheaper-compaction.md)
@@ -134,6 +135,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)
 - [A delete by a misspelt field](api/misspelt-fields.md)
+- [Overlapping deletes by filter](api/overlapping-deletes-by-filter.md)
 - [Long reads and iterators keep their snapshots](api/pinned-snapshots.md)
 
 ## How fast it is
@@ -155,6 +157,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
 - [The API fuzzer](testing/api-fuzzer.md)
+- [Fuzzing the limits](testing/fuzzing-the-limits.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [Four leads that nobody had reproduced](testing/leads.md)
 - [The fault scenarios on S3](testing/fault-suite-on-s3.md)

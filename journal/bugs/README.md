@@ -239,7 +239,7 @@ who found it, how it showed, what caused it, how it was fixed, which tests show 
 | [198](bug-198-no-service-on-saturated-cores.md) | With very small seals on saturated cores, sealing falls behind the writes and every call slows | fixed |
 | [199](bug-199-node-strong-search.md) | A Node search that named Strong by its enum was served at the collection's level | fixed |
 | [200](bug-200-node-get-of-no-keys.md) | A Node get of no keys returned every row | fixed |
-| [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | tried and failed |
+| [207](bug-207-retry-that-overtakes-a-delete-by-filter.md) | A retry that overtakes a delete by filter does not protect a row that was written meanwhile | fixed |
 | [202](bug-202-retry-id-dropped-the-send-time.md) | A retry ID switched off the check of a write's send time | fixed |
 | [203](bug-203-retry-restarted-by-a-new-schema.md) | A retry into a collection that was created anew became a new call, and undid a takedown | fixed |
 | [204](bug-204-own-client-sent-no-time.md) | The Go client's DeleteWhere and Drop had no send time | fixed |
@@ -411,7 +411,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [419](bug-419-restore-holds-rows-after-a-rename.md) | O15 | After a rename, a restore holds live rows, and releases are refused | fixed |
 | [420](bug-420-delete-replay-until-undid-returns.md) | O16 | A delete that `--replay-until` undid returns when a later backup is restored in another cluster | fixed |
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
-| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | open |
+| [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
 | [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
@@ -469,23 +469,23 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [477](bug-477-insert-shapes-burns-core-after.md) | X6 | An insert of shapes burns a core after its caller has left | fixed |
 | [478](bug-478-cheap-filters-on-shapes-refused.md) | A3 | Cheap filters on shapes are refused as too costly | fixed |
 | [479](bug-479-web-page-evicts-an-etcd-member.md) | G1 | A web page of another site could evict an etcd member | fixed |
-| [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | open |
-| [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | open |
-| [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | open |
+| [480](bug-480-overloaded-stateless-gateways-collapse.md) | K22 | Overloaded stateless gateways collapse | fixed |
+| [481](bug-481-stateless-gateways-one-stream-node.md) | L7 | With stateless gateways, one stream node that cannot reach the query nodes fails a third of queries | fixed |
+| [482](bug-482-stateless-gateways-long-read-fails.md) | L8 | With stateless gateways, a long read fails when its stream node pauses | fixed |
 | [483](bug-483-seventh-gateway-fails-pages-running.md) | L1 | A seventh gateway fails the pages of running iterators | fixed |
 | [484](bug-484-gateway-no-calls-90-s.md) | L2 | A gateway with no calls for 90 s loses running iterators' snapshots | fixed |
 | [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | fixed |
 | [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | fixed |
 | [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | fixed |
 | [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
-| [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | open |
+| [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | fixed |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | fixed |
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
-| [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | open |
+| [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | fixed |
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
-| [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | open |
+| [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | fixed |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
@@ -499,7 +499,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [543](bug-543-damaged-new-delta-stops-sealing.md) |  | a delta that is damaged before it is published stops sealing for a minute | fixed |
 | [544](bug-544-unreadable-record-ignores-its-spare.md) |  | a record that the store cannot read is not read from its spare | fixed |
 | [545](bug-545-damage-that-a-backup-finds.md) |  | damage that an export or a backup finds is neither mended nor reported | fixed |
-| [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | open |
+| [546](bug-546-file-whose-reads-hang.md) |  | a file whose reads hang is not mended, and stops sealing | fixed |
 | [547](bug-547-conditional-delete-leaves-rows.md) |  | a conditional delete by filter is acknowledged with half its rows left | fixed |
 | [530](bug-530-folder-store-did-not-sync-a-delete.md) |  | The folder store did not sync a delete | fixed |
 | [536](bug-536-ban-of-no-ids-and-a-filter.md) |  | A ban with an empty list of ids and a filter banned every matching row | fixed |
@@ -550,32 +550,57 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | fixed |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
-| [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | open |
+| [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | fixed |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
 | [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
 | [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
+| [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
+| [691](bug-691-direct-writes-need-larger-blocks.md) |  | every write of the log failed where direct I/O needs blocks over 4 KiB | fixed |
+| [692](bug-692-newest-view-had-no-spare.md) |  | the newest view had no spare for its first seconds | fixed |
+| [693](bug-693-erasure-stalled-without-the-store.md) |  | erasure stalled in an idle collection while the coordinator alone lacked the store | fixed |
+| [694](bug-694-drafts-outlived-the-limit-on-erasure.md) |  | a folder store's drafts outlived the shortest limit on erasure | fixed |
+| [700](bug-700-console-searches-and-stray-bytes-had-no-bound.md) | K28 | Console searches, and bytes after a gRPC request, had no bound | fixed |
+| [701](bug-701-one-caller-could-undo-calibration.md) | K29 | One caller could evict others' calibration of recall, or hold the sampler | fixed |
+| [702](bug-702-iterator-of-a-paused-only-gateway.md) | K25 | An iterator fails if the cluster's only gateway is paused while a write is sealed | open |
 | [710](bug-710-unknown-outcome-after-a-new-epoch.md) |  | a write that a new epoch had refused was said to have an unknown outcome | fixed |
-| [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | open |
-| [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | open |
-| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | open |
+| [640](bug-640-idle-majority-goes-on-after-a-force.md) |  | An idle shard's cut-off majority acknowledges writes after force-recover | fixed |
+| [641](bug-641-majority-with-a-slow-store-goes-on-after-a-force.md) |  | A cut-off majority whose store is slow or read-only goes on after force-recover | fixed |
+| [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | fixed |
 | [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
 | [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
 | [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
 | [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
 | [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
-| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | open |
-| [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | open |
-| [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | open |
-| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | open |
-| [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | open |
-| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | open |
-| [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
-| [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
+| [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
+| [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | fixed |
+| [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | fixed |
+| [673](bug-673-switch-after-a-switch-back-is-not-checked.md) |  | After a switch back, a switch is not checked if the new collection has had a former name of the old one | fixed |
+| [674](bug-674-release-revives-an-expired-row.md) |  | A release revives a row that had expired before the TTL was removed | fixed |
+| [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
+| [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | fixed |
+| [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | fixed |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
-| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | open |
+| [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
+| [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | fixed |
+| [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | fixed |
+| [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | open |
+| [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | open |
+| [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | open |
+| [660](bug-660-leftover-retry-id-stops-a-plain-upsert.md) |  | pymilvus 2.4 cannot put a row back as it was written under an expired retry ID | open |
+| [661](bug-661-leftover-condition-refuses-a-delete-by-filter.md) |  | after a conditional write, pymilvus 2.4's plain delete of that row by a filter is refused | open |
+| [662](bug-662-node-query-taken-for-an-ended-iterator.md) |  | a Node query is refused as the last page of an iterator that has ended | open |
+| [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | open |
+| [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | open |
+| [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | open |
+| [695](bug-695-repeat-from-a-client-that-answers-no-challenge.md) | K33 | A client that answers no challenge cannot repeat a write without a retry ID | open |
+| [696](bug-696-iterators-that-fetch-ahead.md) | K16 | An iterator that fetches ahead hands over a row after its takedown | open |
+| [697](bug-697-pages-by-offset.md) | K17 | Pages of a search by offset can repeat or skip a row | open |
+| [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
+| [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
+| [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 
 ### Known items with no number
 
@@ -585,17 +610,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K8 | Safety is opt-in. A queued upsert, a REST or proxy resend, or Java with a short backoff undoes a plain delete. Bans, retry IDs and `deletes_are_bans` are off by default. | open, with no case |
 | K13 | A restore holds back live, relisted rows until they are released by hand. It cannot warn of deletes that a rollback lost before any backup, and misses those of its last 6 to 11 ms. | open, with no case |
 | K15 | When a kind becomes harder, recall dips for 1,000 to 20,000 searches. The metric hides hard queries. Under IP, long rows missed k = 1 and 0.99. | open, with no case |
-| K16 | pymilvus's older search iterator, or one with `external_filter_func`, hands over rows after their takedown. Node's `searchIterator` ends silently on a failed page. | open, with no case |
-| K17 | Pages by `offset` repeat or skip rows (up to 4 and 6 of 60). A search iterator may skip 1 in 1,000. A pasted cursor is misread if its row is deleted. | open, with no case |
 | K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
-| K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | open, with no case |
+| K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | fixed as bug 691 |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
-| K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. A call can hold 64 KiB uncharged. Console searches have no budget. | open, with no case |
-| K29 | A caller can evict others' recall calibration, or hold the sampler for 10 s. A writer could craft two vectors that a read confuses (compare 45). | open, with no case |
+| K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. Its other parts are bug 700. | open, with no case |
 | K30 | The new, own gRPC server has had no outside HTTP/2 suite, no Envoy and no frame flood on a real port. | open, with no case |
 | K31 | Nothing warns before the nodes' certificate expires. Revoking a token needs every node restarted. Whoever can write to the store controls the cluster. | a missing feature |
 | K32 | The brief's load never passed under steady compaction. The p99 was 126 ms on 600 machines; nothing ran on 1,000. Distant filters miss their rate. All figures are of earlier builds. | speed work |
-| K33 | Java's second takedown of a relisted key by `ids` fails. So do an unknown SDK's relisting, its creates and drops after 256 drops, and a plain gRPC repeat. | open, with no case |
 | K36 | The soak failed promise 17 on the catalog's bytes, and heaps crept up untraced. | open, with no case |
 | K37 | A resent append ends "outcome unknown". An iterator across a switch fails as "dropped and created again". A bounded query to an idle shard may wait for an election. | open, with no case |
 | K38 | An insert by Go SDK 2.4 never applied while its reply was withheld, with stateless gateways. | not explained yet |
@@ -604,18 +625,18 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K41 | `s3-paused` failed at 3a818702 (seed 15257675477774033579). Its history was not judged. | not explained yet |
 | K44 | `takedowns`, seed 153372: a new, dated REST drop was refused. The guide allows that only for undated calls. | not explained yet |
 | K45 | No whole fault suite is recorded since c40d27d. Of the last 36 promise runs, 11 could not judge times and 3 failed. `late` was not run. Promises 12 to 14 and 17 have no planted bugs. | not explained yet |
-| K46 | `query(limit=10)` took 29 s at 360M rows. A lead sat on a starved machine for 4.3 s. Reads lost their snapshot in a pause of S3. | not explained yet |
-| K47 | Two calls were refused with "guarantee timestamp is later than any that this collection has issued". | not explained yet |
-| K48 | A leader without the store may fail every pymilvus write once its tables overflow. A gateway cut from etcd may miss iterators' snapshots. | not explained yet |
-| K49 | Erasure may stall in an idle collection if the coordinator lacks the store. A folder store's drafts outlive the shortest erasure limit. | not explained yet |
-| K50 | Recovery twice took 12 s after crashes with emptied disks. Forced recovery may lose the gap of 241. A dated plain gRPC client is taken for Node. | not explained yet |
+| K46 | `query(limit=10)` took 29 s at 360M rows. A lead sat on a starved machine for 4.3 s. Reads lost their snapshot in a pause of S3. | not explained, and not tried again; each sighting was a delay or a failed read, and none lost data |
+| K47 | Two calls were refused with "guarantee timestamp is later than any that this collection has issued". | bug 487 gave this error and is fixed; whether the first sighting had that cause is unknown |
+| K48 | A leader without the store may fail every pymilvus write once its tables overflow. A gateway cut from etcd may miss iterators' snapshots. | neither was reproduced in one run: writes worked after 800,000 deletes under such a leader, and an iterator went on through a gateway that had lacked etcd for 15 s |
+| K49 | Erasure may stall in an idle collection if the coordinator lacks the store. A folder store's drafts outlive the shortest erasure limit. | fixed as bugs 693 and 694 |
+| K50 | Recovery twice took 12 s after crashes with emptied disks. Forced recovery may lose the gap of 241. A dated plain gRPC client is taken for Node. | the 12 s are not explained; the gap of 241 no longer exists, and bug 272 fixed the last |
 | K51 | Strong queries stopped for 3.0 s in `zone-long-outage`. Calls took 3.1 s on 600 machines. Network paths stop. | not explained yet |
 | K52 | Gateways refused calls with two of six cores idle. Filtered rates fell between two runs of the same search code. | not explained yet |
 | K53 | The delete p99 was 103 ms with 32 stateless gateways at 768 dimensions, against 8 with two. | not explained yet |
 | K54 | `long-pauses-at-steps`, `regions-reshape` and `slow-leader` each failed once. | not explained yet |
 | K55 | Not tried by the reviews: a change of gateway layout under faults; bans and iterators across a checkpoint; full disks under direct writes; hours of idleness; erasure of expired rows; TTL with skewed clocks. | not explained yet |
 | K56 | The image was never built. Nothing ran under Docker, systemd or Kubernetes. | cannot be run here |
-| K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | not explained yet |
+| K57 | A mistake in a region's only copy can be lent to the next owner. A call of many vectors that takes over 3 s can outlive its view. | by reading, the first needs another bug, in which the only copy misapplies a delta; the second is a failed call, and was not tried |
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | undone: it runs, and is expected to fail as bug 40 |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |
@@ -651,11 +672,9 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 **Leads with no case**
 
-- A release may undo a delete by filter that was forwarded to a restored successor.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A TTL that is raised during a change of model is not compared at the switch.
 - Several exports of a collection, imported into it together, are refused after a lowered limit, though each passes alone.
-- An empty `--release-deleted-in=` runs a whole restore. A restore into a full store waits in silence.
 - Three quick fault scenarios broke promise 9 while two suites shared the same cores and disk, with syncs of up to 1.2 s. The soak failed once on shared cores.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host.
 

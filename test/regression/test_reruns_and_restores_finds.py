@@ -1,5 +1,6 @@
 """Finds in imports that are run again, and in restores beside other collections. Each case asserts what is right."""
 import json
+import re
 import signal
 import time
 
@@ -23,21 +24,31 @@ def import_and_mend(k, file, rows, bad_row="{}\n"):
     """Imports a file whose last row is bad, and then takes that row out of it."""
     good = "".join(json.dumps(row(key, source="feed")) + "\n" for key in range(rows))
     file.write_text(good + bad_row)
-    assert bool(k.cli("import", "c", file, check=False).returncode) == bool(bad_row), "set-up"
+    stopped = k.cli("import", "c", file, check=False)
+    assert bool(stopped.returncode) == bool(bad_row), "set-up"
     file.write_text(good)
+    return stopped
 
 
-@pytest.mark.parametrize("case", ["during", "before"])
-@bug(620)
+def printed_skip(stopped):
+    return re.findall(r"--skip \d+|$", stopped.stdout)[0].split()
+
+
+@pytest.mark.parametrize("case", ["during", "during_with_ttl", "before"])
+@bug(686, case="during")
+@bug(620, case="during_with_ttl")
+@bug(498, case="before")
 def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_path, case):
     """The command is paused only so that the delete certainly comes before its row's batch is read."""
     k, file = up(), tmp_path / "rows.jsonl"
     client = k.client()
     create(client)
+    if case == "during_with_ttl":
+        client.alter_collection_properties("c", {"collection.ttl.seconds": 9999})
     import_and_mend(k, file, 400_000)
     key = total(client) - 1
     client.upsert("c", [row(0, source="edit")])
-    if case != "during":
+    if case == "before":
         client.delete("c", [key])
     command = k.spawn([BINARY, "import", "c", file, "--node", k.dir])
     assert eventually(lambda: client.query("c", "id == 0 and source == 'feed'", consistency_level="Strong"), every=0.005), "set-up"
@@ -119,6 +130,26 @@ def test_release_after_a_second_restore_undoes_no_ban_by_filter(up, tmp_path, ca
     assert ids(client) == [0, 2, 4], "rows of a seller who was taken down under this name are back"
 
 
+@bug(624)
+def test_later_restores_treat_a_filter_over_held_rows_as_their_delete(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    client.delete("staging", ids=[0, 1, 2, 3])
+    client.drop_collection("c")
+    restores.restore_holding(k, "c", place)
+    folder = k.dir / f"store/collections/{client.describe_collection('c')['collection_id']}"
+    client.delete("c", filter="seller == 1")
+    client.drop_collection("c")
+    assert eventually(lambda: not list(folder.glob("restore/*"))), "set-up: the dropped collection's files were not deleted"
+    k.cli("restore", "c", place, "--ignore-deletes-in", "staging")
+    assert ids(client) == [0, 2, 4], "rows of a seller who was taken down under this name are back"
+    k.cli("restore", "c", place, "--release", "1")
+    assert ids(client) == [0, 1, 2, 4], "a row that was released by its key is missing"
+
+
 @pytest.mark.parametrize("case", ["alias_moved", "control"])
 @bug(625)
 def test_restore_reports_the_bans_that_only_a_staging_copys_alias_brought(up, tmp_path, case):
@@ -156,12 +187,28 @@ def test_import_writes_the_rows_that_expired_after_a_failed_run(up, tmp_path, ca
 @pytest.mark.parametrize("case", ["switched", "restored", "no_move"])
 @bug(627)
 def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
+    k, client, file, _ = stopped_import_and_move(up, tmp_path, case)
+    k.cli("import", "c", file, check=False)
+    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+
+
+@pytest.mark.parametrize("case", ["switched", "restored"])
+@bug(686)
+def test_import_that_is_continued_as_it_says_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
+    k, client, file, stopped = stopped_import_and_move(up, tmp_path, case)
+    if case == "switched":
+        client.delete("v1", [2])  # It has lost the name, so this is no takedown.
+    k.cli("import", "c", file, *printed_skip(k.cli("import", "c", file, *printed_skip(stopped), check=False)))
+    assert ids(client, among=[0, 1, 2]) == [0, 2] and total(client) == 99_999, "just the row that was deleted under the name must be left out"
+
+
+def stopped_import_and_move(up, tmp_path, case):
     k, file, place = up(), tmp_path / "rows.jsonl", tmp_path / "backups"
     client = k.client()
     create(client, "v1" if case == "switched" else "c")
     if case == "switched":
         client.create_alias("v1", "c")
-    import_and_mend(k, file, 100_000)
+    stopped = import_and_mend(k, file, 100_000)
     client.delete("c", [1])
     if case == "switched":
         create(client, "v2")
@@ -170,8 +217,7 @@ def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp
         k.cli("backup", "c", place)
         client.drop_collection("c")
         k.cli("restore", "c", place)
-    k.cli("import", "c", file, check=False)
-    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+    return k, client, file, stopped
 
 
 @pytest.mark.parametrize("case", ["ttl_removed", "control"])
@@ -213,3 +259,28 @@ def test_import_goes_on_while_the_store_takes_no_writes(up, s3, tmp_path, case):
     file.write_text(json.dumps(row(50)))
     status = attempt(k.spawn([BINARY, "import", "c", file, "--node", k.dir]).wait, 15)
     assert status == 0 and ids(client, among=[50]) == [50], "the log takes writes, but the import does not finish"
+
+
+@pytest.mark.parametrize("case", ["backup", "switch"])
+@bug(497, case="backup")
+@bug(688, case="switch")
+def test_copy_of_bans_notices_that_a_file_of_them_is_lost(up, tmp_path, case):
+    k = up()
+    client, ledger = k.client(), k.dir / "store/bans/c"
+    for name in "c", "next":
+        create(client, name, shards=1)
+    client.create_alias("c", "listings")
+    k.cli("ban", "listings", "1", "--reason", "counterfeit")
+    client.flush("c")
+    assert eventually(lambda: list(ledger.glob("tallies/*-1"))), "set-up: the ban was not counted"
+    files = [file.rename(tmp_path / file.name) for file in list(ledger.glob("*.[ab]"))]
+    assert files, "set-up: the ban is in no file"
+    if case == "backup":
+        assert "lost a file" in k.cli("backup", "c", tmp_path / "backups", check=False).stdout, "a backup lacks a ban, and does not say so"
+        return
+    attempt(k.rest, "aliases/alter", {"collectionName": "next", "aliasName": "listings"})
+    assert client.describe_alias("listings")["collection_name"] == "c", "a name moved without one of its bans"
+    for file in files:
+        file.rename(ledger / file.name)
+    client.alter_alias("next", "listings")
+    assert not attempt(client.upsert, "listings", [row(1)]), "a banned key was written"

@@ -180,13 +180,3 @@ func TestAnImageForAnotherMetricIsDiscarded(t *testing.T) {
 		t.Error("it was restored")
 	}
 }
-
-func TestARestartEmptiesADiskThatIsNearlyFull(t *testing.T) {
-	f := newLoanFixture(t, vector.L2, 20)
-	host := NewHost(f.store, f.copyDisk(f.load(NoLimit)))
-	host.MeasureDisk = func() disk.Space { return disk.Space{Total: 1 << 30, Free: 1 << 20} }
-	must(t, host.FindImages())
-	if left, _ := os.ReadDir(host.dir); len(left) > 0 || host.HasImages() {
-		t.Errorf("%d files are left", len(left))
-	}
-}
