@@ -92,11 +92,10 @@ Six callers now share one schedule, so the load arrives until calls take about 1
 The paused node's case also holds the gap to the promised 1.5 s. The cases keep six cores, because the load with older rows takes about 2.7. They passed eight runs of eight on three.
 
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.
+That run had half of three cores, and its 400 queries a second take 2.65, since each scans every unsealed row of so small a collection. On two cores it answered 225 to 362.
+The test now measures how much of its cores' time other programs and virtual machines took, and lowers its floor of 300 by that share. With its cores to itself it is as it was. Much slower cores would still fail it.
+In one of eight repeats its cluster did not start: the harness reserved two ports for its eight gateways, and another cluster had the fifth. It now reserves one for each.
 
 `slow-gateway`, seed 18161087426881122294, failed once after the port of bug 347. Beside the starved gateway, the p99 of strong calls was 88 ms, where 80 are allowed.
 Bounded calls took 39 ms too, against under 10 with the other faults, and the machine's load average was about 60. So we suspect the machine, but did not prove it.
 That seed then gave 7 and 20 ms before the port, and 14 and 7 ms after it, in alternate runs.
-
-That run had half of three cores, and its 400 queries a second take 2.65, since each scans every unsealed row of so small a collection. On two cores it answered 225 to 362.
-The test now measures how much of its cores' time other programs and virtual machines took, and lowers its floor of 300 by that share. With its cores to itself it is as it was. Much slower cores would still fail it.
-In one of eight repeats its cluster did not start: the harness reserved two ports for its eight gateways, and another cluster had the fifth. It now reserves one for each.
