@@ -1,5 +1,6 @@
 """Calls that reach a gateway exactly as others do which need the opposite result. Each bug's journal file has both histories."""
-import json, time
+import json
+import time
 
 import grpc
 from pymilvus import Collection
