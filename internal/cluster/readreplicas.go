@@ -100,6 +100,9 @@ func rankHosts(members []meta.Member, c *catalog.Catalog) (hosts []transport.Add
 	return hosts
 }
 
+// LogMembers lists, in order, the nodes that should hold a log. It needs no etcd.
+func (s *State) LogMembers() []transport.Addr { return logMembers(s.Catalog()) }
+
 // logMembers lists, in order, the nodes on which the catalog puts any log.
 func logMembers(c *catalog.Catalog) (nodes []transport.Addr) {
 	for _, def := range c.Collections {

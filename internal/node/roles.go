@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -120,8 +121,11 @@ func (a *api) Run(ctx context.Context) error {
 // drainPatience exceeds the time that the API gives its calls. It matters only if a handler will not end until a role does.
 const drainPatience = 2 * time.Second
 
-// drain shuts the port, and waits for the calls in flight. It may be called once.
+// drain shuts the port, and waits for the calls in flight and for the challenges that this gateway keeps. It may be called once.
 func (a *api) drain() {
+	var challenges sync.WaitGroup
+	defer challenges.Wait()
+	challenges.Go(a.gateway.DrainChallenges)
 	close(a.draining)
 	select {
 	case <-a.drained:

@@ -209,6 +209,15 @@ def test_slow_gateway_restarts_without_etcd(up, case):
     check_row_outlives_a_slow_clock(k)
 
 
+@bug(726)
+def test_gateway_turns_slow_while_most_voters_are_silent(up):
+    """It reaches only the log's leader, which is enough for a write."""
+    k = up_with_a_ttl(up)
+    set_links(k, ["gateway-1"], set(k.streams) - {k.leader("c")}, "fail")
+    k.failpoint(["gateway-1"], "clock", "shift -1h")
+    check_row_outlives_a_slow_clock(k)
+
+
 @pytest.mark.parametrize("case", ["mended-last", "control"])
 @bug(647)
 def test_slow_gateway_whose_clock_is_mended_last(up, case):

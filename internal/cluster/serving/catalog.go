@@ -34,10 +34,14 @@ func (h *Host) Superseded(def *catalog.Collection) bool {
 
 // Clock returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
 func (h *Host) Clock(def *catalog.Collection) hlc.Timestamp {
-	at := hlc.At(time.Now())
+	return max(hlc.At(time.Now()), h.logTime(def))
+}
+
+// logTime returns the latest time that a collection's logs have shown to this node, or zero.
+func (h *Host) logTime(def *catalog.Collection) (at hlc.Timestamp) {
 	if c := (*h.open.Load())[def.ID]; c != nil {
 		if c.remote != nil {
-			return max(at, c.remote.Clock())
+			return c.remote.Clock()
 		}
 		for _, mirror := range c.logs.Mirrors() {
 			_, newest := mirror.Bounds()

@@ -86,6 +86,7 @@ func NewHost(node cluster.Node) *Host {
 	h.fanout = fanout.NewClient(node.Net, node.Metrics)
 	h.readers = reader.NewHost(h.fanout, node.Log, node.Metrics, h.metrics.keyedToQuery)
 	h.wall = wallclock.Clock{Own: wallclock.Read, Voters: h.clockVoters, Ask: h.askClock}
+	h.wall.Start()
 	h.adoptions = make(chan struct{}, adoptionsAtOnce)
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
 	h.newCollections, h.newSpares = wait.NewSignal(), wait.NewSignal()

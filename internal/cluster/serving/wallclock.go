@@ -19,19 +19,31 @@ const (
 	clockVoteEvery = time.Second
 )
 
-// ExpiryTime returns the time by which a collection's rows are stamped, and their expiry is judged. Nothing else may
-// be used for either. It is zero for a collection that has never had a TTL, whose calls thus never wait for a vote.
+// ExpiryTime returns the time by which the expiry of a collection's rows is judged. Nothing else may be used for that.
+// It is zero for a collection that has never had a TTL, whose calls thus never wait for a vote.
 func (h *Host) ExpiryTime(def *catalog.Collection) time.Time {
 	if !def.StampsRows() {
 		return time.Time{}
 	}
-	return h.wall.Now()
+	now, _ := h.wall.Now()
+	return now
+}
+
+// StampTime returns the time from which a new row's TTL counts. It is ExpiryTime, but while no vote has checked
+// that, it is no earlier than the logs' time: a row that is stamped by a slow clock is lost.
+func (h *Host) StampTime(def *catalog.Collection) time.Time {
+	now, checked := h.wall.Now()
+	if checked {
+		return now
+	}
+	return slices.MaxFunc([]time.Time{now, h.logTime(def).Time()}, time.Time.Compare)
 }
 
 // FreshExpiryTime is ExpiryTime after a new vote, for a change of TTL, whose time is kept for good.
 func (h *Host) FreshExpiryTime() time.Time {
 	h.wall.Vote()
-	return h.wall.Now()
+	now, _ := h.wall.Now()
+	return now
 }
 
 func (h *Host) keepClockCorrected(ctx context.Context) {
@@ -50,6 +62,9 @@ func (h *Host) clockVoters() (voters []transport.Addr) {
 		if m.Serves(meta.StreamRole) {
 			voters = append(voters, m.Addr)
 		}
+	}
+	if len(voters) == 0 { // as for a gateway that has started while etcd is down
+		voters = h.State.LogMembers()
 	}
 	slices.Sort(voters)
 	return voters[:min(len(voters), maxClockVoters)]

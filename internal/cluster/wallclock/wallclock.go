@@ -20,6 +20,8 @@ const (
 	tolerance = 100 * time.Millisecond
 	// voteTimeout bounds the wait for a voter, and so the error of its vote.
 	voteTimeout = 250 * time.Millisecond
+	// maxOrigins bounds how many steps of its own clock a gateway remembers.
+	maxOrigins = 16
 )
 
 var started = time.Now()
@@ -40,35 +42,51 @@ type Clock struct {
 
 	last atomic.Pointer[correction]
 
-	mu sync.Mutex // serialises votes, and guards agreed
-	// agreed has each voter's origin from when its clock last agreed with this one.
-	agreed map[transport.Addr]time.Duration
+	mu     sync.Mutex // serialises votes, and guards the rest
+	agreed map[transport.Addr]agreement
+	// origins are those that the gateway's clock has had, oldest first, without the steps that were undone.
+	origins []time.Duration
 }
 
-// correction is what to add to the wall clock for as long as that keeps its origin.
-type correction struct{ origin, add time.Duration }
+// agreement has a voter's origin from when its clock last agreed with the gateway's, and how far it was seen to step since.
+type agreement struct{ origin, stepped time.Duration }
 
-// Now returns the time. It waits for a vote only if there has been none since the gateway's own clock was stepped.
-func (c *Clock) Now() time.Time {
-	if now, ok := c.corrected(); ok {
-		return now
+// correction is what to add to the wall clock for as long as that keeps its origin.
+type correction struct {
+	origin, add time.Duration
+	checked     bool // most voters answered
+}
+
+// Start notes the gateway's clock, so that its steps before the first vote are known too.
+func (c *Clock) Start() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.noteOrigin(origin(c.Own()))
+}
+
+// Now returns the time, and whether most voters have checked it. It waits for a vote only if there has been none
+// since the gateway's own clock was stepped.
+func (c *Clock) Now() (now time.Time, checked bool) {
+	if now, by := c.corrected(); by != nil {
+		return now, by.checked
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
-		if now, ok := c.corrected(); ok {
-			return now
+		if now, by := c.corrected(); by != nil {
+			return now, by.checked
 		}
 		c.voteLocked()
 	}
 }
 
-func (c *Clock) corrected() (now time.Time, ok bool) {
+// corrected returns the time and its correction, which is nil if a vote is needed.
+func (c *Clock) corrected() (now time.Time, by *correction) {
 	own, last := c.Own(), c.last.Load()
 	if last == nil || (origin(own)-last.origin).Abs() > tolerance {
-		return now, false
+		return now, nil
 	}
-	return time.Unix(0, int64(own.Wall+last.add)), true
+	return time.Unix(0, int64(own.Wall+last.add)), last
 }
 
 // Vote compares the gateway's clock with the voters', and corrects it by their median.
@@ -80,8 +98,10 @@ func (c *Clock) Vote() {
 
 func (c *Clock) voteLocked() {
 	voters, next := c.Voters(), correction{origin: origin(c.Own())}
+	c.noteOrigin(next.origin)
 	votes := c.collect(voters, next.origin)
-	if 2*len(votes) > len(voters) {
+	next.checked = 2*len(votes) > len(voters)
+	if next.checked {
 		if len(votes)%2 == 0 {
 			votes = append(votes, 0) // The gateway breaks a tie.
 		}
@@ -119,17 +139,49 @@ func (c *Clock) collect(voters []transport.Addr, ownOrigin time.Duration) (votes
 }
 
 // voteOf returns a voter's lead over this clock, or zero if the two agree. It is also zero if they agreed until
-// the voter's was stepped, since clocks that share a time server can all jump together.
+// the voter's was stepped, since clocks that share a time server can all jump together. But a step that undoes
+// one which this clock made too has mended the voter's.
 func (c *Clock) voteOf(voter transport.Addr, origin, lead time.Duration) time.Duration {
 	if lead.Abs() <= tolerance {
 		if c.agreed == nil {
-			c.agreed = map[transport.Addr]time.Duration{}
+			c.agreed = map[transport.Addr]agreement{}
 		}
-		c.agreed[voter] = origin
+		c.agreed[voter] = agreement{origin: origin}
 		return 0
 	}
-	if before, known := c.agreed[voter]; known && (lead-(origin-before)).Abs() <= tolerance {
-		return 0
+	before, known := c.agreed[voter]
+	if !known || c.returnsTo(lead) >= 0 {
+		return lead
+	}
+	// A restart also moves a voter's origin. The steps that were seen before it then still explain the lead.
+	for _, stepped := range []time.Duration{origin - before.origin, before.stepped} {
+		if (lead - stepped).Abs() <= tolerance {
+			c.agreed[voter] = agreement{origin - stepped, stepped}
+			return 0
+		}
 	}
 	return lead
+}
+
+// noteOrigin makes the gateway's present origin the last of origins.
+func (c *Clock) noteOrigin(origin time.Duration) {
+	if len(c.origins) > 0 {
+		step := origin - c.origins[len(c.origins)-1]
+		if step.Abs() <= tolerance {
+			return
+		}
+		if i := c.returnsTo(step); i >= 0 {
+			c.origins = c.origins[:i]
+		}
+	}
+	c.origins = append(c.origins[max(len(c.origins)+1-maxOrigins, 0):], origin)
+}
+
+// returnsTo returns the index of the earlier origin to which a step would take the gateway's clock back, or -1.
+// It allows a tenth of the step, since a clock drifts while it is wrong, and may be mended by hand.
+func (c *Clock) returnsTo(step time.Duration) int {
+	last := len(c.origins) - 1
+	return slices.IndexFunc(c.origins[:last], func(earlier time.Duration) bool {
+		return (c.origins[last] + step - earlier).Abs() <= max(tolerance, step.Abs()/10)
+	})
 }

@@ -10,38 +10,57 @@ import (
 )
 
 func TestTheTimeIsRightThoughSomeClocksAreNot(t *testing.T) {
-	const hour, silent = time.Hour, time.Duration(1)
+	const hour, silent, down = time.Hour, time.Duration(1), time.Duration(2)
+	all := func(d time.Duration) [4]time.Duration { return [4]time.Duration{d, d, d, d} }
 	// Each step of a story has the errors of the gateway's clock and of three voters'.
 	for name, story := range map[string][][4]time.Duration{
-		"the gateway jumps and is mended":     {{}, {hour}, {-hour}, {}},
-		"the gateway starts wrong":            {{-hour}, {-hour, silent}, {-hour, silent, silent, hour}},
-		"one voter starts wrong":              {{0, hour}, {0, hour, silent}, {0, -hour, silent}, {0, hour, silent, silent}},
-		"the voters jump and are mended":      {{}, {0, hour, hour, hour}, {0, -hour, -hour, -hour}, {}},
-		"the gateway is mended while cut off": {{0, 0, 0, hour}, {hour, 0, 0, hour}, {0, silent, silent, silent}},
+		"the gateway jumps and is mended":      {{}, {hour}, {-hour}, {}},
+		"the gateway starts wrong":             {{-hour}, {-hour, silent}, {-hour, silent, silent, hour}},
+		"one voter starts wrong":               {{0, hour}, {0, hour, silent}, {0, -hour, silent}, {0, hour, silent, silent}},
+		"the voters jump and are mended":       {{}, {0, hour, hour, hour}, {0, -hour, -hour, -hour}, {}},
+		"the gateway is mended while cut off":  {{0, 0, 0, hour}, {hour, 0, 0, hour}, {0, silent, silent, silent}},
+		"the gateway is mended last":           {{}, all(-hour), {-hour}, {}},
+		"it is mended last, from ahead":        {{}, all(hour), {hour}, {}},
+		"it is mended last, after two steps":   {{}, all(-hour), all(-3 * hour), {-3 * hour}, {}},
+		"the mending step is not exact":        {all(time.Second), all(-hour), {-hour}},
+		"all were mended once before":          {all(9 * hour), {}, all(-hour), {-hour}},
+		"the voters repeat a jump of all":      {{}, all(hour), {}, {0, hour, hour, hour}},
+		"the voters jump after all are mended": {all(-hour), {}, {0, hour, hour, hour}, {0, -9 * hour, -9 * hour, -9 * hour}},
+		"the voters jump and restart":          {{}, {0, hour, hour, hour}, {0, down, down, down}, {0, hour, hour, hour}, {0, -hour, -hour, -hour}, {}},
+		"the gateway jumps and voters restart": {{}, {-hour}, {-hour, down, down, down}, {-hour}},
 	} {
-		var wrong [4]time.Duration
+		var wrong, started [4]time.Duration
 		var uptime time.Duration
 		read := func(node int) protocol.ClockReading {
-			return protocol.ClockReading{Wall: 1000*hour + uptime + wrong[node], Uptime: uptime}
+			return protocol.ClockReading{Wall: 1000*hour + uptime + wrong[node], Uptime: uptime - started[node]}
 		}
 		c := Clock{
 			Own:    func() protocol.ClockReading { return read(0) },
 			Voters: func() []transport.Addr { return []transport.Addr{"1", "2", "3"} },
 			Ask: func(_ context.Context, voter transport.Addr) (protocol.ClockReading, error) {
 				node := int(voter[0] - '0')
-				if wrong[node] == silent {
+				if wrong[node] == down {
+					started[node] = uptime
+				}
+				if wrong[node] == silent || wrong[node] == down {
 					return protocol.ClockReading{}, context.DeadlineExceeded
 				}
 				return read(node), nil
 			},
 		}
+		var shared time.Duration // an error of every clock, which only a vote after its end can show
 		for _, wrong = range story {
 			for range 2 { // before the next regular vote, and after it
 				uptime += time.Second
-				if off := time.Duration(c.Now().UnixNano()) - 1000*hour - uptime; off != 0 {
+				now, _ := c.Now()
+				if off := time.Duration(now.UnixNano()) - 1000*hour - uptime; off != 0 && off != shared && wrong != all(off) {
 					t.Errorf("%s: with the errors %v, the time is off by %v", name, wrong, off)
 				}
 				c.Vote()
+				shared = 0
+				if wrong == all(wrong[0]) {
+					shared = wrong[0]
+				}
 			}
 		}
 	}

@@ -5,12 +5,14 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
@@ -25,67 +27,109 @@ const (
 	// maxChallengedRequests bounds each of a table's two maps, and maxIdenticalCalls the calls
 	// that are followed for one request. A call whose record is lost cannot show that it is new, which is safe.
 	maxChallengedRequests, maxIdenticalCalls = 1 << 14, 256
+	// maxChallengeDrain outlasts the longest hold, and the rounds before it.
+	maxChallengeDrain = maxHold + time.Second
+	// challengeDrainPause is the time between a stopping gateway's looks at its table. It lets the last reply leave.
+	challengeDrainPause = 50 * time.Millisecond
 )
 
-// Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's
-// hash, keeps a client's records. If it is slow or does not answer, each gateway keeps those that it made.
+// Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's hash, keeps
+// a client's records. If it refuses, as when it is stopping, the next does. If it is slow, each gateway keeps those that it made.
 func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
-	began, home, key := time.Now(), g.homeOf(ask.Client), challengeKey{ask.Client, ask.Request}
-	if home == g.Net.Self() || g.challenges.has(ask, began) || g.TooSlow(home) && !g.lodged.has(key, began) {
+	began, key := time.Now(), challengeKey{ask.Client, ask.Request}
+	if g.challenges.has(ask, began) {
 		return g.challenges.Answer(ctx, ask)
 	}
-	var found protocol.ChallengeFound
-	err := g.CallPeer(ctx, home, challengeCallTimeout, func(ctx context.Context) (err error) {
+	homes, keeper := g.homesOf(ask.Client), g.lodged.keeper(key, began)
+	if slices.Index(homes, keeper) > 0 { // Records stay where they are when a better home joins.
+		found, err := g.askHome(ctx, keeper, ask)
+		if err == nil && (found.Found || makesRecord(ask) || ask.Op == protocol.NoteDeparture) || ctx.Err() != nil {
+			return found
+		}
+		g.lodged.forget(key)
+	}
+	for _, home := range homes {
+		if home == g.Net.Self() || g.TooSlow(home) && home != keeper || time.Since(began) >= challengeCallTimeout {
+			break
+		}
+		found, err := g.askHome(ctx, home, delayed(ask, time.Since(began)))
+		if err == nil || ctx.Err() != nil {
+			return found
+		}
+	}
+	return g.challenges.Answer(ctx, delayed(ask, time.Since(began)))
+}
+
+func (g *Gateway) askHome(ctx context.Context, home transport.Addr, ask protocol.AskChallenge) (found protocol.ChallengeFound, err error) {
+	err = g.CallPeer(ctx, home, challengeCallTimeout, func(ctx context.Context) (err error) {
 		found, err = protocol.ChallengeMethod.Call(ctx, g.Net, home, ask)
 		return err
 	})
-	if err == nil && (found.Found || ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling) {
-		g.lodged.add(key, began)
+	if err == nil && (found.Found || makesRecord(ask)) {
+		g.lodged.add(challengeKey{ask.Client, ask.Request}, home, time.Now())
 	}
-	if err == nil || ctx.Err() != nil || ask.Op != protocol.PutChallenge && ask.Op != protocol.AwaitRuling {
-		return found
-	}
-	ask.Ago += time.Since(began)
-	ask.Challenge.Elapsed += time.Since(began)
-	return g.challenges.Answer(ctx, ask)
+	return found, err
+}
+
+func makesRecord(ask protocol.AskChallenge) bool {
+	return ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling
+}
+
+// delayed returns an operation as it is after a wait.
+func delayed(ask protocol.AskChallenge, by time.Duration) protocol.AskChallenge {
+	ask.Ago += by
+	ask.Challenge.Elapsed += by
+	return ask
 }
 
 // lodgedRequests remembers which requests this gateway knows to have records on another. Their
 // calls go on there even if that gateway turns slow, since a call whose record is lost may be refused.
 type lodgedRequests struct {
 	mu   sync.Mutex
-	last bounded.Map[challengeKey, time.Time]
+	last bounded.Map[challengeKey, lodging]
 }
 
-func (l *lodgedRequests) add(key challengeKey, now time.Time) {
+type lodging struct {
+	keeper transport.Addr
+	at     time.Time
+}
+
+func (l *lodgedRequests) add(key challengeKey, keeper transport.Addr, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.last.Put(key, now)
+	l.last.Put(key, lodging{keeper, now})
 }
 
-func (l *lodgedRequests) has(key challengeKey, now time.Time) bool {
+func (l *lodgedRequests) forget(key challengeKey) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at, ok := l.last.Get(key)
-	return ok && now.Sub(at) < protocol.ChallengeLife
+	l.last.Take(key)
 }
 
-// homeOf picks a gateway by rendezvous hashing, so that few clients move when one comes or goes.
-func (g *Gateway) homeOf(client uint64) transport.Addr {
-	rank := func(addr transport.Addr) uint64 { return codec.Mix(client ^ xxhash.Sum64String(string(addr))) }
-	home := g.Net.Self()
-	for _, addr := range g.OtherGateways() {
-		if rank(addr) > rank(home) {
-			home = addr
-		}
+// keeper returns the gateway that has lately had a request's records, or "".
+func (l *lodgedRequests) keeper(key challengeKey, now time.Time) transport.Addr {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last, ok := l.last.Get(key)
+	if !ok || now.Sub(last.at) >= protocol.ChallengeLife {
+		return ""
 	}
-	return home
+	return last.keeper
 }
 
-// serveChallenge handles protocol.KindChallenge.
-func (g *Gateway) serveChallenge(ctx context.Context, ask protocol.AskChallenge) (protocol.ChallengeFound, error) {
-	return g.challenges.Answer(ctx, ask), nil
+// homesOf ranks the gateways by rendezvous hashing, so that few clients move when one comes or goes.
+func (g *Gateway) homesOf(client uint64) []transport.Addr {
+	rank := func(addr transport.Addr) uint64 { return codec.Mix(client ^ xxhash.Sum64String(string(addr))) }
+	homes := g.OtherGateways()
+	if !g.challenges.draining.Load() {
+		homes = append(homes, g.Net.Self())
+	}
+	slices.SortFunc(homes, func(a, b transport.Addr) int { return cmp.Compare(rank(b), rank(a)) })
+	return homes
 }
+
+// DrainChallenges leaves new challenges to the other gateways, and waits for the end of those whose records are here.
+func (g *Gateway) DrainChallenges() { g.challenges.drain() }
 
 // ChallengeTable holds the records of challenged calls. The zero value is empty.
 //
@@ -94,6 +138,41 @@ func (g *Gateway) serveChallenge(ctx context.Context, ask protocol.AskChallenge)
 type ChallengeTable struct {
 	mu           sync.Mutex // guards the maps, and what they point to
 	newer, older map[challengeKey]*identicalCalls
+	draining     atomic.Bool
+}
+
+// serve handles protocol.KindChallenge.
+func (t *ChallengeTable) serve(ctx context.Context, ask protocol.AskChallenge) (protocol.ChallengeFound, error) {
+	if t.draining.Load() && !t.has(ask, time.Now()) {
+		return protocol.ChallengeFound{}, failure.Unavailable.Errorf("this gateway is stopping")
+	}
+	return t.Answer(ctx, ask), nil
+}
+
+func (t *ChallengeTable) drain() {
+	t.draining.Store(true)
+	for end := time.Now().Add(maxChallengeDrain); time.Now().Before(end); {
+		wasEmpty := t.empty(time.Now())
+		time.Sleep(challengeDrainPause)
+		if wasEmpty && t.empty(time.Now()) {
+			return
+		}
+	}
+}
+
+// empty reports whether every record has been collected or has expired.
+func (t *ChallengeTable) empty(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, requests := range []map[challengeKey]*identicalCalls{t.newer, t.older} {
+		for key := range requests {
+			calls := t.find(protocol.AskChallenge{Client: key.client, Request: key.request}, now)
+			if calls.test != nil || len(calls.records)+len(calls.rulings) > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 type challengeKey struct{ client, request uint64 }
@@ -134,7 +213,7 @@ func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Tim
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	calls := t.find(ask, now)
-	if ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling {
+	if makesRecord(ask) {
 		if t.newer == nil || len(t.newer) == maxChallengedRequests {
 			t.newer, t.older = map[challengeKey]*identicalCalls{}, t.newer
 		}

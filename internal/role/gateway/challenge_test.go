@@ -45,6 +45,36 @@ func (p pythonThread) play(t *testing.T, table *ChallengeTable) protocol.Ruling 
 	}
 }
 
+func TestAStoppingGatewayFinishesItsChallengesAndBeginsNoOthers(t *testing.T) {
+	for name, thread := range map[string]pythonThread{"prompt": {}, "held longest": {twins: true}, "gone": {leaves: 1}} {
+		thread.delay = always(0)
+		synctest.Test(t, func(t *testing.T) {
+			var table ChallengeTable
+			ended := make(chan protocol.Ruling, 1)
+			go func() { ended <- thread.play(t, &table) }()
+			synctest.Wait()
+			began := time.Now()
+			time.AfterFunc(time.Millisecond, func() {
+				if _, err := table.serve(t.Context(), protocol.AskChallenge{Op: protocol.NoteDeparture}); err != nil {
+					t.Errorf("%s: a challenge that had begun was refused: %v", name, err)
+				}
+				if _, err := table.serve(t.Context(), protocol.AskChallenge{Op: protocol.AwaitRuling, Request: 1}); err == nil {
+					t.Errorf("%s: a new challenge was begun", name)
+				}
+			})
+			table.drain()
+			limit := maxChallengeDrain
+			if name == "prompt" {
+				limit = time.Second
+			}
+			if took := time.Since(began); len(ended) == 0 || took > limit {
+				t.Errorf("%s: the gateway stopped after %v, when %d calls had ended", name, took, len(ended))
+			}
+			<-ended
+		})
+	}
+}
+
 // passes plays some threads at once, and counts the calls that pass.
 func passes(t *testing.T, threads ...pythonThread) (passed int) {
 	synctest.Test(t, func(t *testing.T) {

@@ -49,7 +49,7 @@ const catalogPause, coordinatorPause = 5 * time.Millisecond, 100 * time.Millisec
 // New returns a gateway whose new collections get logReplicas copies of each log. The caller runs the host.
 func New(host *serving.Host, logReplicas int) *Gateway {
 	g := &Gateway{Host: host, logReplicas: logReplicas}
-	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.serveChallenge)
+	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.challenges.serve)
 	g.State.Subscribe(func(context.Context) { g.versions.note(g.State.Catalog().Version, time.Now()) })
 	return g
 }

@@ -17,7 +17,7 @@ import (
 // stamp starts some rows' time to live, if their collection has ever had one.
 func (g *Gateway) stamp(def *catalog.Collection, rows *schema.Rows) {
 	if attr := def.Schema.Attr(schema.WrittenField); attr >= 0 && rows.Len() > 0 {
-		rows.SetAttr(attr, schema.TimestampValue(g.ExpiryTime(def)))
+		rows.SetAttr(attr, schema.TimestampValue(g.StampTime(def)))
 	}
 }
 
