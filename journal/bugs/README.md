@@ -560,8 +560,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
 | [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
 | [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
-| [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | open |
-| [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | open |
+| [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | fixed |
+| [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | fixed |
 | [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
 | [671](bug-671-release-undoes-a-forwarded-delete.md) |  | A release undoes a delete by filter that was forwarded to the restored collection | open |
 | [672](bug-672-restore-removes-a-ttl-that-nobody-removed.md) |  | A restore removes the backup's TTL if an older backup was tried first | open |
@@ -570,7 +570,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [675](bug-675-late-copy-renews-its-listing.md) |  | A copy that lands after the switch starts its listing's time to live again | fixed |
 | [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | open |
 | [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | open |
-| [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | open |
+| [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | fixed |
 | [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
 | [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | open |
@@ -584,6 +584,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | open |
 | [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | open |
 | [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | open |
+| [725](bug-725-restart-hides-a-clocks-jump.md) |  | A gateway follows stream nodes whose clocks jumped, once they restart | fixed |
+| [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
 
 ### Known items with no number
 

@@ -213,7 +213,7 @@ def test_slow_gateway_restarts_without_etcd(up, case):
 def test_gateway_turns_slow_while_most_voters_are_silent(up):
     """It reaches only the log's leader, which is enough for a write."""
     k = up_with_a_ttl(up)
-    set_links(k, ["gateway-1"], set(k.streams) - {k.leader("c")}, "fail")
+    set_links(k, ["gateway-1"], k.replicas()[1:], "fail")
     k.failpoint(["gateway-1"], "clock", "shift -1h")
     check_row_outlives_a_slow_clock(k)
 
