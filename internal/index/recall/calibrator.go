@@ -19,6 +19,9 @@ const (
 	// maxKinds bounds the memory and the metrics of one collection. The kind that has gone
 	// unused for longest makes way, and starts again from the prior if it returns.
 	maxKinds = 128
+	// Each of a kind's first creditedSearches makes its last use count as creditPerSearch searches later.
+	// So a caller who cycles through new kinds evicts those, and not the kinds that others use again and again.
+	creditedSearches, creditPerSearch = 64, 1024
 	// Limits that differ in their first limitBits binary digits are calibrated apart.
 	limitBits = 4
 	// fewSamples give a kind's recall to within about 0.015.
@@ -72,8 +75,10 @@ type Calibrator struct {
 type kind struct {
 	Kind
 	lastUsed   uint64
-	firstRound float64 // as a multiple of usualNProbe
-	sufficed   int     // for how many searches in a row the first round has been the last
+	cells      int           // of the collection, as of the last search
+	finishedAt time.Duration // when that ended
+	firstRound float64       // as a multiple of usualNProbe
+	sufficed   int           // for how many searches in a row the first round has been the last
 	classes    map[classKey]*class
 	baseline   baseline
 	blends     blends
@@ -81,6 +86,10 @@ type kind struct {
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
 	probed     float64 // cells that those searches probed
+}
+
+func (k *kind) creditedUse() uint64 {
+	return k.lastUsed + creditPerSearch*uint64(min(k.searches, creditedSearches))
 }
 
 // usualNProbe is about what data as hard as SIFT needs for the default recall. It only sets
@@ -122,7 +131,7 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 		k = c.addKind(of)
 	}
 	c.begun++
-	k.lastUsed = c.begun
+	k.lastUsed, k.cells = c.begun, cells
 	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
 }
 
@@ -133,7 +142,7 @@ func (c *Calibrator) addKind(of Kind) *kind {
 	if len(c.kinds) == maxKinds {
 		var oldest *kind
 		for _, k := range c.kinds {
-			if oldest == nil || k.lastUsed < oldest.lastUsed {
+			if oldest == nil || k.creditedUse() < oldest.creditedUse() {
 				oldest = k
 			}
 		}
@@ -186,7 +195,7 @@ func (s *Search) enter(key classKey) {
 	if s.class.samples < youngClass {
 		penalty = max(penalty, k.pooled.penalty())
 	}
-	s.allowed = s.budget / min(s.class.correction(prior)*penalty, s.class.maxFactor()) / k.blends.caution()
+	s.allowed = s.budget / k.limitFactor(s.class, s.class.correction(prior)*penalty) / k.blends.caution()
 }
 
 // Finish counts a search that probed so many cells in all, and reports whether it should be
@@ -199,6 +208,7 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	}
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
+	s.kind.finishedAt = max(s.kind.finishedAt, now)
 	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
