@@ -286,7 +286,11 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 			c.NoteRedefined(schema.WrittenField, hlc.At(s.gateway.ExpiryTime(c.Collection)))
 		}
 		for _, added := range c.Schema.Attrs[len(before.Attrs):] {
-			if before.Dynamic && !added.Hidden() {
+			if added.Hidden() {
+				continue
+			}
+			c.touch(catalog.FieldPart(added.Name))
+			if before.Dynamic {
 				c.NoteRedefined(added.Name, now)
 			}
 		}

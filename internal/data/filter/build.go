@@ -34,11 +34,6 @@ func (e *Expr) and(first node) *Expr {
 	return newExpr(both)
 }
 
-// Or returns a filter for the rows that pass either. Neither may be nil.
-func (e *Expr) Or(other *Expr) *Expr {
-	return newExpr(node{op: opOr, args: []node{e.root, other.root}})
-}
-
 // Not returns a filter for the rows for which e, which must not be nil, is false.
 func (e *Expr) Not() *Expr { return newExpr(node{op: opNot, args: []node{e.root}}) }
 

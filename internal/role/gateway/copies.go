@@ -72,7 +72,9 @@ func (p *pair) editUnlessEnded(ctx context.Context, e Edit) (at hlc.Timestamp, s
 	for _, key := range keys {
 		ended[key] = ended[key] || originals.rows[key] != nil
 	}
-	e.ages = p.agesOfLateCopies(&e, originals.rows, copies.rows)
+	if !p.old.GaveNameTo(p.next.Collection) {
+		e.ages = p.agesOfLateCopies(&e, originals.rows, copies.rows)
+	}
 	left := slices.DeleteFunc(slices.Clone(e.Patches.Keys), func(key schema.Key) bool { return !ended[key] })
 	e.Edit = e.Select(func(key schema.Key) bool { return !ended[key] })
 	if e.Patches.Len() > 0 {

@@ -101,7 +101,7 @@ type Collection struct {
 	Expired map[string]int64 `json:"Expired,omitempty"`
 	// EndingTTL is the last TTL, until Expired has its final cutoff. Reads wait meanwhile. It needs compat.Fenced.
 	EndingTTL TTL `json:"EndingTTL,omitzero"`
-	// TTLSince, in microseconds, is when the first TTL was set. Rows without a stamp count as written then. It is
+	// TTLSince, in microseconds, is when the first TTL was set. Earlier rows count as written then. It is
 	// negative from BeginStamping until then, and zero if that was never called. It needs compat.Fenced.
 	TTLSince int64 `json:"TTLSince,omitempty"`
 	// LastRemovals has the last call of each kind that took effect.

@@ -109,26 +109,21 @@ func (c *Collection) Visible(now time.Time) *filter.Expr { return c.Unexpired(no
 func (c *Collection) Unexpired(now time.Time) (visible *filter.Expr) {
 	s := &c.Schema
 	if field, through := c.Properties.TTL.cutoff(now); field != "" {
-		visible = c.sparingUnstamped(filter.NullOrAbove(s, through, s.Attr(field)), field, through)
+		visible = filter.NullOrAbove(s, c.sparingEarlyRows(field, through), s.Attr(field))
 	}
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
-		later := filter.NullOrAbove(s, c.Expired[field], s.Attr(field), s.Attr(schema.WrittenField))
-		visible = visible.And(c.sparingUnstamped(later, field, c.Expired[field]))
+		visible = visible.And(filter.NullOrAbove(s, c.sparingEarlyRows(field, c.Expired[field]), s.Attr(field), s.Attr(schema.WrittenField)))
 	}
 	return visible
 }
 
-// sparingUnstamped widens the filter of a cutoff that has reached the backfill of the rows without a stamp, but not yet TTLSince.
-func (c *Collection) sparingUnstamped(later *filter.Expr, field string, through int64) *filter.Expr {
+// sparingEarlyRows holds back a cutoff until it reaches TTLSince, for the rows that have no stamp or were stamped ahead of the first TTL.
+// Only copies have earlier stamps than those, and they keep their originals' ages.
+func (c *Collection) sparingEarlyRows(field string, through int64) int64 {
 	if field != schema.WrittenField || through >= c.TTLSince {
-		return later
+		return through
 	}
-	attr := c.Schema.Attr(field)
-	backfill := c.Schema.Attrs[attr].Filled(schema.Value{}).Int
-	if through < backfill {
-		return later
-	}
-	return later.Or(filter.AttrIn(&c.Schema, attr, []int64{backfill}))
+	return min(through, c.Schema.Attrs[c.Schema.Attr(field)].Filled(schema.Value{}).Int-1)
 }
 
 // undropped returns a filter for the rows that have not been dropped with their partition, or nil for all.

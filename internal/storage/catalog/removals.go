@@ -36,6 +36,9 @@ const (
 	ZonePart = "zone"
 )
 
+// FieldPart is the part that adding a field sets.
+func FieldPart(name string) string { return "field/" + name }
+
 // Touch records that the call which is editing a definition has set some of its parts, whether or not that changed them.
 // It returns a version of the catalog after which no other call has set any of them.
 func (c *Collection) Touch(parts ...string) (last uint64) {

@@ -23,6 +23,11 @@ func (c *Collection) AwaitsSwitchTo(next *Collection) bool {
 		(c.Naming.SwitchOwed || !slices.ContainsFunc(c.Naming.AllAliases, passed) && !slices.ContainsFunc(c.Naming.FormerNames, passed))
 }
 
+// GaveNameTo reports whether next's own name was once c's, so that the application uses it.
+func (c *Collection) GaveNameTo(next *Collection) bool {
+	return c.hasHad(next.Name) && !slices.ContainsFunc(next.Naming.Aliases, c.hasHad)
+}
+
 // SettingSuccessor returns the edit that gives a collection a successor, or none if id is zero.
 func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 	return func(n *Naming) {
@@ -32,14 +37,14 @@ func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 	}
 }
 
-// NoteSwitch follows the passing of a name. If that has completed a switch back, the next switch is checked as the first was.
+// NoteSwitch follows the passing of a name. If that was a switch back, the next switch is checked as the first was.
 func (c *Catalog) NoteSwitch(from, to ID) {
-	if left, def := c.Get(from), c.Get(to); left != nil && def != nil && def.Naming.Successor == from && len(left.Naming.Aliases) == 0 {
+	if def := c.Get(to); def != nil && def.Naming.Successor == from {
 		def.Naming.SwitchOwed = c.Allows(compat.Fenced)
 	}
 }
 
-// CheckSettingsOf refuses a switch that would lose one of c's partitions, or undo a change of its properties.
+// CheckSettingsOf refuses a switch that would lose one of c's partitions or newer fields, or undo a change of its properties.
 // The successor may differ on purpose, so a property counts only if it was set in c later than there.
 func (c *Collection) CheckSettingsOf(next *Collection) error {
 	for _, setting := range []struct {
@@ -53,6 +58,13 @@ func (c *Collection) CheckSettingsOf(next *Collection) error {
 		if !setting.same && c.touchedIn(setting.part) > max(uint64(next.ID), next.touchedIn(setting.part)) {
 			return failure.Invalid.Errorf("the name has not moved, because the %s of %q was set after that of %q, and they differ; "+
 				"set it in %[3]q to the value that it should have, and switch again", setting.name, c.Name, next.Name)
+		}
+	}
+	for _, f := range c.Schema.Attrs {
+		_, added := c.LastRemovals[touch.Of(FieldPart(f.Name))]
+		if added && next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > uint64(next.ID) {
+			return failure.Invalid.Errorf("the name has not moved, because %q lacks the field %q, which was added to %q after its creation; "+
+				"add it, and switch again", next.Name, f.Name, c.Name)
 		}
 	}
 	for _, p := range c.AllPartitions() {
