@@ -15,6 +15,7 @@ const (
 	forgottenPartitionDrop Removal = "last_forgotten_partition_drop"
 	// These are kept by Touch, and need compat.Fenced.
 	touch          Removal = "last_touch"
+	lastingTouch   Removal = "last_setting" // never forgotten, since a switch depends on it
 	forgottenTouch Removal = "last_forgotten_touch"
 )
 
@@ -45,19 +46,26 @@ func (c *Collection) Touch(parts ...string) (last uint64) {
 	if _, ok := c.LastRemovals[forgottenTouch]; !ok { // No earlier change has such a record.
 		c.LastRemovals[forgottenTouch] = Drop{Version: max(uint64(c.ID), c.ChangedIn)}
 	}
+	var others []string
 	for _, part := range parts {
-		last = max(last, cmp.Or(c.LastRemovals[touch.Of(part)].Version, c.LastRemovals[forgottenTouch].Version))
+		kind := touch
+		if part == TTLPart || part == BansPart || part == ZonePart || strings.HasPrefix(part, FieldPart("")) {
+			kind = lastingTouch
+		}
+		last = max(last, cmp.Or(c.LastRemovals[kind.Of(part)].Version, c.LastRemovals[forgottenTouch].Version))
+		if kind == lastingTouch {
+			c.LastRemovals[kind.Of(part)] = Drop{}
+		} else {
+			others = append(others, part)
+		}
 	}
-	c.recordNamed(touch, forgottenTouch, parts...)
+	c.recordNamed(touch, forgottenTouch, others...)
 	return last
 }
 
-// touchedIn returns the version in which a part was last set, or a later one. It is zero if there is no record of that.
+// touchedIn returns the version in which one of the parts above was last set, or zero.
 func (c *Collection) touchedIn(part string) uint64 {
-	last, known := c.LastRemovals[touch.Of(part)]
-	if !known && len(c.namedRecords(touch)) >= maxNamedRecords {
-		last, known = c.LastRemovals[forgottenTouch]
-	}
+	last, known := c.LastRemovals[lastingTouch.Of(part)]
 	if !known {
 		return 0
 	}
@@ -65,16 +73,12 @@ func (c *Collection) touchedIn(part string) uint64 {
 	return min(cmp.Or(last.Version, changed), changed)
 }
 
-func (c *Collection) namedRecords(kind Removal) []Removal {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(kind) })
-}
-
 // recordNamed adds records with no version yet. If there are then too many of their kind, one stands for the oldest.
 func (c *Collection) recordNamed(kind, forgotten Removal, names ...string) {
 	for _, name := range names {
 		c.LastRemovals[kind.Of(name)] = Drop{}
 	}
-	named := c.namedRecords(kind)
+	named := slices.DeleteFunc(slices.Sorted(maps.Keys(c.LastRemovals)), func(r Removal) bool { return !r.Narrows(kind) })
 	version := func(r Removal) uint64 { return cmp.Or(c.LastRemovals[r].Version, math.MaxUint64) }
 	slices.SortStableFunc(named, func(a, b Removal) int { return cmp.Compare(version(a), version(b)) })
 	for _, oldest := range named[:max(0, len(named)-maxNamedRecords)] {

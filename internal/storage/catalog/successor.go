@@ -61,8 +61,7 @@ func (c *Collection) CheckSettingsOf(next *Collection) error {
 		}
 	}
 	for _, f := range c.Schema.Attrs {
-		_, added := c.LastRemovals[touch.Of(FieldPart(f.Name))]
-		if added && next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > uint64(next.ID) {
+		if next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > uint64(next.ID) {
 			return failure.Invalid.Errorf("the name has not moved, because %q lacks the field %q, which was added to %q after its creation; "+
 				"add it, and switch again", next.Name, f.Name, c.Name)
 		}
