@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -61,13 +62,20 @@ func vectorAt(column *schemapb.VectorField, i int) []float32 {
 	return column.GetFloatVector().GetData()[i*dim : (i+1)*dim : (i+1)*dim]
 }
 
-// fieldColumn is scalarColumn for a field of any type. An Array takes any slice, of which a nil one is null if the field is nullable.
+// fieldColumn is scalarColumn for a field of any type. An Array takes raw JSON or any slice, of which a nil one is null if the field is nullable.
 func fieldColumn(f *schemapb.FieldSchema, values []any) (*schemapb.FieldData, error) {
 	if f.DataType != schemapb.DataType_Array {
 		return scalarColumn(f.Name, f.DataType, values)
 	}
 	arrays, valid := &schemapb.ArrayArray{ElementType: f.ElementType}, make([]bool, len(values))
 	for i, value := range values {
+		if raw, isRaw := value.(json.RawMessage); isRaw {
+			var texts []json.RawMessage
+			if err := json.Unmarshal(raw, &texts); err != nil && raw != nil {
+				return nil, fmt.Errorf("the JSON of row %d is not an array: %w", i, err)
+			}
+			value = texts
+		}
 		var elements []any
 		if v := reflect.ValueOf(value); v.Kind() == reflect.Slice || v.Kind() == reflect.Array {
 			for _, element := range v.Seq2() {

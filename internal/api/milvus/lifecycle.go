@@ -124,9 +124,10 @@ func (s *server) describeCollection(ctx context.Context, r *milvuspb.DescribeCol
 		return nil, err
 	}
 	s.iterations.noteDescribe(ctx, c)
+	s.noteRefresh(ctx, c)
 	c = c.withTTLInForce()
 	return &milvuspb.DescribeCollectionResponse{
-		Status: success, Schema: c.declared, CollectionID: int64(c.ID), CollectionName: c.declared.Name, DbName: databaseOf(ctx), Aliases: aliasesOf(c.Collection),
+		Status: success, Schema: c.describedSchema(ctx), CollectionID: int64(c.ID), CollectionName: c.declared.Name, DbName: databaseOf(ctx), Aliases: aliasesOf(c.Collection),
 		ShardsNum: int32(len(c.Shards)), NumPartitions: int64(len(c.AllPartitions())), ConsistencyLevel: c.describedLevel(ctx), Properties: s.describedProperties(ctx, c),
 		CreatedTimestamp: uint64(c.created), CreatedUtcTimestamp: c.createdMillis(), UpdateTimestamp: uint64(c.schemaTime()),
 		UpdateTimestampStr: strconv.FormatUint(uint64(c.schemaTime()), 10),

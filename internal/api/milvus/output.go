@@ -28,6 +28,7 @@ type output struct {
 	declaredLater map[string]bool
 
 	wantAttrs, wantVector bool
+	ofSearch              bool
 }
 
 func (c *collection) output(names []string) (output, error) {

@@ -202,6 +202,7 @@ func (out *output) searchResult(ctx context.Context, results []read.Result, page
 	data.Ids = idsOf(out.key.Type, all, keyOf)
 	truncated := o.decimals != unset && sdkretry.Has(ctx, sdkretry.TruncatesScores)
 	data.Scores = convert(all, func(hit read.Hit) float32 { return round(out.Metric.Score(hit.Distance), o.decimals, truncated) })
+	out.ofSearch = true
 	reply := &replyBuilder{schema: &out.Schema}
 	data.FieldsData, err = out.data(ctx, reply, all)
 	if err == nil && page != nil && page.Group != nil {

@@ -18,16 +18,36 @@ import (
 )
 
 // Rows that do not say which schema they were made for may lack a column only because their SDK's cached schema does.
-// Told of a mismatch, that SDK drops its cache and restarts the call. Told twice, it gives up. So each client is told once for each schema.
+// Told of a mismatch, that SDK drops its cache and restarts the call. Told twice, it gives up. So each client is told only until
+// it is seen to have heard: the reply may be lost, and a client that has dropped its cache describes the collection again.
 
 // goRestartTime is enough for the Go SDK to restart a call, which it does after a sleep of 200 ms.
 const goRestartTime = 500 * time.Millisecond
 
 // refreshedClients remembers since when, by its own clock, a client is known to have a schema.
 type refreshedClients struct {
-	mu    sync.Mutex                            // guards since
+	mu    sync.Mutex                            // guards the maps
 	since bounded.Map[[2]uint64, hlc.Timestamp] // by the client, and a hash of the name and the schema's time
+	// told has the clients that were told here, and whether the call had too little time left for a restart.
+	told bounded.Map[[2]uint64, bool]
 }
+
+func (r *refreshedClients) noteTold(key [2]uint64, hurried bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.told.Put(key, hurried)
+}
+
+func (r *refreshedClients) wasTold(key [2]uint64) (hurried, told bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.Get(key)
+}
+
+// These are added to a schema's hash, to name a client's records among those of challenges.
+const toldRecord, describedRecord = 1, 2
+
+func (c *collection) schemaHash() uint64 { return codec.Mix(hashKeys(c, nil) + uint64(c.schemaTime())) }
 
 func (r *refreshedClients) note(key [2]uint64, sent hlc.Timestamp) {
 	r.mu.Lock()
@@ -47,23 +67,44 @@ func (s *server) requireRefresh(ctx context.Context, c *collection, call *writeC
 	if !sdkretry.Has(ctx, sdkretry.UnstampedRows) || !c.lacksColumn(columns) {
 		return false
 	}
-	version := codec.Mix(hashKeys(c, nil) + uint64(c.schemaTime()))
+	version := c.schemaHash()
 	client := [2]uint64{call.Client.Key, version}
 	if s.refreshed.covers(client, call.SendTime) || !s.nameHadOtherSchema(ctx, c) {
 		return false
 	}
-	// The restart may reach another gateway, so its record is kept with those of challenges.
-	ask := protocol.AskChallenge{Client: call.Client.Key, Request: version + c.hashKeysAndVectors(columns), Op: protocol.TakeChallenge}
-	if call.Retries == 0 && s.gateway.Challenge(ctx, ask).Found { // A retry may have lost the reply that told it.
-		s.refreshed.note(client, call.SendTime)
-		return false
+	// The description and the restart may reach other gateways, so the records are kept with those of challenges.
+	ask := func(op protocol.ChallengeOp, record uint64) protocol.ChallengeFound {
+		return s.gateway.Challenge(ctx, protocol.AskChallenge{Client: call.Client.Key, Request: version + record, Op: op})
 	}
-	ask.Op = protocol.PutChallenge
-	s.gateway.Challenge(ctx, ask)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Sub(call.Arrived) < goRestartTime {
-		s.refreshed.note(client, call.SendTime+1) // Otherwise every call with such a timeout would fail.
+	rows := c.hashKeysAndVectors(columns)
+	described := ask(protocol.TakeChallenge, describedRecord)
+	// A retry may have lost the reply that told it, and has the rows of its first attempt.
+	if described.Found && described.Challenge.FirstSent <= call.SendTime.Time().UnixMilli() && call.Retries == 0 {
+		hurried, _ := s.refreshed.wasTold(client) // Then no restart comes, and waiting for one would fail every call.
+		if hurried || ask(protocol.TakeChallenge, rows).Found {
+			s.refreshed.note(client, call.SendTime)
+			return false
+		}
 	}
+	deadline, limited := ctx.Deadline()
+	s.refreshed.noteTold(client, limited && deadline.Sub(call.Arrived) < goRestartTime)
+	ask(protocol.PutChallenge, toldRecord)
+	ask(protocol.PutChallenge, rows)
 	return true
+}
+
+// noteRefresh records that a client has described a collection, if it had been told of a mismatch.
+func (s *server) noteRefresh(ctx context.Context, c *collection) {
+	if !sdkretry.Has(ctx, sdkretry.UnstampedRows) || !s.nameHadOtherSchema(ctx, c) {
+		return
+	}
+	client, sent := sdkretry.Sender(ctx)
+	version := c.schemaHash()
+	_, told := s.refreshed.wasTold([2]uint64{client, version})
+	if told || s.gateway.Challenge(ctx, protocol.AskChallenge{Client: client, Request: version + toldRecord, Op: protocol.TakeChallenge}).Found {
+		record := protocol.Challenge{Shared: true, FirstSent: sent}
+		s.gateway.Challenge(ctx, protocol.AskChallenge{Client: client, Request: version + describedRecord, Op: protocol.PutChallenge, Challenge: record})
+	}
 }
 
 // lacksColumn reports whether a request leaves out a field for which its caller may have given values.

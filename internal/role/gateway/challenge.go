@@ -193,6 +193,8 @@ func (c *identicalCalls) take(arrived time.Time) protocol.ChallengeFound {
 		return protocol.ChallengeFound{}
 	}
 	r := c.records[i]
-	c.records = slices.Delete(c.records, i, i+1)
+	if r.New || !r.Shared { // Otherwise it is about the client, and serves all of its calls.
+		c.records = slices.Delete(c.records, i, i+1)
+	}
 	return protocol.ChallengeFound{Found: true, Challenge: r.Challenge, Absence: arrived.Sub(r.answered)}
 }

@@ -279,3 +279,9 @@ func (c *clientClock) known(delay time.Duration) time.Duration {
 	}
 	return delay - 2*time.Millisecond
 }
+
+// Sender returns the ClientFacts.Key of a Go client that has an identifier, and its call's send time in Unix milliseconds.
+func Sender(ctx context.Context) (key uint64, sent int64) {
+	sent, _ = strconv.ParseInt(header(ctx, "client-request-unixmsec"), 10, 64)
+	return xxhash.Sum64String(header(ctx, "identifier")), sent
+}

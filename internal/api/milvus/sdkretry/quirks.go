@@ -36,6 +36,14 @@ const (
 	IgnoresValidity
 	// LacksTextTypes skips a column whose type is Timestamptz or Geometry.
 	LacksTextTypes
+	// RejectsTimestampFields fails any call that describes a collection with a Timestamptz, such as a delete by ids.
+	RejectsTimestampFields
+	// RejectsGeometryFields does the same for a Geometry.
+	RejectsGeometryFields
+	// IgnoresArrayValidityInHits reads a null array as an empty one, but only in a search.
+	IgnoresArrayValidityInHits
+	// ReadsJSONAsText gives a JSON string with its quotes to a caller who asks for a string.
+	ReadsJSONAsText
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -53,9 +61,10 @@ const (
 )
 
 var quirks = map[release]Quirk{
-	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes,
-	python25: NeverResendsAsync | LacksTextTypes,
-	go24:     PagesFromLastWrite,
+	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes |
+		RejectsTimestampFields | RejectsGeometryFields,
+	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits,
+	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText,
 	go26:     IntegerTimestamps | UnstampedRows,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
 	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
