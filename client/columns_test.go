@@ -109,3 +109,20 @@ func TestBytesAreRefusedAtAnyDepthOfADynamicField(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArrayMayBeRawJSON(t *testing.T) {
+	f := &schemapb.FieldSchema{DataType: schemapb.DataType_Array, ElementType: schemapb.DataType_Int64, Nullable: true}
+	column, err := fieldColumn(f, []any{json.RawMessage("[9007199254740993]"), json.RawMessage("[]"), json.RawMessage("null"), json.RawMessage(nil)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := elementsOf(column.GetScalars().GetArrayData().Data[0])
+	if !reflect.DeepEqual(first, []int64{1<<53 + 1}) || !reflect.DeepEqual(column.ValidData, []bool{true, true, false, false}) {
+		t.Errorf("the column is %v", column)
+	}
+	for _, text := range []string{"", "5", "[null]", "[1.5]", "[1"} {
+		if _, err := fieldColumn(f, []any{json.RawMessage(text)}); err == nil {
+			t.Errorf("%q was taken for an array of integers", text)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 """Variations that the allowances for the SDKs leave wrong."""
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pymilvus import DataType
@@ -57,7 +58,7 @@ def test_takedown_by_an_older_pymilvus_beside_a_newer_type(up, version, kind):
     assert not ids(admin), f"a delete by ids left its row: {error}"
 
 
-@pytest.mark.parametrize("of", ["database", "index", "control"])
+@pytest.mark.parametrize("of", ["database", "index", "with-bans", "control"])
 @bug(659)
 def test_resent_change_of_a_property_of_a_database_or_an_index(up, of):
     """The control changes a property of the collection."""
@@ -68,6 +69,8 @@ def test_resent_change_of_a_property_of_a_database_or_an_index(up, of):
     alter, describe = {
         "database": (lambda c, v: c.alter_database_properties("d", {name: v}), lambda: admin.describe_database("d")),
         "index": (lambda c, v: c.alter_index_properties("c", "vector", {name: v}), lambda: admin.describe_index("c", "vector")),
+        "with-bans": (lambda c, v: c.alter_collection_properties("c", {name: v, "tidewater.deletes_are_bans": "true"}),
+                      lambda: admin.describe_collection("c")["properties"]),
         "control": (lambda c, v: c.alter_collection_properties("c", {name: v}), lambda: admin.describe_collection("c")["properties"]),
     }[of]
 
@@ -151,3 +154,54 @@ def test_go_sdk_writes_an_added_field_after_a_call_has_timed_out(up, millis, los
     for key in [2] if millis < 500 else [1, 2]:
         program("upsert", row=row(key, stock=5))
     assert stored(admin, 2)["stock"] == 5, f"a later write with stock 5 was acknowledged, and stored {stored(admin, 2)['stock']}"
+
+
+@pytest.mark.parametrize("version", ["2.4.15", "2.6.2"])
+@bug(658)
+def test_older_pymilvus_writes_and_gets_a_newer_type(up, version):
+    admin = (k := up(gateways=1)).client()
+    values = {"TIMESTAMPTZ": "2030-01-01T00:00:00Z"} | ({"GEOMETRY": "POINT (1 2)"} if version == "2.4.15" else {})
+    schema = bare_schema(admin, 4)
+    for kind in values:
+        schema.add_field(kind, DataType[kind], nullable=True)
+    create_from(admin, schema, consistency_level="Strong")
+    read = run_in(k, version, f"c.upsert('c', [{row(1, **values)}]); got = c.get('c', [1])[0]; print([got[f] for f in {list(values)}])")
+    assert read == str(list(values.values())), f"{values} was read back as {read}"
+
+
+@bug(657)
+def test_earlier_go_sdk_is_refused_a_null_string(up):
+    admin = (k := up(gateways=1)).client()
+    create_from(admin, bare_schema(admin, 4).add_field("note", DataType.VARCHAR, max_length=9, nullable=True).add_field("at", DataType.TIMESTAMPTZ))
+    admin.insert("c", [row(key, note=note, at="2030-01-01T00:00:00Z") for key, note in [(1, None), (2, "a")]])
+    program = start(k, "oldgo", k.gateways[0])
+    reply = program("query", "c", where="id > 0")
+    assert "has nulls" in reply.get("error", ""), f"a null string was read as {reply}"
+    reply = program("query", "c", where="note is not null")
+    assert [(r["note"], r["at"]) for r in reply.get("result", [])] == [("a", "2030-01-01T00:00:00Z")], f"the other row was read as {reply}"
+
+
+@pytest.mark.parametrize("case", ["unrelated-change", "later-drop"])
+@bug(720)
+def test_resent_change_of_where_takedowns_are_forwarded(up, case):
+    admin, relay, name = (k := up(gateways=1)).client(), Relay(k.gateways[0]), "tidewater.forward_takedowns_to"
+    create(caller := k.client(url="http://" + relay.address))
+    admin.create_collection("next", 4)
+
+    def successor():
+        return admin.describe_collection("c")["properties"].get(name)
+
+    def drop():
+        assert eventually(successor), "set-up: the first attempt did not apply"
+        admin.drop_collection_properties("c", [name])
+
+    if case == "later-drop":
+        relay.lose_reply(lambda: caller.alter_collection_properties("c", {name: "next"}), drop)
+        assert not successor(), "the resent call undid a later drop of the property"
+        return
+    with ThreadPoolExecutor(1) as pool:
+        run = pool.submit(lambda: [(caller.alter_collection_properties("c", {name: "next"}), caller.drop_collection_properties("c", [name]))
+                                   for _ in range(5)])
+        while not run.done():
+            admin.alter_collection_properties("c", {"mmap.enabled": "true"})
+    assert not run.exception(), f"a change of another property refused the call: {run.exception()}"

@@ -156,7 +156,7 @@ def test_row_written_while_a_first_ttl_is_being_set(up, case):
     assert found == [1], f"under a TTL of 6 s that had just been set, a row was gone {age:.1f} s after its insert"
 
 
-@pytest.mark.parametrize("case", ["keys", "filter", "truncate", "control"])
+@pytest.mark.parametrize("case", ["keys", "filter", "truncate", "declared", "bans", "conditional", "control"])
 @bug(645)
 def test_delete_that_applied_is_not_called_refused(up, case):
     """The reply is lost, and the collection is renamed before pymilvus resends the call. The control keeps its name."""
@@ -164,19 +164,25 @@ def test_delete_that_applied_is_not_called_refused(up, case):
     relay, outcomes = Relay(k.gateways[0]), []
     operator, caller = k.client(1), k.client(url="http://" + relay.address)
     create(operator)
-    caller.insert("c", [row(1, price=1)])
+    if case == "bans":
+        operator.alter_collection_properties("c", {"tidewater.deletes_are_bans": "true"})
+    caller.insert("c", [row(1, price=1, tag=1)])
+    snapshot = operator.search("c", [row(1)["vector"]], consistency_level="Strong").get_session_ts()
+    options = {"client_request_id": f"if_unchanged_since:{snapshot}"} if case == "conditional" else {}
     time.sleep(0.5)
 
     def delete():
         try:
-            which = "price == 1" if case == "filter" else "id in [1]"
-            outcomes.append(str(caller.truncate_collection("c") if case == "truncate" else caller.delete("c", filter=which)))
+            which = {"filter": "price == 1", "declared": "tag == 1"}.get(case, "id in [1]")
+            outcomes.append(str(caller.truncate_collection("c") if case == "truncate" else caller.delete("c", filter=which, **options)))
         except MilvusException as error:
             outcomes.append(error.message)
 
     def meanwhile():
         assert eventually(lambda: not ids(operator)), "set-up: the first attempt did not apply"
-        if case != "control":
+        if case == "declared":
+            operator.add_collection_field("c", field_name="tag", data_type=DataType.VARCHAR, max_length=9, nullable=True)
+        elif case != "control":
             operator.rename_collection("c", "d")
 
     relay.lose_reply(delete, meanwhile)

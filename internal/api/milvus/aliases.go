@@ -167,7 +167,7 @@ func (s *server) describedProperties(ctx context.Context, c *collection) []*comm
 // writeTarget is what a write's request says about where it goes.
 type writeTarget struct {
 	name, namespace, partition string
-	rows                       *sentRows // nil for a delete
+	rows                       *sentRows
 }
 
 // writeTo runs a write against the collection that has a name. If the name passes to another collection

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -107,18 +109,60 @@ func (s *server) hashFilterDelete(ctx context.Context, c *collection, r *milvusp
 
 // sentRows is what identifies the rows of a call in any collection.
 type sentRows struct {
-	kind func(*collection) sdkretry.WriteKind
-	hash hasher
+	kind     func(*collection) sdkretry.WriteKind
+	hash     hasher
+	takedown bool
+}
+
+var errUnrecorded = errors.New("the logs keep no record of such a call")
+
+// sentDelete identifies a delete as deleteRows does.
+func (s *server) sentDelete(ctx context.Context, options deleteOptions, request func(*collection) *milvuspb.DeleteRequest) *sentRows {
+	identify := func(c *collection) (sdkretry.WriteKind, uint64, error) {
+		r := request(c)
+		which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+		if err != nil {
+			which, err = c.undeclared().filter(ctx, r.Expr, r.ExprTemplateValues)
+		}
+		if err != nil || which == nil {
+			return sdkretry.Keyed, 0, cmp.Or(err, invalid("the filter is empty"))
+		}
+		options.unchangedSince, _ = conditionOf(ctx) // With a malformed one, no attempt has applied.
+		options := options
+		if options.ban == nil && c.Properties.DeletesAreBans {
+			options.ban, options.banImplied = &ban.Order{}, true
+		}
+		keys, _, sufficient := c.inTarget(which).Keys()
+		switch {
+		case sufficient && (options.unchangedSince != 0 || options.ban != nil && !options.banImplied):
+			return sdkretry.Keyed, 0, errUnrecorded
+		case sufficient:
+			return sdkretry.Keyed, hashKeys(c, keys), nil
+		}
+		hash, err := s.hashFilterDelete(ctx, c, r, which, options)
+		return sdkretry.Unkeyed, hash, err
+	}
+	return &sentRows{
+		kind: func(c *collection) sdkretry.WriteKind {
+			kind, _, _ := identify(c)
+			return kind
+		},
+		hash: func(c *collection) (uint64, error) {
+			_, hash, err := identify(c)
+			return hash, err
+		},
+		takedown: true,
+	}
 }
 
 // askTimeout bounds the wait of a call that will fail anyway.
 const askTimeout = time.Second
 
-// refuseUnlessApplied is given the refusal of rows that do not fit their collection, or that have none.
+// refuseUnlessApplied is given the refusal of a write that does not fit its collection, or that has none.
 // It returns an unknown outcome if an attempt at the same call may have applied while they did.
 func (s *server) refuseUnlessApplied(ctx context.Context, to writeTarget, age sdkretry.Age, refusal error) error {
 	mayBeRetry := age.SDK != sdkretry.None && (age.SDK != sdkretry.Go || age.Retries > 0) || age.Expiry != 0 || !age.ResentSince.IsZero()
-	if to.rows == nil || !mayBeRetry || !dependsOnDefinition(refusal) {
+	if !mayBeRetry || !dependsOnDefinition(refusal) {
 		return refusal
 	}
 	name := fullName(ctx, to.name)
@@ -135,8 +179,9 @@ func (s *server) refuseUnlessApplied(ctx context.Context, to writeTarget, age sd
 func (s *server) mayHaveApplied(ctx context.Context, c *collection, age sdkretry.Age, sent *sentRows) bool {
 	hash, err := s.hashNeutrally(ctx, c, sent.hash)
 	if err != nil {
-		return false // The rows never fitted it.
+		return errors.Is(err, errUnrecorded) // Otherwise the call never fitted it.
 	}
+	age.Takedown = sent.takedown
 	age.Identify(sent.kind(c), hash)
 	ctx, cancel := context.WithTimeout(gateway.Decoded(ctx, "", c.Collection), askTimeout)
 	defer cancel()

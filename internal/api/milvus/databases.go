@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -62,6 +63,8 @@ func (s *server) collectionsInDatabase(ctx context.Context) ([]*catalog.Collecti
 const (
 	maxCollectionsProperty = "database.max.collections"
 	replicasProperty       = "database.replica.number" // As in a load, it is met if it is no more than the two copies that there are.
+	denyWritesProperty     = "database.force.deny.writing"
+	denyReadsProperty      = "database.force.deny.reading"
 )
 
 // setDatabaseProperties sets some properties and drops others.
@@ -85,7 +88,7 @@ func setDatabaseProperties(d *catalog.Database, set []*commonpb.KeyValuePair, dr
 			d.MaxCollections = new(int(limit))
 		case p.Key == replicasProperty:
 			_, err = value.integer(0, 2)
-		case (p.Key == "database.force.deny.writing" || p.Key == "database.force.deny.reading") && isOff(p.Value):
+		case (p.Key == denyWritesProperty || p.Key == denyReadsProperty) && isOff(p.Value):
 		default:
 			err = unsupported("the database property %.80q", p.Key)
 		}
@@ -130,9 +133,38 @@ func (s *server) alterDatabase(ctx context.Context, r *milvuspb.AlterDatabaseReq
 	if err := cmp.Or(schema.CheckName("database", r.DbName), checkAlteration(r.Properties, r.DeleteKeys)); err != nil {
 		return nil, err
 	}
-	return success, s.gateway.ChangeDatabases(ctx, func(c *catalog.Catalog) error {
-		return c.AlterDatabase(r.DbName, func(d *catalog.Database) error { return setDatabaseProperties(d, r.Properties, r.DeleteKeys) })
+	return success, s.guardRemoval(ctx, "alter database "+alterationText(r.Properties, r.DeleteKeys), func(attempt removal) error {
+		return s.gateway.ChangeDatabases(ctx, func(c *catalog.Catalog) error {
+			return c.AlterDatabase(r.DbName, func(d *catalog.Database) error {
+				before := *d
+				if err := setDatabaseProperties(d, r.Properties, r.DeleteKeys); err != nil || !c.Allows(compat.Fenced) {
+					return err
+				}
+				return attempt.recordInDatabase(before, d, alteredKeys(r.Properties, r.DeleteKeys), c.Version)
+			})
+		})
 	})
+}
+
+// recordInDatabase checks the change of each property against the last call that set it, and takes that call's place.
+func (r removal) recordInDatabase(before catalog.Database, d *catalog.Database, keys []string, version uint64) error {
+	d.LastSet = maps.Collect(maps.All(d.LastSet))
+	for _, key := range []string{maxCollectionsProperty, replicasProperty, denyWritesProperty, denyReadsProperty} {
+		if slices.Contains(keys, key) {
+			d.LastSet[key] = catalog.Drop{Name: key, Version: version, Call: r.idempotencyKey()}
+		}
+		if d.Properties[key] == before.Properties[key] {
+			continue
+		}
+		var earlier []catalog.Drop
+		if last, ok := before.LastSet[key]; ok {
+			earlier = append(earlier, last)
+		}
+		if err := r.check(max(d.ID-1, before.LastSet[key].Version), earlier); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *server) describeDatabase(ctx context.Context, _ *milvuspb.DescribeDatabaseRequest) (*milvuspb.DescribeDatabaseResponse, error) {

@@ -43,7 +43,7 @@ func (s *server) delete(ctx context.Context, r *milvuspb.DeleteRequest) (*milvus
 
 // deleteWith completes the options from the call's metadata and the collection's properties, and deletes.
 func (s *server) deleteWith(ctx context.Context, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
-	to := writeTarget{name: r.CollectionName, partition: r.PartitionName}
+	to := writeTarget{name: r.CollectionName, partition: r.PartitionName, rows: s.sentDelete(ctx, options, func(*collection) *milvuspb.DeleteRequest { return r })}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
 		return s.deleteIn(ctx, c, call, r, options)
 	})

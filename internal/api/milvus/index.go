@@ -229,26 +229,36 @@ func (s *server) alterIndex(ctx context.Context, r *milvuspb.AlterIndexRequest) 
 	if err := checkAlteration(r.ExtraParams, r.DeleteKeys); err != nil {
 		return nil, err
 	}
-	for _, key := range append(convert(r.ExtraParams, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...) {
+	for _, key := range alteredKeys(r.ExtraParams, r.DeleteKeys) {
 		if !isHint(key) {
 			return nil, invalid("%.80q is not a property of an index that can be altered", key)
 		}
 	}
-	return success, s.alter(ctx, r.CollectionName, func(c *collection) error {
-		x, found := c.Indexes[r.IndexName]
-		if !found {
-			return coded{failure.NotFound.Errorf("index not found[collection=%s][index=%.80s]", c.Name, r.IndexName), indexNotFound}
-		}
-		x.Params = maps.Collect(maps.All(x.Params))
-		for _, p := range r.ExtraParams {
-			x.Params[p.Key] = p.Value
-		}
-		for _, key := range r.DeleteKeys {
-			delete(x.Params, key)
-		}
-		c.Indexes[r.IndexName] = x
-		return nil
+	request := fmt.Sprintf("alter index %q %q %s", r.CollectionName, r.IndexName, alterationText(r.ExtraParams, r.DeleteKeys))
+	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
+		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterIndex(r, attempt) })
 	})
+}
+
+func (c *collection) alterIndex(r *milvuspb.AlterIndexRequest, attempt removal) error {
+	x, found := c.Indexes[r.IndexName]
+	if !found {
+		return coded{failure.NotFound.Errorf("index not found[collection=%s][index=%.80s]", c.Name, r.IndexName), indexNotFound}
+	}
+	before := x.Params
+	x.Params = maps.Collect(maps.All(x.Params))
+	for _, p := range r.ExtraParams {
+		x.Params[p.Key] = p.Value
+	}
+	for _, key := range r.DeleteKeys {
+		delete(x.Params, key)
+	}
+	c.Indexes[r.IndexName] = x
+	c.touch(convert(alteredKeys(r.ExtraParams, r.DeleteKeys), func(key string) string { return indexPart(r.IndexName) + "/" + key })...)
+	if !c.recordsTouches || maps.Equal(before, x.Params) {
+		return nil
+	}
+	return attempt.record(c, catalog.IndexChange)
 }
 
 // restAlterIndex serves both alter_properties and drop_properties.

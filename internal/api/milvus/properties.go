@@ -184,7 +184,7 @@ func (c *collection) takesGivenKeys(data []*schemapb.FieldData) bool {
 }
 
 // alterCollection sets or drops properties. A late retry would undo a later change, so
-// the call is guarded against retries as a release is, or as a load is if it sets banProperty.
+// the call is guarded against retries as a release is, or as a load is if it only sets banProperty.
 func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectionRequest) (*commonpb.Status, error) {
 	if _, set := propertyIn(r.Properties, successorProperty); set || slices.Contains(r.DeleteKeys, successorProperty) {
 		return success, s.alterSuccessor(ctx, r)
@@ -192,22 +192,27 @@ func (s *server) alterCollection(ctx context.Context, r *milvuspb.AlterCollectio
 	if err := cmp.Or(checkAlteration(r.Properties, r.DeleteKeys), checkProperties(r.Properties)); err != nil {
 		return nil, err
 	}
-	names := alteredKeys(r)
-	request := fmt.Sprintf("alter %q %q %q", r.CollectionName, names, convert(r.Properties, (*commonpb.KeyValuePair).GetValue))
+	names := alteredKeys(r.Properties, r.DeleteKeys)
+	request := fmt.Sprintf("alter %q %s", r.CollectionName, alterationText(r.Properties, r.DeleteKeys))
 	change := func(check func(*collection, catalog.Removal) error) error {
 		return s.alter(ctx, r.CollectionName, func(c *collection) error { return c.alterProperties(r, time.Time{}, time.Time{}, check) })
 	}
 	switch {
 	case slices.Contains(names, ttlProperty) || slices.Contains(names, ttlFieldProperty):
 		return success, s.guardRemoval(ctx, request, func(attempt removal) error { return s.alterTTL(ctx, r, attempt) })
-	case isOn(r.Properties, banProperty):
+	case isOn(r.Properties, banProperty) && len(names) == 1:
 		return success, s.guardAddition(ctx, "ban deletes in "+r.CollectionName, func(a addition) error { return change(a.checkLast) })
 	}
 	return success, s.guardRemoval(ctx, request, func(r removal) error { return change(r.record) })
 }
 
-func alteredKeys(r *milvuspb.AlterCollectionRequest) []string {
-	return append(convert(r.Properties, (*commonpb.KeyValuePair).GetKey), r.DeleteKeys...)
+func alteredKeys(set []*commonpb.KeyValuePair, drop []string) []string {
+	return append(convert(set, (*commonpb.KeyValuePair).GetKey), drop...)
+}
+
+// alterationText is the same for every attempt at a call that sets or drops properties.
+func alterationText(set []*commonpb.KeyValuePair, drop []string) string {
+	return fmt.Sprintf("%q %q", alteredKeys(set, drop), convert(set, (*commonpb.KeyValuePair).GetValue))
 }
 
 // propertyPart names the part of a definition that a property sets. A collection has only one kind of TTL at a time.
@@ -228,7 +233,7 @@ func (c *collection) alterProperties(r *milvuspb.AlterCollectionRequest, now, lo
 	if c.Schema.Dynamic && (setsDynamic && !isOn(r.Properties, dynamicProperty) || slices.Contains(r.DeleteKeys, dynamicProperty)) {
 		return unsupported("turning dynamic fields off")
 	}
-	c.touch(convert(alteredKeys(r), propertyPart)...)
+	c.touch(convert(alteredKeys(r.Properties, r.DeleteKeys), propertyPart)...)
 	before, declared := c.Properties, proto.CloneOf(c.declared)
 	c.declared.Properties = withPairs(c.declared.Properties, r.Properties, r.DeleteKeys)
 	err := applyProperties(c.Collection, c.declared, now, logTime)

@@ -81,7 +81,7 @@ func (c *collection) sortColumns(given, data []*schemapb.FieldData) error {
 			return invalid("field %.80q does not exist in collection %q", d.FieldName, c.Name)
 		case given[i] != nil:
 			return invalid("field %q is given twice", c.fields[i].Name)
-		case d.Type != c.fields[i].dataType && !(d.Type == schemapb.DataType_String && c.fields[i].Type == schema.String):
+		case !c.fields[i].takes(d.Type):
 			return invalid("field %q has type %v, but was given %v", c.fields[i].Name, c.fields[i].dataType, d.Type)
 		}
 		given[i] = d
@@ -223,4 +223,10 @@ func (c *column) next(row int) (schema.Value, error) {
 		return v, invalid("field %q, row %d: %v", c.Name, row, err)
 	}
 	return v, nil
+}
+
+// takes reports whether a column of a type can hold f's values. See describedSchema for who sends a time as a VarChar.
+func (f *field) takes(t schemapb.DataType) bool {
+	return t == f.dataType || t == schemapb.DataType_String && f.Type == schema.String ||
+		t == schemapb.DataType_VarChar && (f.Type == schema.Timestamp || f.Type == schema.Geometry)
 }

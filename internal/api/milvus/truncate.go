@@ -12,19 +12,23 @@ import (
 // truncateCollection is a delete by filter of every row. Each key is therefore on record as
 // taken down, for restores and retries. Like a drop, it bans nothing.
 func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCollectionRequest) (*milvuspb.TruncateCollectionResponse, error) {
-	if _, err := s.described(ctx, r.CollectionName); err != nil {
+	if _, err := s.described(ctx, r.CollectionName); err != nil && !dependsOnDefinition(err) { // writeTo judges those.
 		return nil, err
 	}
-	_, err := s.writeTo(ctx, writeTarget{name: r.CollectionName}, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
+	to := writeTarget{name: r.CollectionName, rows: s.sentDelete(ctx, deleteOptions{}, deleteOfEveryRow)}
+	_, err := s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
 		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
 			return nil, invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty)
 		}
-		some := "0"
-		if c.key.Type == schema.String {
-			some = `""`
-		}
-		everyRow := fmt.Sprintf("%s < %s or %[1]s >= %[2]s", c.key.Name, some)
-		return s.deleteRows(ctx, c, call, &milvuspb.DeleteRequest{Expr: everyRow}, deleteOptions{})
+		return s.deleteRows(ctx, c, call, deleteOfEveryRow(c), deleteOptions{})
 	})
 	return &milvuspb.TruncateCollectionResponse{Status: success}, err
+}
+
+func deleteOfEveryRow(c *collection) *milvuspb.DeleteRequest {
+	some := "0"
+	if c.key.Type == schema.String {
+		some = `""`
+	}
+	return &milvuspb.DeleteRequest{Expr: fmt.Sprintf("%s < %s or %[1]s >= %[2]s", c.key.Name, some)}
 }

@@ -36,11 +36,20 @@ func TestUnstampedRowsThatLackAColumnAreRestartedOnce(t *testing.T) {
 		told    bool
 	}{
 		{"the first call", first, current(0), 1, true},
+		{"the application's repeat, after a lost reply", first, current(1), 1, true},
+		{"the description", second, current(2), 0, false},
 		{"its restart, at another gateway", second, current(2), 1, false},
+		{"another restart, at the first gateway", first, current(2), 1, false},
 		{"a call that was sent before the restart", second, current(1), 2, true},
 		{"a later call", second, current(3), 3, false},
 		{"a call by an SDK that may not restart", second, old(4), 4, false},
 	} {
+		if step.x == 0 {
+			if _, err := step.gateway.describeCollection(step.ctx, &milvuspb.DescribeCollectionRequest{CollectionName: "items"}); err != nil {
+				t.Fatal(err)
+			}
+			continue
+		}
 		_, err := step.gateway.insert(step.ctx, validInsert(func(r *milvuspb.InsertRequest) {
 			r.FieldsData[1] = vectors(2, step.x, 2, 3, 4)
 			r.FieldsData = slices.Delete(r.FieldsData, 2, 3)

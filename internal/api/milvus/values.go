@@ -41,6 +41,9 @@ func valuesOf(column *schemapb.ScalarField, t schema.Type) (int, func(int) schem
 	case schema.String, schema.Timestamp:
 		return indexed(column.GetStringData().GetData(), stringValue)
 	case schema.Geometry:
+		if texts := column.GetStringData(); texts != nil {
+			return indexed(texts.Data, stringValue)
+		}
 		return indexed(column.GetGeometryWktData().GetData(), stringValue)
 	case schema.Array:
 		return indexed(column.GetArrayData().GetData(), arrayValue)

@@ -31,6 +31,7 @@ type Challenge struct {
 	Soonest time.Duration
 	// New says that the call has shown that it has had no attempt but those counted.
 	// If Shared is set too, that has been shown only of one of several identical calls.
+	// A record that is put with Shared alone is about its client, and TakeChallenge leaves it in place.
 	New, Shared bool
 
 	// FirstSent is the send time of the first attempt, in Unix milliseconds by the client's clock, or 0.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -289,9 +290,10 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 				return failure.Invalid.Errorf("takedowns can be forwarded only to another collection with the same type of key")
 			}
 		}
-		if old := from.Naming.Successor; old != 0 && old != to.ID {
-			// Nothing records the earlier changes, so this is taken to be a possible repeat of one.
-			if err := call.Check(from.ChangedIn, []catalog.Drop{{Name: name}}); err != nil {
+		if old := from.Naming; old.Successor != to.ID && (old.Successor != 0 || old.SuccessorSetIn != 0) {
+			// Nothing records the earlier calls' IDs, so this is taken to be a possible repeat of one.
+			set := max(from.NamedIn(), cmp.Or(old.SuccessorSetIn, from.ChangedIn))
+			if err := call.Check(set, []catalog.Drop{{Name: name}}); err != nil {
 				return err
 			}
 		}
@@ -305,7 +307,11 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 		if err := checkUnchanged(before, c, from.Name); err != nil {
 			return err
 		}
-		edit(&c.Get(from.ID).Naming)
+		naming := &c.Get(from.ID).Naming
+		edit(naming)
+		if c.Allows(compat.Fenced) {
+			naming.SuccessorSetIn = c.Version
+		}
 		c.Reroute(c.Get(from.ID))
 		return nil
 	})

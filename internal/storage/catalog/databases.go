@@ -28,6 +28,8 @@ type Database struct {
 	Properties map[string]string `json:"Properties,omitempty"`
 	// MaxCollections, unless nil, limits how many collections it may have.
 	MaxCollections *int `json:"MaxCollections,omitempty"`
+	// LastSet has the last call that set or dropped each property. It needs compat.Fenced.
+	LastSet map[string]Drop `json:"LastSet,omitempty"`
 }
 
 // ErrNoDatabase is matched by the error for a database that does not exist.

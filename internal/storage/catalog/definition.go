@@ -28,6 +28,7 @@ type Removal string
 const (
 	Release         Removal = "last_release"
 	IndexDrop       Removal = "last_index_drop"
+	IndexChange     Removal = "last_index_change" // It needs compat.Fenced.
 	PartitionDrop   Removal = "last_partition_drop"
 	FieldChange     Removal = "last_field_change"
 	PropertyChange  Removal = "last_property_change"

@@ -42,6 +42,8 @@ type Naming struct {
 	AllAliases []string `json:"AllAliases,omitempty"`
 	// Successor, unless zero, also gets the deletes and bans that clients send here.
 	Successor ID `json:"Successor,omitempty"`
+	// SuccessorSetIn is the version of the catalog in which a call last set or dropped Successor. It needs compat.Fenced.
+	SuccessorSetIn uint64 `json:"SuccessorSetIn,omitempty"`
 	// SwitchOwed says that no name has passed to the successor since it was set. See AwaitsSwitchTo.
 	SwitchOwed bool `json:"SwitchOwed,omitempty"`
 	// VersionField is the field by which the rows that are copied here are compared with their originals, once a copy has named one.
