@@ -52,10 +52,7 @@ LACKS = {
 }
 # How a call may end once its reply is lost. The last is Java's own, for its retry of a delete by ids.
 CLEAR_FAILURES = ["outcome unknown", "connection lost", "filter and ids can't be set at the same time"]
-# Open bugs, which test_client_limits_finds.py shows. A fix removes its entry.
-UNREADABLE = {f"pymilvus-{version}": {"ends", "place"} for version in ("2.4.0", "2.4.15", "2.5.18", "2.6.2")}  # bug 658
-UNREADABLE["oldgo"] = {"null", "ends", "place"}  # bugs 657 and 658
-EMPTIES_NULL_ARRAYS = {"pymilvus-2.5.18", "pymilvus-2.6.2"}  # bug 663
+UNREADABLE = {"oldgo": {"null"}}  # It is refused a null string, as test_client_limits_finds.py shows.
 
 
 def rest_call(address, op, name, rows=(), keys=(), where="", level="Strong"):
@@ -284,10 +281,9 @@ def changes_of_definition(s):
 def without_faults(k, sdk):
     """Plays the first half, and returns a function that plays the half with lost replies and gives every disagreement."""
     relay, prefix = WriteRelay(k.gateways[0]), re.sub(r"\W", "_", sdk)
-    call, avoided = start(k, sdk, relay.address), {"null ARRAY"} if sdk in EMPTIES_NULL_ARRAYS else set()
-    lacks = LACKS[sdk] | avoided
+    call, lacks = start(k, sdk, relay.address), LACKS[sdk]
     # Another client writes these rows, so they have the types and nulls that this one cannot send.
-    others = Shop(k, call, prefix + "_others", lacks & set(READS) | avoided | UNREADABLE.get(sdk, set()))
+    others = Shop(k, call, prefix + "_others", lacks & set(READS) | UNREADABLE.get(sdk, set()))
     others.by_another("upsert", rows=[others.listing(key) for key in range(1, 13)])
     others.by_another("delete", keys=[3])
     others.read_all()
