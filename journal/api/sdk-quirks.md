@@ -13,8 +13,12 @@ An independent test of the clients found a dozen silent losses and wrong answers
 | `PadsEditsWithNulls`, `UnmarkedPages`, `TruncatesScores` | Node | `_insert`, `queryIterator`, `formatNumberPrecision` |
 | `IntegerTimestamps` | Go 2.6.2 | `column/columns.go` |
 | `UnstampedRows` | Go 2.6.2 | `rowBasedDataOption` in `write_options.go` |
-| `IgnoresValidity`, `IgnoresJSONValidity` | pymilvus 2.4 | Seen in tests |
-| `LacksTextTypes` | pymilvus up to 2.6.2 | Seen in tests, for Timestamptz |
+| `IgnoresValidity`, `IgnoresJSONValidity` | pymilvus 2.4, Go 2.4 | Seen in tests |
+| `LacksTextTypes` | pymilvus up to 2.6.2, Go 2.4 | Seen in tests, for Timestamptz |
+| `RejectsTimestampFields` | pymilvus up to 2.6.2 | `DataType` in `types.py` |
+| `RejectsGeometryFields` | pymilvus 2.4 | Seen in tests |
+| `IgnoresArrayValidityInHits` | pymilvus 2.5 to 2.6.2 | `HybridHits` in `search_result.py` |
+| `ReadsJSONAsText` | Go 2.4 | `GetAsString` in `columns_json.go` |
 
 ## Options
 
