@@ -601,6 +601,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
 | [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
 | [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
+| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
+| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
+| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
+| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
 
 ### Known items with no number
 

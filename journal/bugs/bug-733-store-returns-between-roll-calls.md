@@ -1,0 +1,19 @@
+# Bug 733: A cut-off majority that reaches the store between two roll calls goes on after force-recover
+
+State: open
+
+Found by: an independent test of the fixes of the core.
+
+## How it showed
+
+Two replicas and a gateway were cut off from the other nodes, etcd and the store. The store answered them for 1.7 s, just after the first roll call of `force-recover --accept-data-loss`.
+The command succeeded. The old side then acknowledged a takedown, and a strong query of the new side still showed the row. That breaks P14, in 9c5d3a5 too. It does not happen if the store stays away.
+
+## Likely cause
+
+One prompt listing counts as contact for 8 s, although failed listings in that time can miss the second roll call. The fix of bug 641 covers only slow listings and failed answers.
+After it has recorded the epoch, the command could keep its last roll call open for all of `cutOffAfter`.
+
+## Tests
+
+`test_force_recover_beside_a_majority_whose_store_comes_and_goes`.

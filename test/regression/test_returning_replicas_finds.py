@@ -1,0 +1,36 @@
+"""What the takedowns of replicas that return after a forced recovery miss."""
+import re
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from conftest import bug, eventually, ids, row
+from scenarios import live, one_sealed_row, rest
+from test_log import force_recover_without
+
+
+def import_other_keys(k, rows):
+    vectors = pa.ListArray.from_arrays(np.arange(rows + 1, dtype="i4") * 4, np.random.default_rng(1).random(rows * 4, "f4"))
+    pq.write_table(pa.table({"id": np.arange(rows) + 10, "vector": vectors}), file := k.dir / "rows.parquet")
+    k.cli("import", "c", file)
+
+
+@pytest.mark.parametrize("case", ["many_other_keys", "partial_update", "control"])
+@bug(730)
+def test_takedown_of_a_returning_replica_whose_key_was_not_listed_again(up, case):
+    k = up(stream=6)
+    client, replicas = one_sealed_row(k)
+    assert live(k, gateway=1) == [1], "set-up: the row is not there"
+    heal = force_recover_without(k, replicas)
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1]")["code"] == 0), "set-up: no delete"
+    assert eventually(lambda: client.upsert("c", [row(2)], timeout=10)), "set-up: the new log takes no write"
+    import_other_keys(k, 600_000 if case == "many_other_keys" else 100)
+    if case == "partial_update":
+        client.upsert("c", [{"id": 1, "price": 3}], partial_update=True)
+    client.flush("c", timeout=60)
+    heal()
+    reports = lambda: re.findall(r'a replica has returned.*("deletes".*)', "".join(log.read_text() for log in k.dir.glob("logs/gateway-*.log")))
+    assert eventually(reports, 40), "set-up: no replica returned"
+    assert eventually(lambda: not ids(client, among=[1]), 3), f"an acknowledged takedown was dropped, though nobody listed its key again: {reports()[0]}"
