@@ -608,6 +608,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
 | [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
+| [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | open |
+| [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | open |
+| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
 
 ### Known items with no number
 
