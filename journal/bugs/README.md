@@ -601,6 +601,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
 | [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
 | [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
+| [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | open |
+| [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | open |
+| [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | open |
+| [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | open |
+| [764](bug-764-resumed-import-counts-deletes-under-another-name.md) |  | A resumed import leaves out rows that were never deleted under its name | open |
+| [765](bug-765-advised-skip-revives-rows-under-a-ttl.md) |  | An import's advised `--skip` revives rows if the name's new holder has a TTL | open |
 
 ### Known items with no number
 
