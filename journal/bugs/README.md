@@ -601,6 +601,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [686](bug-686-running-or-resumed-import-revives-rows.md) |  | A running or resumed import revives rows that were deleted since it began | fixed |
 | [687](bug-687-restore-into-a-full-store-is-silent.md) |  | A restore into a full store waits in silence | fixed |
 | [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
+| [740](bug-740-upsert-renews-nothing-after-a-rename.md) |  | After a switch by renaming, an upsert of the same version does not renew its listing | open |
+| [741](bug-741-many-partitions-hide-a-changed-setting.md) |  | With 64 partitions, a load of the new collection lets a switch undo a setting | open |
+| [742](bug-742-first-ttl-after-a-failed-attempt.md) |  | A first TTL deletes rows at once if an earlier attempt to set one failed | open |
+| [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | open |
+| [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | open |
+| [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | open |
 
 ### Known items with no number
 
