@@ -617,12 +617,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | open |
 | [764](bug-764-resumed-import-counts-deletes-under-another-name.md) |  | A resumed import leaves out rows that were never deleted under its name | open |
 | [765](bug-765-advised-skip-revives-rows-under-a-ttl.md) |  | An import's advised `--skip` revives rows if the name's new holder has a TTL | open |
-| [740](bug-740-upsert-renews-nothing-after-a-rename.md) |  | After a switch by renaming, an upsert of the same version does not renew its listing | open |
-| [741](bug-741-many-partitions-hide-a-changed-setting.md) |  | With 64 partitions, a load of the new collection lets a switch undo a setting | open |
-| [742](bug-742-first-ttl-after-a-failed-attempt.md) |  | A first TTL deletes rows at once if an earlier attempt to set one failed | open |
-| [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | open |
-| [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | open |
-| [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | open |
+| [740](bug-740-upsert-renews-nothing-after-a-rename.md) |  | After a switch by renaming, an upsert of the same version does not renew its listing | fixed |
+| [741](bug-741-many-partitions-hide-a-changed-setting.md) |  | With 64 partitions, a load of the new collection lets a switch undo a setting | fixed |
+| [742](bug-742-first-ttl-after-a-failed-attempt.md) |  | A first TTL deletes rows at once if an earlier attempt to set one failed | fixed |
+| [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | fixed |
+| [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
+| [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
 
 ### Known items with no number
 

@@ -14,7 +14,7 @@ The first switch clears `SwitchOwed`, and the switch back does not set it again.
 
 ## Fix
 
-A switch that takes the last alias from a collection's successor back to it sets `SwitchOwed` again.
+A switch back sets `SwitchOwed` again. See also bug 743.
 
 ## Tests
 

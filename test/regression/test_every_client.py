@@ -286,6 +286,8 @@ def without_faults(k, sdk):
     others = Shop(k, call, prefix + "_others", lacks & set(READS) | UNREADABLE.get(sdk, set()))
     others.by_another("upsert", rows=[others.listing(key) for key in range(1, 13)])
     others.by_another("delete", keys=[3])
+    if sdk == "own":  # Its sessions are real ones, which owe it another's writes only once it has seen them.
+        others.note("Strong query", others.misread("query", "Strong"))
     others.read_all()
     plain_writes(plain := Shop(k, call, prefix + "_plain", lacks))
     changes_of_definition(plain)

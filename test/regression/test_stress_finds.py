@@ -1,10 +1,8 @@
 """Calls within the stated limits that exhaust a gateway's memory, hold up other callers, or outlive their own."""
 import json
-import os
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from pymilvus import DataType
@@ -162,31 +160,17 @@ def test_X6_insert_of_shapes_goes_on_after_its_deadline(up, meeting):
     assert used < 0.3, f"20 s after its caller had timed out and left, an insert of 5 MB still took {used:.1f} cores"
 
 
-def ticks_taken(k):
-    """The clock ticks so far of this test's cores: those that other programs or virtual machines have taken, and all."""
-    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    cores = [list(map(int, words[1:9])) for words in map(str.split, Path("/proc/stat").read_text().splitlines()) if words[0] in names]
-    total, idle = sum(map(sum, cores)), sum(core[3] + core[4] for core in cores)
-    interrupts = sum(core[5] + core[6] for core in cores)  # counted as its own
-    nodes = sum(int(ticks) for node in k.nodes for ticks in k.proc(node, "stat").split()[13:15])
-    return total - idle - interrupts - nodes - 100 * sum(os.times()[:4]), total
-
-
 @pytest.mark.parametrize("replica, gateways, rate", [("remote", 8, 5000), ("remote", 8, 400), ("local", 2, 5000)],
                          ids=["stateless", "control_stateless_below_saturation", "control_local_replicas"])
 @bug(480)
 @pytest.mark.cores(4)
 def test_K22_overloaded_gateways_refuse_only_the_excess(up, replica, gateways, rate):
-    """For four cores, which 5,000 queries a second saturate. Even 400 take nearly three, so the floor of 300
-    is for the time that the cores were the test's to use."""
+    """For four cores, which 5,000 queries a second saturate."""
     k = up(gateways=gateways, **{"read-replica": replica})
     flags = "--rows 6000 --dim 768 --soak --shards 3 --warm-up 3s --duration 6s --recall-samples 0 --skip-compaction"
-    before = ticks_taken(k)
     subprocess.run([BINARY, "bench", f"--cluster={k.dir}", f"--rate={rate}", f"--save={k.dir}/run.json", *flags.split()], capture_output=True, timeout=90, check=False)
-    taken, total = (now - then for now, then in zip(ticks_taken(k), before))
-    floor = 300 * (1 - max(taken, 0) / total)
     report = json.loads((k.dir / "run.json").read_text())
     answered = report["queries_per_second_per_core"] * report["cores_given"]
     deletes = next(c["detail"] for c in report["conditions"] if c["name"] == "deletes")
-    print(f"{answered:.0f} of {rate} queries a second, floor {floor:.0f}; deletes: {deletes}")
-    assert answered >= floor, f"of {rate} queries a second only {answered:.0f} were answered, and not {floor:.0f}; deletes: {deletes}"
+    print(f"{answered:.0f} of {rate} queries a second; deletes: {deletes}")
+    assert answered >= 300, f"of {rate} queries a second only {answered:.0f} were answered; deletes: {deletes}"

@@ -248,6 +248,7 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 		}
 		if def.Epoch != before {
 			def.ChangedIn = c.Version
+			def.DateTouches()
 		}
 		return err
 	})

@@ -63,6 +63,16 @@ func (c *Collection) Touch(parts ...string) (last uint64) {
 	return last
 }
 
+// DateTouches ends an edit, once ChangedIn has its version.
+func (c *Collection) DateTouches() {
+	c.LastRemovals = maps.Clone(c.LastRemovals)
+	for kind, last := range c.LastRemovals {
+		if last.Version == 0 && (kind.Narrows(touch) || kind.Narrows(lastingTouch)) {
+			c.LastRemovals[kind] = Drop{Version: c.ChangedIn}
+		}
+	}
+}
+
 // touchedIn returns the version in which one of the parts above was last set, or zero.
 func (c *Collection) touchedIn(part string) uint64 {
 	last, known := c.LastRemovals[lastingTouch.Of(part)]
