@@ -93,7 +93,7 @@ The paused node's case also holds the gap to the promised 1.5 s. The cases keep 
 
 K22's control answered 211 of 400 queries a second once, while two regression runs shared every core. It passed three runs alone. It was written for four cores and had three, and now gets four.
 That run had half of three cores, and its 400 queries a second take 2.65, since each scans every unsealed row of so small a collection. On two cores it answered 225 to 362.
-The test now measures how much of its cores' time other programs and virtual machines took, and lowers its floor of 300 by that share. With its cores to itself it is as it was. Much slower cores would still fail it.
+A floor that fell with the share of the cores that others took was tried in cfae32bb. Two independent readers found it weaker, so it is 300 again. The case needs its four cores to itself.
 In one of eight repeats its cluster did not start: the harness reserved two ports for its eight gateways, and another cluster had the fifth. It now reserves one for each.
 
 `slow-gateway`, seed 18161087426881122294, failed once after the port of bug 347. Beside the starved gateway, the p99 of strong calls was 88 ms, where 80 are allowed.
