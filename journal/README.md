@@ -168,6 +168,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of damage and full disks](reviews/review-of-damage-and-full-disks.md)
 - [A review of what a busy node does differently](reviews/review-of-busy-nodes.md)
 - [What independent testers found](testing/testers.md)
+- [The differences that Milvus's own tests find](testing/milvus-differences.md)
 - [Runs of the promise check](testing/promise-checks.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)
