@@ -626,7 +626,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [775](bug-775-negated-delete-removes-rows-without-the-member.md) |  | a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps | open |
 | [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | open |
 | [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | open |
-| [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | open |
+| [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | fixed |
 
 ### Known items with no number
 

@@ -279,6 +279,8 @@ def test_restore_after_force_recover_gave_up_a_takedown(up):
     assert eventually(lambda: k.cli("force-recover", "--accept-data-loss", node="meta-1"), 40)
     assert comes_back(k, [1, 2]), "set-up: the takedown was not given up"
     for node in lost:
+        for log in list(Path(k.nodes[node]["dir"]).rglob("shard-*-0")):  # A log that returned would bring the takedown back.
+            shutil.rmtree(log)
         k.start(node)
     client = reconnect(k)
     assert eventually(lambda: create(client, "other") or True), "set-up: no collection can be created"

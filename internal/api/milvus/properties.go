@@ -49,7 +49,7 @@ func isWarmup(key string) bool {
 func checkValues(properties []*commonpb.KeyValuePair) error {
 	switches := []string{banProperty, dynamicProperty, givenKeysProperty, isolationProperty, mmapProperty, lazyProperty, offsetsProperty}
 	for _, p := range properties {
-		if slices.Contains(switches, p.Key) && !isOff(p.Value) && !strings.EqualFold(p.Value, "true") {
+		if slices.Contains(switches, p.Key) && !strings.EqualFold(p.Value, "false") && !strings.EqualFold(p.Value, "true") {
 			return invalid("the property %s must be true or false, not %.40q", p.Key, p.Value)
 		}
 		if isWarmup(p.Key) && !slices.Contains([]string{"sync", "async", "disable"}, p.Value) {
