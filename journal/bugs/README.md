@@ -582,7 +582,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | fixed |
 | [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | fixed |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | fixed |
-| [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
+| [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | fixed |
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
 | [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | fixed |
 | [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | fixed |

@@ -78,6 +78,8 @@ const (
 	// These are only ever the operands of a Sieve's tests.
 	opElements   // each of an Array field's
 	opCoordinate // of a point: 0 for x, and 1 for y
+	// This is only in a redacted filter. Its values are another operator, and the digests of that one's set or pattern.
+	opDigested
 )
 
 // wellFormed reports whether n has what its operator reads.
@@ -87,6 +89,8 @@ func (n *node) wellFormed() bool {
 		return false
 	case n.op == opElement || n.op == opBucket:
 		return len(n.args) == 1 && len(n.values) == 1
+	case n.op == opDigested:
+		return len(n.args) == 1 && len(n.values) >= 1
 	case n.op == opShiftTime:
 		return len(n.args) == 1 && len(n.values) == 2
 	case n.op == opSpatial:

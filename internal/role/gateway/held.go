@@ -18,6 +18,7 @@ import (
 
 // The rows that a restore holds are only in its backup, where no delete by filter can find them.
 // So the collection keeps the filters of such deletes for as long as those rows may be released.
+// That is beyond the limit of erasure, so they are redacted.
 
 const (
 	// filterPatience is the longest that a takedown waits for its filter to be stored.
@@ -63,7 +64,7 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 	if !def.Restoring() && !g.keepsFilters(def) {
 		return
 	}
-	call, done := &DeleteByFilter{g.Clock(def), which}, make(chan struct{})
+	call, done := &DeleteByFilter{g.Clock(def), which.Redacted()}, make(chan struct{})
 	size := int64(len(codec.Marshal(call)) + filterOverhead)
 	crowded := g.unstoredFilterBytes.Add(size) > maxUnstoredFilterBytes
 	go func() { // It outlives the call if need be, and ends with the outage or the collection.
@@ -140,7 +141,7 @@ func ReleaseUnsafeError(def *catalog.Collection) error {
 		"undo one of them; restore the backup under another name, release the rows there, and copy those that you want", def.Name)
 }
 
-// eraseOldFilters deletes the filters that no release can need, since they may quote a row. It notes in erased the collections that are done.
+// eraseOldFilters deletes the filters that no release can need, since they confirm a guess at a row. It notes in erased the collections that are done.
 func (g *Gateway) eraseOldFilters(ctx context.Context, erased map[catalog.ID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, purgeInterval)
 	defer cancel()
