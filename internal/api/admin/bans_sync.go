@@ -110,6 +110,30 @@ func (s *Server) exportBans(ctx context.Context, r exportRequest, out reply) err
 	})
 }
 
+// CheckBans fails with a *ban.Loss if the cluster's store has lost some of the bans under a name.
+func (c Client) CheckBans(ctx context.Context, name string) error {
+	var loss *ban.Loss
+	err := c.call(ctx, "check-bans", name, &loss, nil)
+	switch {
+	case errors.Is(err, errNoRoute):
+		return nil // Such a gateway cannot tell.
+	case loss != nil:
+		return loss
+	}
+	return err
+}
+
+func (s *Server) checkBans(ctx context.Context, name string, out reply) error {
+	if err := catalog.CheckName(name); err != nil {
+		return err
+	}
+	var loss *ban.Loss
+	if err := s.Gateway.CheckBans(ctx, name); !errors.As(err, &loss) {
+		return err
+	}
+	return out.answer(loss)
+}
+
 // SaveBans gives a place the records that it lacks of those that the cluster has under a name, and returns how many there were.
 func (c Client) SaveBans(ctx context.Context, name string, place blob.Store) (int, error) {
 	return ban.NewLedger(place, name).Save(ctx, c.BansOf(name))

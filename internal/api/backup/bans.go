@@ -29,6 +29,12 @@ func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error 
 		if r.Name != m.Collection.Name { // A stalled copy must not stop the backup. A restore reports what is missing as a gap.
 			source = j.Gateway.ReachableBansOf(r.Name)
 		}
+		var loss *ban.Loss
+		if err := j.Gateway.CheckBans(ctx, r.Name); errors.As(err, &loss) {
+			m.LostBans, m.BanRecords[r.Name] = append(m.LostBans, loss), loss.Expected
+		} else if err != nil {
+			return fmt.Errorf("cannot count the bans of %q: %w", r.Name, err)
+		}
 		ledger := ban.NewLedger(store, r.Name)
 		if _, err := ledger.Save(ctx, source); err != nil {
 			return fmt.Errorf("cannot copy the bans of %q: %w", r.Name, err)
@@ -38,7 +44,7 @@ func (j Job) saveBans(ctx context.Context, m *Manifest, store blob.Store) error 
 			return fmt.Errorf("the bans of %q cannot be read back: %w", r.Name, err)
 		}
 		if !copied.Empty() {
-			m.BanRecords[r.Name] = copied.Len()
+			m.BanRecords[r.Name] = max(m.BanRecords[r.Name], copied.Len())
 		}
 	}
 	return nil
@@ -278,8 +284,8 @@ func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("cannot read the bans of %q: %w", s.latest.Name, err)
 		}
 		if found.Len() < want {
-			reason := fmt.Sprintf("a backup left %d bans and lifts under %s%s in this place, but the place and the cluster have only %d; "+
-				"put that folder back", want, ban.Folder, s.latest.Name, found.Len())
+			reason := fmt.Sprintf("a backup counted %d bans and lifts for %s%s in this place, but the place and the cluster have only %d; "+
+				"put that folder back, or sync the bans that the cluster had lost", want, ban.Folder, s.latest.Name, found.Len())
 			p.Gaps = append(p.Gaps, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
 		}
 	}

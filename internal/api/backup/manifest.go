@@ -47,7 +47,10 @@ type Manifest struct {
 	// Earlier has the folders of the related backups that were in the place when this one began.
 	Earlier []string `json:",omitempty"`
 	// BanRecords says how many bans and lifts the place had, once this backup had added its own, under each related name that had any.
+	// It also counts those that the cluster had lost, so that a restore misses them.
 	BanRecords map[string]int `json:",omitempty"`
+	// LostBans has those losses, for the caller of Backup. It is not stored.
+	LostBans []error `json:"-"`
 	// Quiet is only in manifests of version 2. It has intervals in which the collection certainly had no delete, oldest first.
 	Quiet []takedown.Interval `json:",omitempty"`
 }

@@ -186,6 +186,11 @@ func (g *Gateway) detachBans(ctx context.Context, name string) error {
 	if err := g.fenceChanged(ctx, lastHolder(current, name)); err != nil {
 		return err
 	}
+	if err := g.checkFreeNameBans(ctx, name, importLedger(name)); errors.Is(err, ban.ErrLost) {
+		return nil // A drop must finish. The links stay, so the name's next holder finds the loss.
+	} else if err != nil {
+		return err
+	}
 	if _, err := ban.NewLedger(g.Store, importLedger(name)).Save(ctx, g.BanSource(name)); err != nil {
 		return err
 	}
@@ -217,10 +222,15 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 		foreign, err = ban.Copy(ctx, []ban.Source{own.Source()}, g.BanSource(name), func([]ban.Record) error { return nil })
 		taken = foreign > 0
 	}
+	if taken {
+		naming.Records = suffixed(name, rand.Text()[:8])
+	}
+	if err == nil {
+		err = g.checkFreeNameBans(ctx, name, cmp.Or(naming.Records, name)) // Its replicas check its own ledger.
+	}
 	switch {
 	case err != nil:
 	case taken:
-		naming.Records = suffixed(name, rand.Text()[:8])
 		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
 	default:
 		others := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger == name })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
@@ -22,6 +23,21 @@ const (
 
 // ErrLost is matched by the error for a ledger that has fewer records than it once had.
 var ErrLost = errors.New("the store has lost a file")
+
+// Loss is the error that matches ErrLost.
+type Loss struct {
+	Folder string
+	// Expected is a lower bound.
+	Found, Expected int
+}
+
+func (l *Loss) Error() string {
+	return fmt.Sprintf("%v under %s, which has %d of %d bans and lifts; put the file back, or run tidewater bans sync "+
+		"with a place that has a copy; failing both, delete %s and repeat the bans", ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
+}
+
+// Unwrap returns ErrLost.
+func (l *Loss) Unwrap() error { return ErrLost }
 
 type tally struct {
 	Range
@@ -61,11 +77,37 @@ func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 			}
 		}
 		if found := counted.lenIn(t.Range); found < t.records {
-			return nil, fmt.Errorf("%w under %s, which has %d of %d bans and lifts; put the file back, or run "+
-				"tidewater bans sync with a place that has a copy; failing both, delete %s and repeat the bans", ErrLost, l.folder, found, t.records, l.folder+tallyFolder)
+			return nil, &Loss{l.folder, found, t.records}
 		}
 	}
 	return set, nil
+}
+
+// CheckWithin fails with a *Loss if the ledger has lost records, and a source that includes it does not make up for them.
+// The Loss counts the source's records.
+func (l Ledger) CheckWithin(ctx context.Context, source Source) error {
+	tallies, err := l.tallies(ctx, All)
+	if err != nil || len(tallies) == 0 {
+		return err
+	}
+	if _, err := l.LoadWhole(ctx, All); !errors.Is(err, ErrLost) {
+		return err
+	}
+	set, err := source.Load(ctx)
+	if err != nil {
+		return err
+	}
+	var short []Range
+	lost := 0
+	for _, t := range tallies {
+		if found := set.lenIn(t.Range); found < t.records && !slices.ContainsFunc(short, t.overlaps) {
+			short, lost = append(short, t.Range), lost+t.records-found
+		}
+	}
+	if lost == 0 {
+		return nil
+	}
+	return &Loss{l.folder, set.Len(), set.Len() + lost}
 }
 
 // Tally notes how many records a range has, if it has grown by enough.
