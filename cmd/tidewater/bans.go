@@ -247,6 +247,7 @@ func copyBansCommand() *cobra.Command {
 		copied, err := gateway.ImportBans(cmd.Context(), args[1], gateway.BansOf(args[0]))
 		if err == nil {
 			say(cmd, "Copied %d bans and lifts.", copied)
+			err = gateway.CheckBans(cmd.Context(), args[0])
 		}
 		return err
 	})

@@ -603,12 +603,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 | [725](bug-725-restart-hides-a-clocks-jump.md) |  | A gateway follows stream nodes whose clocks jumped, once they restart | fixed |
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
-| [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | open |
+| [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | fixed |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | open |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | open |
-| [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | open |
+| [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | fixed |
 | [764](bug-764-resumed-import-counts-deletes-under-another-name.md) |  | A resumed import leaves out rows that were never deleted under its name | open |
 | [765](bug-765-advised-skip-revives-rows-under-a-ttl.md) |  | An import's advised `--skip` revives rows if the name's new holder has a TTL | open |
+| [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 
 ### Known items with no number
 

@@ -17,13 +17,14 @@ A replica checked only that the ledger had its log's last sealed ban.
 After a seal of bans, a replica stores how many records its shard's range has. One that loads fewer reports `bans_unreadable`, until the file is back or a sync has brought its bans.
 A list of the files would not do: an older program merges them, and a sync brings the same bans in another file.
 
-Still open: above 65,536 bans in a shard, the count lags by up to one in 64. A move of a name and a later collection with more shards now check it (bug 688).
-A backup, a sync and the drop of a renamed collection do not. A sync is the repair, and to refuse every backup or drop until then would do more harm.
-A rollback or a forced recovery can still lose bans, and an export carries none.
+A move of a name, its next holder, a backup and a sync check the count too (bugs 688, 763 and 770).
+
+Still open: above 65,536 bans in a shard, the count lags by up to one in 64. An exact one would read the whole ledger at every seal with a ban, or be kept by the replica. Neither was built.
+A count also cannot tell the lost bans from as many that were made or imported since. A rollback or a forced recovery can still lose bans, and an export carries none.
 
 ## Tests
 
-`TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack` shows the fixed part. The case `backup` of `test_copy_of_bans_notices_that_a_file_of_them_is_lost` is expected to fail.
+`TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack` shows the fixed part. `test_loss_of_a_few_bans_among_many_is_noticed` is expected to fail.
 
 ## Cost
 

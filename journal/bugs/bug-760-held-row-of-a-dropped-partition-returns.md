@@ -1,6 +1,6 @@
 # Bug 760: A held row of a dropped partition comes back
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -9,10 +9,19 @@ Found by: an independent test of the fixes of imports and restores.
 A restored collection holds a row of a partition. The partition is dropped, and then the collection. A second restore with `--ignore-deletes-in staging` brings the row back, and exits with 0.
 A release does the same in a restored successor, to which the drop was forwarded. After a delete by filter of the whole partition, the row stays out in both (bugs 624 and 671).
 
-## Likely cause
+## Cause
 
-A drop of a partition stores no filter, in its own collection or in a successor.
+A drop of a partition stored no filter, in its own collection or in a successor.
+
+## Fix
+
+It stores one as a delete by filter does: for the partition, and for a restored successor's partition of the same name.
+The purge stores the collection's own again before the catalog forgets the partition, in case the gateway stopped in between. A successor's is lost in that case, as in an outage (bug 427).
 
 ## Tests
 
 `test_held_row_of_a_dropped_partition_stays_out`.
+
+## Cost
+
+Such a drop waits for the store, for up to a second for each lately restored end.

@@ -262,7 +262,7 @@ def test_import_goes_on_while_the_store_takes_no_writes(up, s3, tmp_path, case):
 
 
 @pytest.mark.parametrize("case", ["backup", "switch"])
-@bug(497, case="backup")
+@bug(770, case="backup")
 @bug(688, case="switch")
 def test_copy_of_bans_notices_that_a_file_of_them_is_lost(up, tmp_path, case):
     k = up()
@@ -277,6 +277,13 @@ def test_copy_of_bans_notices_that_a_file_of_them_is_lost(up, tmp_path, case):
     assert files, "set-up: the ban is in no file"
     if case == "backup":
         assert "lost a file" in k.cli("backup", "c", tmp_path / "backups", check=False).stdout, "a backup lacks a ban, and does not say so"
+        assert k.cli("bans", "sync", tmp_path / "backups", "c", check=False).returncode, "a sync passed without the ban"
+        refused = k.cli("restore", "c", tmp_path / "backups", "--as", "r", check=False)
+        assert refused.returncode and "counted 1 bans" in refused.stdout, f"a restore did not miss the ban: {refused.stdout}"
+        for file in files:
+            file.rename(ledger / file.name)
+        k.cli("restore", "c", tmp_path / "backups", "--as", "r")
+        assert not attempt(client.upsert, "r", [row(1)]), "a banned key was written"
         return
     attempt(k.rest, "aliases/alter", {"collectionName": "next", "aliasName": "listings"})
     assert client.describe_alias("listings")["collection_name"] == "c", "a name moved without one of its bans"

@@ -17,7 +17,7 @@ func (s *Server) banRoutes() map[string]func(context.Context, *json.Decoder, rep
 	return map[string]func(context.Context, *json.Decoder, reply) error{
 		"ban": decoded(s.ban), "unban": decoded(s.unban), "find-bans": decoded(s.findBans), "list-bans": decoded(s.listBans),
 		"ban-names": decoded(s.banNames), "export-bans": decoded(s.exportBans), "import-bans": decoded(s.importBans),
-		"delete-banned": decoded(s.deleteBanned),
+		"delete-banned": decoded(s.deleteBanned), "check-bans": decoded(s.checkBans),
 	}
 }
 

@@ -98,7 +98,6 @@ func (s *Server) Handler() http.Handler {
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
 	route("store-settled", s.Gateway != nil, decoded(s.storeSettled))
 	route("settled", s.Gateway != nil, decoded(s.settled))
-	route("check-bans", s.Gateway != nil, decoded(s.checkBans))
 	route("filters", s.Gateway != nil, decoded(s.filters))
 	route("changes", s.Gateway != nil, decoded(s.changes))
 	route("release", s.Gateway != nil, decoded(s.release))

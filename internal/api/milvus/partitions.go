@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -105,9 +106,11 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 	request := fmt.Sprintf("drop partition %q %q", r.CollectionName, r.PartitionName)
 	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
 		var id catalog.ID
+		var def *catalog.Collection
+		var p catalog.Partition
 		err := s.alter(ctx, r.CollectionName, func(c *collection) error {
-			id = c.ID
-			p, _ := c.Partition(r.PartitionName)
+			id, def = c.ID, c.Collection
+			p, _ = c.Partition(r.PartitionName)
 			found, err := c.DropPartition(r.PartitionName)
 			if !found {
 				return err
@@ -118,10 +121,25 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.
 			return err
 		}
+		if err == nil && p.Name != "" {
+			s.noteDroppedPartition(ctx, def, p)
+		}
 		if err := s.gateway.Purge(ctx, id); err != nil {
 			return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some rows are not yet deleted: %v", err)
 		}
 		return nil
+	})
+}
+
+// noteDroppedPartition extends a drop to the rows that a restore held, which its purge cannot find.
+func (s *server) noteDroppedPartition(ctx context.Context, def *catalog.Collection, p catalog.Partition) {
+	s.gateway.NoteDeleteByFilter(ctx, def, def.InPartitions([]catalog.Partition{p}))
+	s.gateway.NoteForwardedFilter(ctx, def, func(next *catalog.Collection) *filter.Expr {
+		namesake, found := next.Partition(p.Name)
+		if !found || next.Keyed() {
+			return nil
+		}
+		return next.InPartitions([]catalog.Partition{namesake})
 	})
 }
 

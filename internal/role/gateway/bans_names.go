@@ -144,9 +144,13 @@ func (g *Gateway) importUnderFreeName(ctx context.Context, name string, records 
 // a copy of its bans, in which no loss would show. Any other fault is left for that copy to report.
 func (g *Gateway) checkBansWhole(ctx context.Context, def *catalog.Collection, name string) error {
 	if _, err := ban.NewLedger(g.Store, def.RecordName()).LoadWhole(ctx, ban.All); errors.Is(err, ban.ErrLost) {
-		return failure.Invalid.Errorf("the name %q has not moved, because some of its bans would not follow it: %v", name, err)
+		return errBansLost(name, err)
 	}
 	return nil
+}
+
+func errBansLost(name string, loss error) error {
+	return failure.Invalid.Errorf("the name %q has not moved, because some of its bans would not follow it: %v", name, loss)
 }
 
 // leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans, and no earlier holder's.
@@ -229,6 +233,8 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 		err = g.checkFreeNameBans(ctx, name, cmp.Or(naming.Records, name)) // Its replicas check its own ledger.
 	}
 	switch {
+	case errors.Is(err, ban.ErrLost):
+		return naming, errBansLost(name, err)
 	case err != nil:
 	case taken:
 		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))

@@ -147,6 +147,12 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 		err = g.fenceChanged(ctx, lastHolder(before, name)) // It must have stopped taking bans under the name.
 	}
 	if err == nil {
+		err = g.checkFreeNameBans(ctx, name, "")
+	}
+	if errors.Is(err, ban.ErrLost) {
+		return errBansLost(name, err)
+	}
+	if err == nil {
 		err = g.copyBans(ctx, g.BanSource(name), def)
 	}
 	if err == nil {

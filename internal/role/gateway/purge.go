@@ -110,8 +110,8 @@ func (g *Gateway) purgeAndForget(ctx context.Context, def *catalog.Collection) e
 	if err != nil || len(left.Results[0].Hits) > 0 { // A recovery came before the seal, and the next turn deletes them again.
 		return err
 	}
-	if len(def.Expired) > 0 && g.keepsFilters(def) { // The purge has not found the rows that a restore held.
-		if err := g.storeFilter(ctx, def.ID, &DeleteByFilter{purged, final.Unexpired(purged.Time()).Not()}); err != nil {
+	if g.keepsFilters(def) { // The purge has not found the rows that a restore held.
+		if err := g.storeFilter(ctx, def.ID, &DeleteByFilter{purged, final.Visible(purged.Time()).Not()}); err != nil {
 			return err
 		}
 	}
