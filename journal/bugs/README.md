@@ -570,7 +570,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [642](bug-642-stalled-insert-to-an-idle-collection.md) |  | An insert that stalls for under 0.2 s undoes a later delete if its gateway had let the collection idle | fixed |
 | [643](bug-643-more-unrelated-changes-refuse-each-other.md) |  | Unrelated changes of a TTL, indexes, aliases or loaded partitions refuse each other | fixed |
 | [644](bug-644-first-ttl-dated-before-its-change.md) |  | A row that is written while a first TTL is being set expires early | fixed |
-| [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | open |
+| [645](bug-645-applied-delete-is-called-refused.md) |  | A delete that applied is called refused if the collection was altered before its retry | fixed |
 | [646](bug-646-slow-gateway-without-etcd-loses-rows.md) |  | A slow gateway that starts without etcd writes rows that have already expired | fixed |
 | [647](bug-647-gateway-mended-last-loses-rows.md) |  | A slow gateway whose clock is mended after the others' writes rows that have already expired | fixed |
 | [670](bug-670-switch-undoes-settings-changed-meanwhile.md) |  | A switch undoes a TTL, a property or a partition that was set during the change of model | fixed |
@@ -586,15 +586,15 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
 | [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | fixed |
 | [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | fixed |
-| [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | open |
-| [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | open |
-| [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | open |
+| [657](bug-657-go-2-4-reads-nulls-as-values.md) |  | Go SDK 2.4 reads nulls as values | fixed |
+| [658](bug-658-older-sdks-fail-beside-newer-types.md) |  | an older pymilvus cannot delete by ids once a collection has a Timestamptz or a Geometry | fixed |
+| [659](bug-659-resent-property-of-a-database-or-an-index.md) |  | a resent change of a database's or an index's property undoes a later one | fixed |
 | [660](bug-660-leftover-retry-id-stops-a-plain-upsert.md) |  | pymilvus 2.4 cannot put a row back as it was written under an expired retry ID | open |
 | [661](bug-661-leftover-condition-refuses-a-delete-by-filter.md) |  | after a conditional write, pymilvus 2.4's plain delete of that row by a filter is refused | open |
 | [662](bug-662-node-query-taken-for-an-ended-iterator.md) |  | a Node query is refused as the last page of an iterator that has ended | open |
-| [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | open |
-| [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | open |
-| [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | open |
+| [663](bug-663-null-array-read-as-empty.md) |  | a search by pymilvus 2.5.18 or 2.6.2 gives a null array as an empty one | fixed |
+| [664](bug-664-raw-json-array-stored-as-bytes.md) |  | the Go client stores an array that is given as raw JSON as the codes of its characters | fixed |
+| [665](bug-665-go-structs-lose-a-field-after-a-timeout.md) |  | after one call times out, the Go SDK's structs go on losing a field that was added | fixed |
 | [695](bug-695-repeat-from-a-client-that-answers-no-challenge.md) | K33 | A client that answers no challenge cannot repeat a write without a retry ID | open |
 | [696](bug-696-iterators-that-fetch-ahead.md) | K16 | An iterator that fetches ahead hands over a row after its takedown | open |
 | [697](bug-697-pages-by-offset.md) | K17 | Pages of a search by offset can repeat or skip a row | open |
@@ -603,12 +603,26 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [688](bug-688-lost-bans-go-unnoticed-in-a-move.md) |  | A lost file of bans goes unnoticed when its name moves | fixed |
 | [725](bug-725-restart-hides-a-clocks-jump.md) |  | A gateway follows stream nodes whose clocks jumped, once they restart | fixed |
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
+| [720](bug-720-forwarding-has-no-record.md) |  | a change of where takedowns are forwarded had no record of its own | fixed |
+| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
+| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
+| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
+| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
+| [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | open |
+| [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | open |
+| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
 | [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | fixed |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | open |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | open |
 | [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | fixed |
 | [764](bug-764-resumed-import-counts-deletes-under-another-name.md) |  | A resumed import leaves out rows that were never deleted under its name | open |
 | [765](bug-765-advised-skip-revives-rows-under-a-ttl.md) |  | An import's advised `--skip` revives rows if the name's new holder has a TTL | open |
+| [740](bug-740-upsert-renews-nothing-after-a-rename.md) |  | After a switch by renaming, an upsert of the same version does not renew its listing | fixed |
+| [741](bug-741-many-partitions-hide-a-changed-setting.md) |  | With 64 partitions, a load of the new collection lets a switch undo a setting | fixed |
+| [742](bug-742-first-ttl-after-a-failed-attempt.md) |  | A first TTL deletes rows at once if an earlier attempt to set one failed | fixed |
+| [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | fixed |
+| [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
+| [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
 | [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 
 ### Known items with no number
