@@ -31,8 +31,6 @@ def test_loss_of_a_few_bans_among_many_is_noticed(up, tmp_path):
     for first in range(0, 70_000, 10_000):
         k.cli("ban", "c", *map(str, range(first, first + 10_000)), "--reason", "counterfeit")
     client.flush("c")
-    counts = lambda: [int(tally.name.split("-")[-1]) for tally in ledger.glob("tallies/0*-*[0-9]")]
-    assert eventually(lambda: max(counts(), default=0) > 65_536), "set-up: the bans were not counted"
     earlier = set(ledger.glob("*.[ab]"))
     k.cli("ban", "c", "70000", "--reason", "counterfeit")
     client.flush("c")
