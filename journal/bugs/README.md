@@ -582,7 +582,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [676](bug-676-empty-release-runs-a-restore.md) |  | An empty `--release-deleted-in=` runs a whole restore | fixed |
 | [677](bug-677-own-exports-refused-together.md) |  | A collection's own exports are refused together after a lowered limit | fixed |
 | [678](bug-678-stopped-gateway-fails-challenged-calls.md) |  | Stopping a gateway with SIGTERM fails pymilvus's challenged calls, even at other gateways | fixed |
-| [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | open |
+| [679](bug-679-kept-filter-outlasts-erasure.md) |  | A delete by filter in a restored collection keeps the values that it quotes beyond the limit of erasure | fixed |
 | [680](bug-680-switch-confuses-large-integers.md) |  | A switch takes large JSON integers that differ for the same | fixed |
 | [655](bug-655-live-id-with-other-quoted-text.md) |  | a live id with quotes can still name other rows | fixed |
 | [656](bug-656-iterator-cursor-with-quotes.md) |  | an iterator skips rows if a page ends with a key that reads as a filter | fixed |
@@ -611,10 +611,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | open |
 | [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | open |
 | [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
-| [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | open |
+| [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | fixed |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | open |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | open |
-| [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | open |
+| [763](bug-763-lost-bans-go-unnoticed-after-a-drop.md) |  | A lost file of bans goes unnoticed when a dropped collection's name is taken | fixed |
 | [764](bug-764-resumed-import-counts-deletes-under-another-name.md) |  | A resumed import leaves out rows that were never deleted under its name | open |
 | [765](bug-765-advised-skip-revives-rows-under-a-ttl.md) |  | An import's advised `--skip` revives rows if the name's new holder has a TTL | open |
 | [740](bug-740-upsert-renews-nothing-after-a-rename.md) |  | After a switch by renaming, an upsert of the same version does not renew its listing | fixed |
@@ -627,6 +627,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | open |
 | [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | open |
 | [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | fixed |
+| [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 
 ### Known items with no number
 

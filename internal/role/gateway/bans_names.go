@@ -144,9 +144,13 @@ func (g *Gateway) importUnderFreeName(ctx context.Context, name string, records 
 // a copy of its bans, in which no loss would show. Any other fault is left for that copy to report.
 func (g *Gateway) checkBansWhole(ctx context.Context, def *catalog.Collection, name string) error {
 	if _, err := ban.NewLedger(g.Store, def.RecordName()).LoadWhole(ctx, ban.All); errors.Is(err, ban.ErrLost) {
-		return failure.Invalid.Errorf("the name %q has not moved, because some of its bans would not follow it: %v", name, err)
+		return errBansLost(name, err)
 	}
 	return nil
+}
+
+func errBansLost(name string, loss error) error {
+	return failure.Invalid.Errorf("the name %q has not moved, because some of its bans would not follow it: %v", name, loss)
 }
 
 // leaveBans sees to it that the next holder of a name which def is about to give up inherits def's bans, and no earlier holder's.
@@ -186,6 +190,11 @@ func (g *Gateway) detachBans(ctx context.Context, name string) error {
 	if err := g.fenceChanged(ctx, lastHolder(current, name)); err != nil {
 		return err
 	}
+	if err := g.checkFreeNameBans(ctx, name, importLedger(name)); errors.Is(err, ban.ErrLost) {
+		return nil // A drop must finish. The links stay, so the name's next holder finds the loss.
+	} else if err != nil {
+		return err
+	}
 	if _, err := ban.NewLedger(g.Store, importLedger(name)).Save(ctx, g.BanSource(name)); err != nil {
 		return err
 	}
@@ -217,10 +226,17 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 		foreign, err = ban.Copy(ctx, []ban.Source{own.Source()}, g.BanSource(name), func([]ban.Record) error { return nil })
 		taken = foreign > 0
 	}
+	if taken {
+		naming.Records = suffixed(name, rand.Text()[:8])
+	}
+	if err == nil {
+		err = g.checkFreeNameBans(ctx, name, cmp.Or(naming.Records, name)) // Its replicas check its own ledger.
+	}
 	switch {
+	case errors.Is(err, ban.ErrLost):
+		return naming, errBansLost(name, err)
 	case err != nil:
 	case taken:
-		naming.Records = suffixed(name, rand.Text()[:8])
 		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
 	default:
 		others := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger == name })
