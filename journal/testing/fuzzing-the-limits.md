@@ -14,5 +14,5 @@ They go one at a time. The limits on the numbers of aliases, databases, partitio
 
 No node ended, the largest took 1.6 GiB, and no delete took over 0.6 s.
 
-One call took far more processor time than the stated 10 s, and that is not fixed. `json_contains_all` with a million values, on 64 arrays of 12,000 numbers, was refused as too costly only after 75 s.
-The likely cause is that a filter is charged for an array's bytes, and not for parsing each element. Deletes were not delayed. That probe now leaves out those rows, to save time.
+One call took far more processor time than the stated 10 s. `json_contains_all` with a million values, on 64 arrays of 12,000 numbers, was refused as too costly only after 75 s.
+Deletes were not delayed. It is fixed as [bug 800](../bugs/bug-800-contains-all-outruns-the-limit.md).

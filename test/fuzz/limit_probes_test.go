@@ -66,7 +66,7 @@ var limitProbes = []limitProbe{
 	{"partitions of a read", queryRoute, 0, maxList, func(n int) object { return object{"partitionNames": times(n, "_default")} }},
 
 	filterProbe("values to contain", 1<<20, 6<<20, func(n int) string { return "array_contains_any(tags, " + string(encodeJSON(upTo(n))) + ")" }),
-	filterProbe("values for JSON to contain", 0, 1<<20, func(n int) string { return "id < 64 and json_contains_all(info, " + string(encodeJSON(upTo(n))) + ")" }),
+	filterProbe("values for JSON to contain", 0, 1<<20, func(n int) string { return "json_contains_all(info, " + string(encodeJSON(upTo(n))) + ")" }),
 	filterProbe("empty lists", 0, 20<<20, func(n int) string { return "info == [" + strings.Repeat("[],", n) + "[]]" }),
 	filterProbe("nested lists", 0, 30<<20, func(n int) string { return "info == " + nested(n, "[", "1", "]") }),
 	filterProbe("intervals", 0, 1<<20, func(n int) string { return "at" + strings.Repeat(" + INTERVAL 'P1M'", n) + " > ISO '2026-01-01'" }),

@@ -87,19 +87,6 @@ func compareArrays(a, b schema.Value) int {
 	return cmp.Compare(left.Len(), right.Len())
 }
 
-// arrayContainsAny is containsAny for the value of an Array field.
-func (r *row) arrayContainsAny(array schema.Value, set []schema.Value) bool {
-	if !r.meter.spend(arrayByteWork * len(array.Bytes)) {
-		return false
-	}
-	for v := range array.Elements() {
-		if inSet(set, v) {
-			return true
-		}
-	}
-	return false
-}
-
 // isListed is inSet, except that a JSON array is also compared with the lists, which end the set.
 func (r *row) isListed(set []schema.Value, v schema.Value) bool {
 	if !isArray(v) {
@@ -122,7 +109,7 @@ func (r *row) equalsList(array, list schema.Value) bool {
 	for wanted := codec.NewReader(list.Bytes); wanted.Len() > 0; item, rest = nextJSON(rest) {
 		var want schema.Value
 		want.Decode(wanted)
-		got := r.fromJSON(item)
+		got := r.parseElement(item)
 		if want.Type == schema.Array && isArray(got) {
 			if !r.equalsList(got, want) {
 				return false

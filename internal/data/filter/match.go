@@ -99,27 +99,7 @@ func (r *row) fits(v schema.Value, n *node) bool {
 	case opSpatial:
 		return r.relates(v, n.spatial)
 	}
-	for i := range n.values {
-		if !r.containsAny(v, n.values[i:i+1]) {
-			return false
-		}
-	}
-	return v.Type == schema.Array || isArray(v)
-}
-
-func (r *row) containsAny(array schema.Value, set []schema.Value) bool {
-	if array.Type == schema.Array {
-		return r.arrayContainsAny(array, set)
-	}
-	if !isArray(array) || !r.meter.spend(jsonByteWork*len(array.Bytes)) {
-		return false
-	}
-	for item, rest := nextJSON(array.Bytes[1:]); item != nil; item, rest = nextJSON(rest) {
-		if r.isListed(set, r.fromJSON(item)) {
-			return true
-		}
-	}
-	return false
+	return r.containsAll(v, n.values)
 }
 
 func inSet(set []schema.Value, v schema.Value) bool {

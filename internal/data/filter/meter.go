@@ -12,6 +12,9 @@ const (
 	operandWork = 16
 	// jsonByteWork is the cost of scanning one byte of JSON.
 	jsonByteWork = 2
+	// jsonElementWork is the cost of parsing an element of a JSON array and comparing it, and comparisonWork that of each further comparison.
+	jsonElementWork = 96
+	comparisonWork  = 8
 	// comparedPerUnit is how many bytes of two strings are compared in one unit.
 	comparedPerUnit = 16
 	// likeStepWork is the cost of comparing one byte with a pattern.

@@ -2,6 +2,7 @@ package filter
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -74,6 +75,53 @@ func TestCostlyOperandsAreNotIndexed(t *testing.T) {
 	} {
 		if got := len(anyOf(t, source, 1).Sieve().Tests); got != want {
 			t.Errorf("%.40s has %d indexed tests, want %d", source, got, want)
+		}
+	}
+}
+
+// numbers returns a JSON array of the integers from first up to end.
+func numbers(first, end int) string {
+	items := make([]string, 0, end-first)
+	for n := first; n < end; n++ {
+		items = append(items, strconv.Itoa(n))
+	}
+	return "[" + strings.Join(items, ",") + "]"
+}
+
+// meterOn tests one document, and returns whether it passed and the work that was counted.
+func meterOn(t *testing.T, source, doc string) (passed bool, work int64) {
+	t.Helper()
+	m := Meter{Pause: func() error { return nil }}
+	attrs := schema.AppendAttrs(nil, []schema.Value{text(""), {Type: schema.JSON, Bytes: []byte(doc)}})
+	passed = m.Match(anyOf(t, source, 1), schema.Key{}, attrs)
+	return passed, m.Work()
+}
+
+// Bug 800: the array was read again for each value.
+func TestContainsAllReadsAnArrayOnce(t *testing.T) {
+	long := numbers(0, 3000)
+	for _, c := range []struct {
+		doc, values string
+		want        bool
+	}{
+		{long, "[7]", true}, {long, long, true}, {long, numbers(1, 3001), false}, {long, numbers(0, 50_000), false},
+		{"[1,1.0,1]", "[1,2]", false}, {"[2.0,1]", "[1,1.0,2]", true}, {"[]", "[]", true}, {"7", "[]", false},
+		{`[[3],"a",null,1]`, `[1,"a",[3]]`, true}, {`[[4],"a",1]`, `[1,"a",[3]]`, false}, {"[[3],[1]]", "[1,[3]]", false},
+	} {
+		passed, work := meterOn(t, "json_contains_all(doc, "+c.values+")", c.doc)
+		if passed != c.want || work > int64(rowWork+2*byteWork*len(c.doc)) {
+			t.Errorf("%.30s in %.30s: got %v after %d units of work", c.values, c.doc, passed, work)
+		}
+	}
+}
+
+// Bug 800: only an array's bytes were counted, which is far too little for short numbers.
+func TestEachElementThatIsParsedIsCounted(t *testing.T) {
+	const elements = 1000
+	ones := "[" + strings.Repeat("1,", elements-1) + "1]"
+	for _, source := range []string{"json_contains(doc, 2)", "json_contains_all(doc, [1,2])", "json_contains_all(doc, [[2]])", "doc == " + ones} {
+		if _, work := meterOn(t, source, ones); work < elements*operandWork {
+			t.Errorf("%.30s: %d elements counted as %d units of work", source, elements, work)
 		}
 	}
 }
