@@ -623,14 +623,22 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | fixed |
 | [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
 | [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
+| [800](bug-800-contains-all-outruns-the-limit.md) |  | `json_contains_all` takes far more processor time than a filter is allowed | fixed |
+| [801](bug-801-described-before-a-repeat.md) |  | The Go SDK's struct loses an added field if the application describes the collection after a lost reply | open |
+| [802](bug-802-slow-since-the-start.md) |  | A gateway that started while every clock was slow, and is mended last, writes rows that expire early | open |
+| [803](bug-803-relisted-row-is-held.md) |  | A restore holds a row that was listed again in a related collection | open |
+| [804](bug-804-rollback-before-any-backup.md) |  | A restore does not warn of a takedown that a rollback lost before any backup recorded it | open |
+| [805](bug-805-last-moments-of-a-restore.md) |  | A restore misses the takedowns of its last few milliseconds | open |
+| [806](bug-806-java-with-a-short-backoff.md) |  | Java's retry undoes a takedown if its backoff was shortened | open |
+| [807](bug-807-proxy-resends-a-write.md) |  | A proxy's own resend of an insert undoes a takedown | open |
 
 ### Known items with no number
 
 | ID | What happens | State |
 |---|---|---|
 | K7 | Promise 11 was cut to seven days: an undated retry older than that undoes a takedown. ef1d3e8's promise had no limit. | a documented limit |
-| K8 | Safety is opt-in. A queued upsert, a REST or proxy resend, or Java with a short backoff undoes a plain delete. Bans, retry IDs and `deletes_are_bans` are off by default. | open, with no case |
-| K13 | A restore holds back live, relisted rows until they are released by hand. It cannot warn of deletes that a rollback lost before any backup, and misses those of its last 6 to 11 ms. | open, with no case |
+| K8 | Safety is opt-in. A queued upsert, a REST or proxy resend, or Java with a short backoff undoes a plain delete. Bans, retry IDs and `deletes_are_bans` are off by default. | open as bugs 40, 806 and 807; a queued upsert is a new write, which promise 11 allows |
+| K13 | A restore holds back live, relisted rows until they are released by hand. It cannot warn of deletes that a rollback lost before any backup, and misses those of its last 6 to 11 ms. | open as bugs 803, 804 and 805 |
 | K15 | When a kind becomes harder, recall dips for 1,000 to 20,000 searches. The metric hides hard queries. Under IP, long rows missed k = 1 and 0.99. | open, with no case |
 | K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
 | K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | fixed as bug 691 |
@@ -665,7 +673,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |
 | K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | undone: those two must fail the story of tickets |
 | K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | undone: it runs 100 seeds, of which two may fall short. One does, at 0.948, where 44 did |
-| K64 | 67d46653: restore tests that required a relisted row now release it by hand first. | not undone yet |
+| K64 | 67d46653: restore tests that required a relisted row now release it by hand first. | not undone; the case of bug 803 requires the row with no release, and is expected to fail |
 | K65 | `TestSealsWaitForACompactionThatTheyHaveOutrun` was deleted. `TestWideRowsTakeAnEighthOfTheirOriginals` went from 384 bytes to 400. The protocol's golden file can be updated with no new version. Tests of 210 and 241 went with their code. | a changed test, admitted in the reviews |
 | K66 | `TestPlantedBugsAreCaught/snapshot_early` failed in two CI runs, and now has a fake clock (journal/testing/flaky-tests.md). | mended |
 | K67 | `test_relisted_row_survives_a_rollback_that_was_undone` failed in CI, and once in 40 repeats. | fixed as bug 306 |

@@ -27,4 +27,4 @@ A client that has dropped its cache must describe the collection before it write
 A description by that SDK may take two calls between gateways, if the name has had another schema.
 
 One history has the same requests as a restart: the reply is lost, and the application itself describes the collection and then repeats the write. With a timeout under 500 ms, any write counts as that repeat.
-The SDK's `DescribeCollection` does not fill its cache, so the field is still lost there. Refusing it would refuse every struct that really lacks the field. Write columns, or make a new client once a field is added.
+The SDK's `DescribeCollection` does not fill its cache, so the field is still lost there ([bug 801](bug-801-described-before-a-repeat.md)). Refusing it would refuse every struct that really lacks the field. Write columns, or make a new client once a field is added.
