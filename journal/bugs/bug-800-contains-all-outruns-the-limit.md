@@ -21,7 +21,7 @@ On a busy machine, that filter now rejects those rows in 8 ms. A chain of 5,000 
 
 ## Tests
 
-`TestContainsAllReadsAnArrayOnce` and `TestEachElementThatIsParsedIsCounted`. The probe in `TestLimits` covers the long rows again.
+`TestContainsAllReadsAnArrayOnce` and `TestEachElementThatIsParsedIsCounted`. The probe in `TestLimits` covers the long rows again, and is answered in 1.6 to 4.5 s on shared cores.
 
 ## Cost
 
