@@ -29,4 +29,6 @@ Each figure is one run of 6 s with the whole cluster on one core. No call failed
 | 1 | 182 | 239 and 257 |
 | 4 | 215 | 242 and 243 |
 
-Those calls repeat a filter, so they were already challenged. Any other now takes at least 220 ms too. The rows go as early as before.
+Those calls repeat a filter, so they were already challenged. Any other took at least 220 ms too. The rows go as early as before.
+
+That broke the limit of 150 ms for a delete, so the 200 ms above are now 70, and the hold is 90 ([bug 795](../bugs/bug-795-delete-by-filter-is-held-too-long.md)). The table was not measured again.

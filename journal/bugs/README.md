@@ -608,9 +608,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
 | [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
-| [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | open |
-| [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | open |
-| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
+| [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | fixed |
+| [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | fixed |
+| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | fixed |
 | [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | open |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | open |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | open |
@@ -623,6 +623,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | fixed |
 | [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
 | [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
+| [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 
 ### Known items with no number
 

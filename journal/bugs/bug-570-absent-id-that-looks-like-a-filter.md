@@ -9,7 +9,7 @@ Found by: the work on [bug 223](bug-223-key-that-looks-like-a-filter.md), of whi
 The SDKs paste ids into a filter without escaping them. With only the keys `a` and `b`, `delete(ids=["a','b"])` removes both.
 So does that call for a live key, if the gateway cannot read it within 0.5 s or the list's runs exceed 8 MiB. Node's `delete({ids: []})` removes a row whose key is the empty string.
 
-An iterator's last key is pasted too. If it has quotes and is deleted before the next page, that page can skip rows.
+An iterator's last key is pasted too. If it has quotes and is deleted before the next page, that page can skip rows, unless the gateway knew the earlier page for an iterator's. Early pymilvus 2.4 does not mark its pages.
 
 ## Fix
 

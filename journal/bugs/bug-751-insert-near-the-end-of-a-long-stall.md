@@ -1,6 +1,6 @@
 # Bug 751: an insert that is sent near the end of a gateway's long stall undoes a later delete
 
-State: open
+State: fixed
 
 Found by: an independent test of the fix of bug 642.
 
@@ -9,11 +9,18 @@ Found by: an independent test of the fix of bug 642.
 A gateway with its own read replica was paused for over a second. A pymilvus insert was sent to it 0.12 s before it resumed. A delete of that key was sent 80 ms after the insert, through the other gateway, and acknowledged.
 The insert then applied. If the pause begins only with the insert, the row stays deleted.
 
-## Likely cause
+## Cause
 
-The paused gateway's lease has lapsed, so it holds up no delete. `watchForStall` allows for a stateless gateway and an idle replica, but not for a replica that has lost its lease.
-The two calls are within the 200 ms that the guide calls concurrent, as they were in bugs 490 and 642.
+The paused gateway's lease had been revoked, so it held up no delete. `watchForStall` allowed for a stateless gateway and an idle replica, but not for a replica that had lost its lease.
+
+## Fix
+
+It now asks whether the replica may have lacked a lease in the last 200 ms, for any reason (`LatelyUnleased`). If so, an insert that has stalled for 40 ms is stopped by any delete since it may have been sent.
 
 ## Tests
 
-`test_insert_sent_near_the_end_of_a_long_stall`, which is expected to fail.
+`test_insert_sent_near_the_end_of_a_long_stall`.
+
+## Cost
+
+As on a stateless gateway, a relisting can be refused if both it and its takedown fall within one stall of its gateway.

@@ -2,6 +2,7 @@
 import signal, time
 
 import pytest
+from pymilvus import MilvusException
 
 from conftest import attempt, bug, create, ids, row
 from scenarios import background
@@ -11,11 +12,16 @@ from test_sdk_filters import keys_of, with_string_keys
 @pytest.mark.parametrize("taken_down", [True, False], ids=["taken_down", "control"])
 @bug(750)
 def test_iterator_whose_last_key_has_quotes_and_is_taken_down(up, taken_down):
-    """The second page may be refused, but must skip no row."""
+    """Either page may be refused, but must skip no row."""
     client = with_string_keys(up(gateways=1), keys := ["a", 'b" and id > "y', "c", "d", "z"])
     assert keys_of(client) == keys, "set-up: the rows were not listed"
     pages = client.query_iterator("c", 2)
-    assert [r["id"] for r in pages.next()] == keys[:2], "set-up: the first page is wrong"
+    try:
+        first = pages.next()
+    except MilvusException as refusal:
+        assert "does not escape its last key" in str(refusal), f"the first page failed for another reason: {refusal}"
+        return
+    assert [r["id"] for r in first] == keys[:2], "set-up: the first page is wrong"
     if taken_down:
         client.delete("c", filter="id in {keys}", filter_params={"keys": [keys[1]]})
     rest = attempt(lambda: [r["id"] for page in iter(pages.next, []) for r in page])

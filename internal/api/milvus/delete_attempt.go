@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -13,6 +14,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
+
+// filterRace is how long an attempt's race lasts. A retry is held for that and sdkretry.TransitJitter,
+// which must leave time for one more write within the 150 ms that a delete is promised.
+const filterRace = 70 * time.Millisecond
 
 // filterAttempt is one attempt at a delete by filter whose caller may resend it.
 //
@@ -23,6 +28,7 @@ type filterAttempt struct {
 	arrived, raceEnds time.Time
 	fingerprint       uint64
 	held              bool // it may be the retry of an attempt that relies on the invariant
+	retriesHeld       bool // its own retries keep the invariant
 
 	first  hlc.Timestamp // see snapshot; set before done is closed
 	done   chan struct{}
@@ -32,11 +38,13 @@ type filterAttempt struct {
 // beginFilterAttempt asks for an attempt's first snapshot. The request runs beside the attempt, so that it delays no challenge.
 func (s *server) beginFilterAttempt(ctx context.Context, c *collection, call *sdkretry.Age, options deleteOptions) *filterAttempt {
 	a := &filterAttempt{arrived: call.Arrived, raceEnds: call.Arrived, fingerprint: call.Fingerprint, done: make(chan struct{})}
-	race := protocol.RaceWindow
+	race := filterRace
 	if deadline, ok := ctx.Deadline(); ok { // The retry has the same timeout, and its hold must fit in that.
 		race = min(race, deadline.Sub(call.Arrived)/3)
 	}
-	if call.Expiry == 0 { // With a retry ID, no other caller's delete is identical, so there is no race.
+	a.retriesHeld = !call.HadRetryID && s.gateway.Allows(compat.Fenced) // An older gateway holds none.
+	// With a retry ID, no other caller's delete is identical, so there is no race.
+	if !call.HadRetryID {
 		a.raceEnds = call.Arrived.Add(race)
 		isFirst := call.Marked || call.SDK == sdkretry.Go && call.Retries == 0
 		a.held = !isFirst && options.unchangedSince == 0 // That condition spares later rows by itself.

@@ -11,7 +11,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
-	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -64,8 +63,8 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	d := filterDelete{gateway: s.gateway, collection: c, which: which, retry: shardclient.Retry{Sent: retry.Sent}}
 	d.options = options
 	d.retry.Stated = retry.Stated
-	if start != nil && !s.gateway.Allows(compat.Fenced) {
-		start.snapshot() // An older gateway does not hold a retry, which could end between the question and the snapshot.
+	if start != nil && !start.retriesHeld {
+		start.snapshot() // A retry could otherwise end between the question and the snapshot.
 	}
 	err := d.checkAge(ctx, retry)
 	if start != nil && err == nil {

@@ -234,6 +234,21 @@ func TestADeleteByFilterSparesARowThatItsRetryMissed(t *testing.T) {
 	}
 }
 
+// Bug 795.
+func TestARetriedDeleteByFilterIsHeldBriefly(t *testing.T) {
+	id := []string{"tidewater-retry-id", strings.Repeat("a", 32), "tidewater-retry-expiry", "946684860000"}
+	for limit, headers := range map[time.Duration][]string{100 * time.Millisecond: nil, 20 * time.Millisecond: id} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newTwinShard(t)
+			ctx := sdkCall(t, s, sdkretry.Go)(0, append([]string{"x-retry-attempty", "1"}, headers...)...)
+			began := time.Now()
+			if err := g.delete(ctx, s); err != nil || time.Since(began) > limit {
+				t.Errorf("with the headers %v, it took %v, where %v is allowed: %v", headers, time.Since(began), limit, err)
+			}
+		})
+	}
+}
+
 // Bug 260. The call has deleted row 0 when an identical one ends, which began before any of the rows were listed.
 func TestADeleteByFilterGoesOnAfterAnIdenticalOneEnds(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -148,8 +148,14 @@ func (s *server) countForIterator(ctx context.Context, c *collection, q gateway.
 	return reply, err
 }
 
-// followIterator takes the reply to a query with a limit. It fails if that is an iterator's last page, and rows would be left out.
+// followIterator takes the reply to a query with a limit. It fails if that is an iterator's page, and rows after it would be left out.
 func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Query, source string, limit int64, page []read.Hit) error {
+	// pymilvus begins with a page of one row, from which it takes only the snapshot.
+	if q.Page != nil && (q.Page.Snapshot != 0 || limit > 1) && len(page) > 0 && usesSDK(ctx) {
+		if err := c.checkLastKey(page[len(page)-1].Key, `"`); err != nil {
+			return err
+		}
+	}
 	if !sdkretry.MayBeNodeCall(ctx) {
 		return nil
 	}
@@ -160,6 +166,10 @@ func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Qu
 	}
 	last := page[len(page)-1].Key
 	if remaining := it.remaining - int64(len(page)); remaining > 0 {
+		if err := c.checkLastKey(last, `'`); err != nil {
+			s.iterations.put(ctx, c, source, it) // The SDK may ask for this page again.
+			return err
+		}
 		it.remaining, it.counted = remaining, time.Time{}
 		after := strconv.FormatInt(last.Int, 10)
 		if c.key.Type == schema.String {

@@ -184,7 +184,7 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 	if _, isGRPC := grpc.Method(ctx); !isGRPC || !strings.Contains(source, c.key.Name+" > ") {
 		return nil
 	}
-	advice := "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead, or put a filter that was written by hand in parentheses"
+	advice := c.pagingAdvice() + ", or put a filter that was written by hand in parentheses"
 	if cursors := c.quotedCursors(source); len(cursors) > 0 && (isPage || limited) {
 		live, err := s.anyLive(ctx, c, cursors, shardclient.Freshness{Level: shardclient.Strong}, advice)
 		if live {
@@ -211,6 +211,23 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 		return refusal
 	}
 	return err
+}
+
+func (c *collection) pagingAdvice() string {
+	return "page with a limit and the filter \"" + c.key.Name + " > {last}\" instead"
+}
+
+// checkLastKey refuses an iterator's page if its last key, pasted between quotes, would end them and still make a valid filter.
+// The next page would be too late: if the key is deleted first, nothing tells that filter from one that its caller wrote.
+func (c *collection) checkLastKey(last schema.Key, quote string) error {
+	withoutPairs := strings.ReplaceAll(last.Str, `\\`, "")
+	if strings.Count(withoutPairs, quote) == strings.Count(withoutPairs, `\`+quote) {
+		return nil
+	}
+	if _, err := filter.Parse(c.key.Name+" > "+quote+last.Str+quote, &c.Schema, nil); err == nil {
+		return invalid("the SDK's iterator does not escape its last key, %.80q, whose quotes would be read as part of a filter; %s", last.Str, c.pagingAdvice())
+	}
+	return nil
 }
 
 // quotedCursors returns the keys with quotes in them that an iterator may have pasted into a filter, as many as maxJoinedBytes allows.

@@ -53,6 +53,19 @@ func TestUnescapedCursor(t *testing.T) {
 	}
 }
 
+// Bug 750.
+func TestALastKeyThatReadsAsAFilterIsRefused(t *testing.T) {
+	_, _, c := withStringKeys(t)
+	for key, refused := range map[string]bool{
+		`b" and id > "y`: true, `b\\" or id > "y`: true,
+		``: false, `it's`: false, `12" single`: false, `a\"b`: false, `b' and id > 'y`: false,
+	} {
+		if err := c.checkLastKey(schema.Key{Str: key}, `"`); (err != nil) != refused {
+			t.Errorf("a page that ends with %s: %v", key, err)
+		}
+	}
+}
+
 // withStringKeys returns a stub that also has the collection "named".
 func withStringKeys(t *testing.T) (*stub, *server, *collection) {
 	g, s := newStub(t)

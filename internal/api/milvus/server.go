@@ -43,7 +43,7 @@ type Gateway interface {
 	Catalog(ctx context.Context) *catalog.Catalog
 	Horizon() time.Duration
 	HasStatelessGateways() bool
-	LatelyIdle(id catalog.ID) bool
+	LatelyUnleased(id catalog.ID) bool
 	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error

@@ -18,7 +18,7 @@ import (
 //   - A gateway that has a read replica holds leases, so no delete is acknowledged while it stalls briefly.
 //   - A stateless gateway holds none. So in a cluster that has one, the first rule covers any stall of
 //     protocol.MinStall, and the reply to a delete is held until a shorter stall would have ended.
-//   - An idle replica holds none either, so the first rule covers its stalls of protocol.MinStall too.
+//   - A replica that is idle or has lost a lease holds up no delete either, so the first rule covers its stalls of protocol.MinStall too.
 //
 // journal/api/stalled-inserts.md has the alternatives.
 
@@ -27,7 +27,7 @@ const commitWait = protocol.MinStall + 10*time.Millisecond
 
 // watchForStall says when an attempt that has just arrived will count as stalled.
 func (c *writeCall) watchForStall(target *collection) {
-	if g := c.server.gateway; g.HasStatelessGateways() || g.LatelyIdle(target.ID) {
+	if g := c.server.gateway; g.HasStatelessGateways() || g.LatelyUnleased(target.ID) {
 		received := earlier(c.Received, c.opened)
 		c.Earliest, c.StallsAt = earlier(c.Earliest, received), received.Add(protocol.MinStall)
 	}

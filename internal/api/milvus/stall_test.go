@@ -10,8 +10,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-func (*stub) HasStatelessGateways() bool { return false }
-func (*stub) LatelyIdle(catalog.ID) bool { return false }
+func (*stub) HasStatelessGateways() bool     { return false }
+func (*stub) LatelyUnleased(catalog.ID) bool { return false }
 
 // Bug 490.
 func TestAPacedInsertRacesNoDelete(t *testing.T) {

@@ -109,10 +109,10 @@ func (h *Host) HasReplica() bool { return h.modes.mode() == modeLocal }
 // HasStatelessGateways reports whether some gateway of the cluster may be taking writes with no replica, and so with no lease.
 func (h *Host) HasStatelessGateways() bool { return h.modes.anyStateless.Load() }
 
-// LatelyIdle reports whether this gateway's replica of a collection may have lacked leases a moment ago, for want of use.
-func (h *Host) LatelyIdle(id catalog.ID) bool {
+// LatelyUnleased reports whether this gateway's replica of a collection may have lacked leases a moment ago.
+func (h *Host) LatelyUnleased(id catalog.ID) bool {
 	c := h.Opened(id)
-	return c != nil && c.logs != nil && c.logs.LatelyIdle()
+	return c != nil && c.logs != nil && c.logs.LatelyUnleased()
 }
 
 // replicaHosts lists the nodes whose replicas this node is to use.

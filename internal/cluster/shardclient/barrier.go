@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -52,6 +53,18 @@ func (m *Machine) Peek(now time.Duration, want Freshness) (Snapshot, bool) {
 func (m *Machine) Ready(now time.Duration) bool {
 	h, ok := m.backdated()
 	return ok && now-h.began <= DefaultBound && now < h.leased
+}
+
+// LatelyUnleased reports whether a delete may have been acknowledged without waiting for this gateway, within the
+// last protocol.RaceWindow. It is safe for concurrent use.
+func (m *Machine) LatelyUnleased(now time.Duration) bool {
+	return m.Idle(now) || m.mayLackLease(now) || now < time.Duration(m.unleased.Load())+protocol.RaceWindow
+}
+
+// mayLackLease reports whether some shard's lease has run out, or may have been revoked.
+func (m *Machine) mayLackLease(now time.Duration) bool {
+	h, ok := m.backdated()
+	return !ok || now >= h.leased || now-protocol.Notice >= h.unrevoked
 }
 
 // Acquire calls done once, with a snapshot for a query that arrived by now.
@@ -116,6 +129,9 @@ func (m *Machine) advance(now time.Duration) {
 		h.shards = old.shards
 	} else {
 		h.shards = m.Mirrors()
+	}
+	if m.mayLackLease(now) {
+		m.unleased.Store(int64(now))
 	}
 	published := h
 	m.horizon.Store(&published)

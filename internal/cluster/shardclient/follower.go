@@ -199,6 +199,9 @@ func (f *Follower) Leased() bool {
 	return ok
 }
 
+// LatelyUnleased is Machine.LatelyUnleased at the present time.
+func (f *Follower) LatelyUnleased() bool { return f.machine.LatelyUnleased(f.now()) }
+
 // Stale reports whether there has been a snapshot, and the newest is older than the default bound.
 func (f *Follower) Stale() bool {
 	s, ok := f.machine.Peek(f.now(), Freshness{Level: Eventually})

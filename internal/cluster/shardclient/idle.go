@@ -34,9 +34,6 @@ func (m *Machine) Idle(now time.Duration) bool {
 // Idle reports whether the Follower has stopped for lack of use.
 func (f *Follower) Idle() bool { return f.machine.idle.stopped.Load() }
 
-// LatelyIdle reports whether the Follower is idle or has only just resumed, so that it may have held no lease a moment ago.
-func (f *Follower) LatelyIdle() bool { return f.machine.Idle(f.now()) }
-
 // Following is Ready, but false if the Follower is idle and so cannot know.
 func (f *Follower) Following() bool { return !f.Idle() && f.machine.Ready(f.now()) }
 

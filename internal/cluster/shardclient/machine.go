@@ -58,6 +58,7 @@ type Machine struct {
 	// horizon is stored before any acknowledgement of the feed leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
 	horizon    atomic.Pointer[horizon]
+	unleased   atomic.Int64  // the latest elapsed time at which it replaced a horizon that may have lacked a lease
 	began      time.Duration // of the newest complete barrier
 	beganClock hlc.Timestamp // that barrier's clock
 	barriers   []barrier     // whose T the feeds have yet to reach, oldest first

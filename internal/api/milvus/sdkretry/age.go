@@ -39,6 +39,8 @@ type Age struct {
 	SendTime hlc.Timestamp // by the client's clock, or 0
 	Client   ClientFacts
 	SDK      SDK // None unless it resends this call by itself
+	// HadRetryID says that Identify found a retry ID, which it may have moved into the fingerprint.
+	HadRetryID bool
 	// UndatedBy is the SDK of a call that has a retry ID, if nothing says when its first attempt was sent.
 	UndatedBy SDK
 	IDAge     time.Duration // how old a pymilvus call's retry ID was when this attempt was sent, if it says

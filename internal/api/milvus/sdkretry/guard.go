@@ -27,6 +27,7 @@ func (c *Age) Identify(kind WriteKind, content uint64) {
 	c.Request, c.Unkeyed = content^c.NodeCall^c.StickyID, kind == Unkeyed
 	switch {
 	case c.Expiry != 0:
+		c.HadRetryID = true
 		// An ID that is used again for another write must not make that one pass for applied.
 		binary.LittleEndian.PutUint64(c.ID[8:], binary.LittleEndian.Uint64(c.ID[8:])^content)
 		c.Request ^= codec.Mix(xxhash.Sum64(c.ID[:]) + uint64(c.Expiry))
