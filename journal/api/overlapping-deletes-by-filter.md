@@ -31,4 +31,4 @@ Each figure is one run of 6 s with the whole cluster on one core. No call failed
 
 Those calls repeat a filter, so they were already challenged. Any other took at least 220 ms too. The rows go as early as before.
 
-That broke the limit of 150 ms for a delete, so the 200 ms above are now 70, and the hold is 90 ([bug 795](../bugs/bug-795-delete-by-filter-is-held-too-long.md)). The table was not measured again.
+That broke the limit of 150 ms for a delete, so the 200 ms above are now 60, and the hold is 80 ([bug 795](../bugs/bug-795-delete-by-filter-is-held-too-long.md)). The table was not measured again.

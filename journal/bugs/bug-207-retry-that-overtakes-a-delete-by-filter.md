@@ -23,8 +23,8 @@ so the call must delete it, however often it is rewritten. Only the time at whic
 
 ## Fix
 
-A call that may be a retry is not answered until 90 ms after it arrived, and records its end again first. So an attempt sees its own retry end after its first 70 ms, when it deletes no newer row.
-A timeout under 210 ms shortens both times. A call with a retry ID is not held: no other caller's is identical to it, so an identical call stops it from its arrival. See [the design](../api/overlapping-deletes-by-filter.md).
+A call that may be a retry is not answered until 80 ms after it arrived, and records its end again first. So an attempt sees its own retry end after its first 60 ms, when it deletes no newer row.
+A timeout under 180 ms shortens both times. A call with a retry ID is not held: no other caller's is identical to it, so an identical call stops it from its arrival. See [the design](../api/overlapping-deletes-by-filter.md).
 
 A gateway of 9c5d3a5 holds no retry, so the fix is whole once all gateways are upgraded. An attempt that was held up before it arrived, with nothing to show that, is [bug 40](bug-040-held-request-without-a-send-time.md).
 
@@ -37,4 +37,4 @@ Earlier we let any identical call stop an attempt whose first snapshot took over
 
 ## Cost
 
-A delete by filter from pymilvus, Node or Java takes at least 90 ms and one more write, unless it has a retry ID or `if_unchanged_since`. So does a delete that names a partition.
+A delete by filter from pymilvus, Node or Java takes at least 80 ms and one more write, unless it has a retry ID or `if_unchanged_since`. So does a delete that names a partition.

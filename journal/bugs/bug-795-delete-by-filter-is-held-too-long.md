@@ -15,7 +15,7 @@ Its exemption tested `Expiry`, which `Identify` had already cleared.
 
 ## Fix
 
-The race lasts 70 ms, so the hold is 90 ms. It is safe at any length, so long as the hold outlasts the race.
+The race lasts 60 ms, so the hold is 80 ms. It is safe at any length, so long as the hold outlasts the race. With a hold of 90 ms, 3% of calls still took over 150 ms on overloaded cores.
 
 `Identify` records that the call had a retry ID. Its retries are not held, so an attempt takes its snapshot before it asks whether one has ended.
 
@@ -25,4 +25,4 @@ The race lasts 70 ms, so the hold is 90 ms. It is safe at any length, so long as
 
 ## Cost
 
-Another caller's identical delete overtakes a call from 70 ms on, and from its arrival if its first snapshot takes longer than that. The call then fails if a row that it must delete is rewritten meanwhile.
+Another caller's identical delete overtakes a call from 60 ms on, and from its arrival if its first snapshot takes longer than that. The call then fails if a row that it must delete is rewritten meanwhile.

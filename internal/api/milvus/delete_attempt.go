@@ -17,7 +17,7 @@ import (
 
 // filterRace is how long an attempt's race lasts. A retry is held for that and sdkretry.TransitJitter,
 // which must leave time for one more write within the 150 ms that a delete is promised.
-const filterRace = 70 * time.Millisecond
+const filterRace = 60 * time.Millisecond
 
 // filterAttempt is one attempt at a delete by filter whose caller may resend it.
 //
