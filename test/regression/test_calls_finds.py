@@ -1,5 +1,6 @@
 """What the fixes of bugs 489, 642 and 656 do not reach."""
-import signal, time
+import signal
+import time
 
 import pytest
 from pymilvus import MilvusException
