@@ -76,7 +76,8 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 	done, err := x.Run(cmd.Context())
 	switch {
 	case done.Start != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
-		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began", err, &backup.ResumePoint{Start: done.Start})
+		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began "+
+			"(a delete in a collection with a TTL does not count)", err, &backup.ResumePoint{Start: done.Start})
 	case err != nil && done.Rows > 0 && !x.DryRun && !errors.Is(err, backup.ErrFileChanged):
 		return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
 	case err != nil && done.Start != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.

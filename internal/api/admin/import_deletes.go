@@ -79,6 +79,7 @@ func (x *Importer) withoutDeleted(ctx context.Context, id catalog.ID, rows *sche
 }
 
 // importDeletes answers with the time up to which it has sent the deletes, or with zero if the collection expiresRows.
+// It then sends only those of earlier holders.
 // It needs the object store only for deletes that have been sealed, so an import goes on through an outage.
 func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out reply) error {
 	recent, err := s.recentDeletes(ctx, r.Collection, r.After)
@@ -88,16 +89,22 @@ func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out 
 		return failure.NotFound.Errorf("the collection has been dropped")
 	case err != nil:
 		return failure.Unavailable.Errorf("cannot read what has been deleted since the import began: %v", err)
-	case expiresRows(def):
-		return out.answer(0)
 	}
 	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
-	reading, err := s.readLive(ctx, def, clientsAfter(def, r.After), recent, only(clientsAfter(def, r.After), hlc.Max, send))
+	after := clientsAfter(def, r.After)
+	named := after
+	if r.EarlierHoldersOf != "" {
+		named = s.State.Catalog().ServedSince(def, r.EarlierHoldersOf, after)
+		if err := s.earlierHoldersDeletes(ctx, def, r, send); err != nil {
+			return err
+		}
+	}
+	if expiresRows(def) {
+		return out.answer(0)
+	}
+	reading, err := s.readLive(ctx, def, after, recent, only(named, hlc.Max, send))
 	if err == nil {
 		err = checkWhole(def, reading)
-	}
-	if err == nil && r.EarlierHoldersOf != "" {
-		err = s.earlierHoldersDeletes(ctx, def, r, send)
 	}
 	if err != nil {
 		return err
@@ -105,7 +112,7 @@ func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out 
 	return out.answer(reading.Through)
 }
 
-// earlierHoldersDeletes sends the deletes that other collections took before they gave up the name.
+// earlierHoldersDeletes sends the deletes that other collections took while they had the name.
 func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Collection, r importDeletesRequest, send sendEntries) error {
 	left := map[catalog.ID]hlc.Timestamp{}
 	for _, move := range s.State.Catalog().MovesOf(r.EarlierHoldersOf) {
@@ -128,7 +135,8 @@ func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Coll
 		if until == 0 || def.ID == holder.ID || def.Restoring() || expiresRows(def) {
 			continue
 		}
-		reading, err := s.readTakedowns(ctx, takedownsRequest{def.ID, clientsAfter(def, r.After)}, only(r.After, until, send))
+		named := s.State.Catalog().ServedSince(def, r.EarlierHoldersOf, r.After)
+		reading, err := s.readTakedowns(ctx, takedownsRequest{def.ID, clientsAfter(def, r.After)}, only(named, until, send))
 		if err == nil {
 			err = checkWhole(def, reading)
 		}

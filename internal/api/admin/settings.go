@@ -16,6 +16,8 @@ type Settings struct {
 	// LapsedSuccessor and BackupTime are those of its catalog.Origin.
 	LapsedSuccessor catalog.GlobalID `json:",omitempty"`
 	BackupTime      hlc.Timestamp    `json:",omitempty"`
+	// TTLAsOf is the time of its catalog.GivenTTL, if it still has that TTL.
+	TTLAsOf hlc.Timestamp `json:",omitempty"`
 }
 
 // SettingsOf returns those of a definition.
@@ -23,6 +25,9 @@ func SettingsOf(def *catalog.Collection) Settings {
 	settings := Settings{Properties: def.Properties, Expired: def.Expired, Successor: def.Naming.Successor}
 	if def.Origin != nil {
 		settings.LapsedSuccessor, settings.BackupTime = def.Origin.LapsedSuccessor, def.Origin.BackupTime
+		if given := def.Origin.GivenTTL; given.TTL == def.Properties.TTL {
+			settings.TTLAsOf = given.AsOf
+		}
 	}
 	return settings
 }

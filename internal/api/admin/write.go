@@ -42,7 +42,7 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
 	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 && !current.Allows(compat.Fenced) {
-		def.Origin.LapsedSuccessor = ""
+		def.Origin.LapsedSuccessor, def.Origin.Beside, def.Origin.GivenTTL = "", 0, catalog.GivenTTL{}
 	}
 	err := catalog.CheckName(def.Name)
 	if err == nil {

@@ -67,9 +67,13 @@ func (p *Plan) inheritExpired(def *catalog.Collection) {
 	}
 }
 
-// hasLaterTTL leaves out a collection that has only kept the TTL of an older backup.
+// hasLaterTTL leaves out a collection that has only kept the TTL that the restore of an older backup gave it.
+// If that restore left no record of its choice, the backup stands in for one.
 func (p *Plan) hasLaterTTL(s *source) bool {
 	settings := s.latest.Settings
+	if settings != nil && settings.TTLAsOf != 0 && s.Since > p.Time {
+		return settings.TTLAsOf >= p.Time
+	}
 	return settings != nil && !slices.ContainsFunc(p.backups, func(m *Manifest) bool {
 		return m.Time == settings.BackupTime && m.Time < p.Time && m.Collection.Properties.TTL == settings.Properties.TTL
 	})
@@ -110,12 +114,21 @@ func (p *Plan) chooseSettings() {
 	}
 }
 
-// lapsedSuccessor returns the target's catalog.Origin.LapsedSuccessor. A copy that is made beside its original has none.
-func (p *Plan) lapsedSuccessor() catalog.GlobalID {
-	if p.target != p.Collection.Name && p.lastInPlace(func(s *source) bool { return !s.Dropped }) != nil {
-		return ""
+// beside returns the target's catalog.Origin.Beside.
+func (p *Plan) beside() catalog.ID {
+	if s := p.lastInPlace(func(s *source) bool { return s.local && !s.Dropped }); s != nil && p.target != p.Collection.Name {
+		return s.ID
 	}
-	return p.Settings.Successor
+	return 0
+}
+
+// givenTTL returns the target's catalog.Origin.GivenTTL. A TTL gets no newer by being restored and backed up again.
+func (p *Plan) givenTTL() catalog.GivenTTL {
+	ttl := p.Settings.Target.Properties.TTL
+	if ttl != p.Collection.Properties.TTL && ttl == p.Settings.Last.Properties.TTL {
+		return catalog.GivenTTL{}
+	}
+	return catalog.GivenTTL{TTL: ttl, AsOf: cmp.Or(admin.SettingsOf(p.Collection).TTLAsOf, p.Time)}
 }
 
 // resumeForwarding is for a target that takes the place of a dropped collection. The target is whole even if it fails.

@@ -31,7 +31,8 @@ const (
 	Extensible
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
-	//   - The catalog has Move.Unfenced, Collection.EndingTTL, Origin.LapsedSuccessor and the notes "redefined:FIELD".
+	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
+	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.

@@ -23,6 +23,8 @@ import (
 const (
 	// copyWait is how long a row may lack its copy before the switch is refused, and pausedWait is that time once writes are paused.
 	copyWait, pausedWait = 5 * time.Second, 3 * time.Second
+	// takenWait bounds the reading of catalog.Move.Taken, which a move can do without.
+	takenWait = 2 * time.Second
 	// maxDiffering ends a comparison early, since so many copies cannot all be on their way.
 	maxDiffering = 100_000
 	// maxUnsettled bounds the keys that pile up while reads fail.
@@ -30,12 +32,19 @@ const (
 )
 
 // passName publishes a change that gives to a name which from has, or last had.
-func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
+func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
 	if err := g.checkNotLapsed(from, to); err != nil {
 		return err
 	}
+	brief, stop := context.WithTimeout(ctx, takenWait)
+	taken, err := g.Now(brief, to.ID)
+	stop()
+	if err != nil {
+		taken = 0 // A resumed import then counts all of its deletes.
+	}
 	change := func(c *catalog.Catalog) error {
 		err := move(c)
+		c.RecordTaking(name, taken)
 		if from != nil {
 			c.NoteSwitch(from.ID, to.ID)
 		}
@@ -81,7 +90,7 @@ func (g *Gateway) passName(ctx context.Context, from, to *catalog.Collection, mo
 // checkNotLapsed refuses to pass a name to a successor that has missed takedowns since a restore. Only the operator
 // knows whether it is still a copy, which must get them, or is in use by now, so that they would remove live rows.
 func (g *Gateway) checkNotLapsed(from, to *catalog.Collection) error {
-	if from == nil || !from.HasLapsedSuccessor(to, g.Net.Cluster()) {
+	if from == nil || !from.HasLapsedSuccessor(to, g.Net.Cluster()) || g.State.Catalog().IsSideCopy(from) {
 		return nil
 	}
 	return failure.Invalid.Errorf("the name has not moved, because %q has forwarded no takedown to %q since it was restored; "+

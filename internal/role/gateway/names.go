@@ -156,7 +156,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err != nil {
 		return errBansNotCopied(name, err)
 	}
-	err = g.passName(ctx, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
+	err = g.passName(ctx, name, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
 			return err
 		}
@@ -220,7 +220,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 			_ = g.editNaming(ctx, from.ID, stopForwarding) // If this fails too, bans go to both until either is dropped.
 			return errBansNotCopied(alias, err)
 		}
-		err = g.passName(ctx, from, to, func(c *catalog.Catalog) error {
+		err = g.passName(ctx, alias, from, to, func(c *catalog.Catalog) error {
 			if err := checkUnchanged(before, c, alias, collection); err != nil {
 				return err
 			}

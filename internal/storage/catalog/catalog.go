@@ -148,8 +148,18 @@ type Origin struct {
 	// LapsedSuccessor got the takedowns of the collection that this one replaces. It is cleared when
 	// a successor is set or dropped, and no name passes to it until then. It needs compat.Fenced.
 	LapsedSuccessor GlobalID `json:"LapsedSuccessor,omitempty"`
+	// Beside is the original, if that was live at the restore. LapsedSuccessor counts only once the copy has replaced it. It needs compat.Fenced.
+	Beside ID `json:"Beside,omitempty"`
+	// GivenTTL is zero if the restore took a TTL that was set after the backup. It needs compat.Fenced.
+	GivenTTL GivenTTL `json:"GivenTTL,omitzero"`
 	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
 	CatchUp *CatchUp `json:"CatchUp,omitempty"`
+}
+
+// GivenTTL is the TTL that a restore chose. It tells nothing of what operators have wanted since AsOf.
+type GivenTTL struct {
+	TTL  TTL           `json:"TTL"`
+	AsOf hlc.Timestamp `json:"AsOf"`
 }
 
 // CatchUp is what any gateway needs in order to replay the deletes that a restored collection may lack as it opens.

@@ -71,6 +71,8 @@ type Move struct {
 	Root    GlobalID      `json:"Root"`
 	Version uint64        `json:"Version"` // of the catalog
 	At      hlc.Timestamp `json:"At"`
+	// Taken, unless zero, is a time in the next holder's own logs, just before it took the name. It needs compat.Fenced.
+	Taken hlc.Timestamp `json:"Taken,omitempty"`
 	// Unfenced is set until it is known that no gateway can use From under the name. It needs compat.Fenced.
 	Unfenced bool `json:"Unfenced,omitempty"`
 }
@@ -135,6 +137,35 @@ func (c *Catalog) MovesOf(name string) (moves []Move) {
 		}
 	}
 	return moves
+}
+
+// ServedSince returns the first time, from start on, at which def may have served the clients of a name that it has held since.
+// That is when it took the name, or took over any other, since clients may have followed that one.
+func (c *Catalog) ServedSince(def *Collection, name string, start hlc.Timestamp) hlc.Timestamp {
+	named, other := start, hlc.Max
+	for _, move := range c.Moves {
+		passed := move.Taken
+		switch {
+		case move.Name == name && move.From == def.ID && move.At > start:
+			return min(named, other)
+		case passed <= start || move.From == def.ID || def.DroppedAt() != 0 && passed >= def.DroppedAt():
+		case move.Name == name:
+			named = passed
+		case move.Version > uint64(def.ID) && def.hasHad(move.Name):
+			other = min(other, passed)
+		}
+	}
+	return min(named, other)
+}
+
+// RecordTaking sets Taken in a name's last move.
+func (c *Catalog) RecordTaking(name string, now hlc.Timestamp) {
+	for i, move := range slices.Backward(c.Moves) {
+		if move.Name == name && c.Allows(compat.Fenced) {
+			c.Moves[i].Taken = cmp.Or(move.Taken, now)
+			return
+		}
+	}
 }
 
 // CheckFree says why a name cannot be given to a collection or an alias, if it cannot.

@@ -99,6 +99,16 @@ func (c *Catalog) HasLostSuccessor(def *Collection) bool {
 	return id != 0 && c.Closed(id) && !slices.ContainsFunc(c.Moves, func(m Move) bool { return m.From == id && def.hasHad(m.Name) })
 }
 
+// IsSideCopy reports whether def was restored beside an original that is still live, and has had none of that one's names.
+func (c *Catalog) IsSideCopy(def *Collection) bool {
+	if def.Origin == nil {
+		return false
+	}
+	original := c.Get(def.Origin.Beside)
+	names := slices.Concat([]string{def.Name}, def.Naming.FormerNames, def.Naming.AllAliases)
+	return original != nil && !original.Dropping() && !slices.ContainsFunc(names, original.hasHad)
+}
+
 // HasLapsedSuccessor reports whether next is c's Origin.LapsedSuccessor, or was restored from it.
 func (c *Collection) HasLapsedSuccessor(next *Collection, cluster string) bool {
 	if c.Origin == nil || c.Origin.LapsedSuccessor == "" {
