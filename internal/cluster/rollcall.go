@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
@@ -23,12 +26,10 @@ const (
 	openRollCalls = "roll-calls/open/"
 	// rollCallWait lets every node look for open roll calls twice.
 	rollCallWait = 2*pollEvery + 500*time.Millisecond
-	// cutOffAfter is shorter than the two roll calls, and the wait between them, after which force-recover gives a node up.
-	cutOffAfter = 2*rollCallWait + time.Second
-	// promptLook is the longest that a look for roll calls may take. Slower ones are so far apart that they can miss one.
-	promptLook = rollCallWait - pollEvery
-	// absentFor is how long a node is cut off after it has failed to answer in time. By then its replicas have read their shards' records.
-	absentFor = 20 * time.Second
+	// cutOffAfter is how long a look for roll calls keeps a node in contact, counted from its start.
+	cutOffAfter = 8 * time.Second
+	// lastCallWait outlasts the contact that any earlier look gave.
+	lastCallWait = cutOffAfter + 200*time.Millisecond
 )
 
 func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/" }
@@ -36,6 +37,11 @@ func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/"
 // CallRoll returns the nodes that run AnswerRollCalls and can reach the store. It takes a few seconds.
 func CallRoll(ctx context.Context, store blob.Store) ([]meta.Member, error) {
 	return callRoll(ctx, store, func() error { return wait.Sleep(ctx, rollCallWait) })
+}
+
+// CallLastRoll is CallRoll, but takes so long that the Contact of every node which does not answer has lapsed meanwhile.
+func CallLastRoll(ctx context.Context, store blob.Store) ([]meta.Member, error) {
+	return callRoll(ctx, store, func() error { return wait.Sleep(ctx, lastCallWait) })
 }
 
 func callRoll(ctx context.Context, store blob.Store, awaitAnswers func() error) (present []meta.Member, err error) {
@@ -75,11 +81,32 @@ func closeRollCall(ctx context.Context, store blob.Store, id string) {
 	}
 }
 
-// Contact knows when a node was last in a position to answer a roll call.
+// Contact is a lease that a node renews by listing the open roll calls and answering them all.
 type Contact struct {
-	began       time.Time
-	last        atomic.Int64 // as a time.Duration since began
-	absentUntil atomic.Int64 // likewise
+	began    time.Time
+	renewing sync.Mutex   // held to change the fields below
+	last     atomic.Int64 // as a time.Duration since began
+	lapses   atomic.Uint64
+}
+
+// renew takes the start of a look that has just succeeded.
+func (c *Contact) renew(start time.Duration) {
+	c.renewing.Lock()
+	defer c.renewing.Unlock()
+	last := time.Duration(c.last.Load())
+	if time.Since(c.began)-last >= cutOffAfter {
+		c.lapses.Add(1)
+	}
+	c.last.Store(int64(max(last, start)))
+}
+
+// Lapses counts the times that the node has reached the store after being cut off. Each may hide a forced recovery.
+// It rises before CutOff turns false.
+func (n Node) Lapses() uint64 {
+	if n.Contact == nil {
+		return 0
+	}
+	return n.Contact.lapses.Load()
 }
 
 // NewContact returns the Contact of a node that has just read the store.
@@ -95,34 +122,29 @@ func (n Node) CutOffWithin(d time.Duration) bool {
 	if c == nil {
 		return false
 	}
-	now := time.Since(c.began)
-	return now+d-time.Duration(c.last.Load()) >= cutOffAfter || now < time.Duration(c.absentUntil.Load())
+	return time.Since(c.began)+d-time.Duration(c.last.Load()) >= cutOffAfter
 }
 
-// AnswerRollCalls answers for this node until ctx ends.
+// AnswerRollCalls answers for this node until ctx ends. Its looks overlap, so that a slow store renews the contact as often as a quick one.
 func AnswerRollCalls(ctx context.Context, store blob.Store, self meta.Member, contact *Contact) {
-	var answered map[string]bool
-	for previous := time.Since(contact.began); wait.Sleep(ctx, pollEvery) == nil; {
-		start := time.Since(contact.began)
-		open := answerRollCalls(ctx, store, self, answered)
-		if open == nil {
-			continue
-		}
-		end := time.Since(contact.began)
-		for id, done := range open {
-			// A new roll call may have opened just after the previous look.
-			if !done || !answered[id] && end-previous > rollCallWait {
-				contact.absentUntil.Store(int64(end + absentFor))
+	var answered atomic.Pointer[map[string]bool]
+	answered.Store(new(map[string]bool))
+	var looks errgroup.Group
+	looks.SetLimit(int(cutOffAfter / pollEvery))
+	for wait.Sleep(ctx, pollEvery) == nil {
+		looks.TryGo(func() error {
+			start := time.Since(contact.began)
+			if open := answerRollCalls(ctx, store, self, *answered.Load()); open != nil {
+				answered.Store(&open)
+				contact.renew(start)
 			}
-		}
-		if end-start <= promptLook {
-			contact.last.Store(int64(start))
-		}
-		answered, previous = open, start
+			return nil
+		})
 	}
+	_ = looks.Wait() // None returns an error.
 }
 
-// answerRollCalls answers the open roll calls that are not yet answered, and returns those that now are. It returns nil if it cannot list them.
+// answerRollCalls answers the open roll calls that are not yet answered, and returns them all. It returns nil if any is left unanswered.
 func answerRollCalls(ctx context.Context, store blob.Store, self meta.Member, before map[string]bool) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
@@ -133,13 +155,15 @@ func answerRollCalls(ctx context.Context, store blob.Store, self meta.Member, be
 	answered := map[string]bool{}
 	for _, call := range open {
 		id := path.Base(call.Name)
+		answered[id] = true
 		if before[id] {
-			answered[id] = true
 			continue
 		}
 		card, _ := json.Marshal(self) // It cannot fail.
 		err := store.Put(ctx, rollCallAnswers(id)+url.QueryEscape(string(self.Addr)), card)
-		answered[id] = err == nil || errors.Is(err, blob.ErrExists)
+		if err != nil && !errors.Is(err, blob.ErrExists) {
+			return nil
+		}
 	}
 	return answered
 }

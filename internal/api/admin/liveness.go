@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 )
@@ -20,23 +21,46 @@ type liveness struct {
 	cluster.Node
 	present atomic.Pointer[[]meta.Member] // at the last roll call
 
-	mu     sync.Mutex // held during a roll call, which all the shards share
-	began  time.Time  // when the last one began
-	called time.Time  // when it ended
+	mu     sync.Mutex   // held during callRoll's roll call, which all the shards share
+	called time.Time    // when the latest one ended
+	next   func() error // holds the last roll call that shards may still join, or is nil
 }
 
-// callRoll holds a roll call, unless there has just been one that began after some time.
-func (l *liveness) callRoll(ctx context.Context, after time.Time) error {
+// callRoll holds a roll call, unless there has just been one.
+func (l *liveness) callRoll(ctx context.Context) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.called) < rollCallLife && l.began.After(after) {
+	if time.Since(l.called) < rollCallLife {
 		return nil
 	}
-	began := time.Now()
-	present, err := cluster.CallRoll(ctx, l.Store)
+	return l.note(cluster.CallRoll(ctx, l.Store))
+}
+
+// callLastRoll holds a cluster.CallLastRoll that begins after this call does. Shards that ask at about the same time share one.
+func (l *liveness) callLastRoll(ctx context.Context) error {
+	l.mu.Lock()
+	if l.next == nil {
+		l.next = sync.OnceValue(func() error {
+			_ = wait.Sleep(ctx, 2*inspectEvery) // If ctx has ended, the roll call fails.
+			l.mu.Lock()
+			l.next = nil
+			l.mu.Unlock()
+			present, err := cluster.CallLastRoll(ctx, l.Store)
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return l.note(present, err)
+		})
+	}
+	call := l.next
+	l.mu.Unlock()
+	return call()
+}
+
+// note keeps the result of a roll call. The caller holds mu.
+func (l *liveness) note(present []meta.Member, err error) error {
 	if err == nil {
 		l.present.Store(&present)
-		l.began, l.called = began, time.Now()
+		l.called = time.Now()
 	}
 	return err
 }

@@ -28,7 +28,7 @@ import (
 
 const (
 	// recoverTimeout bounds the work on one shard. It outlasts etcd's noticing that a node
-	// has died, four roll calls, an election, and the replay of a full log.
+	// has died, the roll calls, an election, and the replay of a full log.
 	recoverTimeout = 52 * time.Second
 	// inspectTimeout is how long a replica gets to answer.
 	inspectTimeout = 2 * time.Second
@@ -244,7 +244,7 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 // confirmStopped fails if any of the nodes, which may be a majority, has come back. One that wakes or starts from now
 // on reads the new record first. One that did so a moment ago has not seen it, and may be acknowledging writes.
 func (j *shardRecovery) confirmStopped(ctx context.Context, nodes []transport.Addr) error {
-	if err := j.nodes.callRoll(ctx, time.Now()); err != nil {
+	if err := j.nodes.callLastRoll(ctx); err != nil {
 		return fmt.Errorf("cannot find out which nodes are running: %w", err)
 	}
 	members := j.nodes.members(ctx)
@@ -284,7 +284,7 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 		return a, nil
 	}
 	if callRoll {
-		if err := j.nodes.callRoll(ctx, time.Time{}); err != nil {
+		if err := j.nodes.callRoll(ctx); err != nil {
 			return a, fmt.Errorf("cannot find out which nodes are running: %w", err)
 		}
 		return j.assess(ctx, false)

@@ -38,11 +38,23 @@ func (r *runner) readRecord(ctx context.Context) error {
 func (r *runner) syncRecord(ctx context.Context, unrecorded raftlog.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
+	lapses := r.server.Lapses()
 	latest, err := raftlog.SyncRecord(ctx, r.server.Store, r.id.LogName(), unrecorded)
-	if err == nil {
-		r.record.Store(&latest)
+	if err != nil {
+		return err
 	}
-	return err
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if lapses >= r.recordLapses.Load() {
+		r.record.Store(&latest)
+		r.recordLapses.Store(lapses)
+	}
+	return nil
+}
+
+// cutOff reports whether the node is cut off, or has been since the record was read.
+func (r *runner) cutOff() bool {
+	return r.server.CutOff() || r.server.Lapses() != r.recordLapses.Load()
 }
 
 // keepRecord records the members while the replica leads, and reads the record while it is out of touch, until ctx ends.

@@ -58,23 +58,24 @@ type event func(*shard.Replica, shard.Now)
 
 // runner runs one replica: a goroutine for its decisions and one for its disk.
 type runner struct {
-	server     *Server
-	id         catalog.ShardID
-	shards     int    // in the collection
-	collection string // its name
-	name       string
-	lastWrites lastwrite.Shard
-	bans       shardBans
-	log        *slog.Logger
-	wake       wait.Signal
-	cancel     context.CancelFunc
-	done       chan struct{}
-	rollback   atomic.Pointer[string]         // describes the writes that the store has lost, or is nil
-	record     atomic.Pointer[raftlog.Record] // as last read from the object store, or nil
-	recordDue  wait.Signal                    // raised when the log has new members to record
-	doubts     atomic.Int64                   // calls of doubtEpoch since the record was last read
-	sureFloor  atomic.Uint64                  // the hlc.Timestamp of a floor that was published before the record was last read
-	doubtDue   wait.Signal
+	server       *Server
+	id           catalog.ShardID
+	shards       int    // in the collection
+	collection   string // its name
+	name         string
+	lastWrites   lastwrite.Shard
+	bans         shardBans
+	log          *slog.Logger
+	wake         wait.Signal
+	cancel       context.CancelFunc
+	done         chan struct{}
+	rollback     atomic.Pointer[string]         // describes the writes that the store has lost, or is nil
+	record       atomic.Pointer[raftlog.Record] // as last read from the object store, or nil
+	recordLapses atomic.Uint64                  // the node's Lapses before that read
+	recordDue    wait.Signal                    // raised when the log has new members to record
+	doubts       atomic.Int64                   // calls of doubtEpoch since the record was last read
+	sureFloor    atomic.Uint64                  // the hlc.Timestamp of a floor that was published before the record was last read
+	doubtDue     wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
 
@@ -270,8 +271,9 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		if r.server.CutOffWithin(shard.WakeBeforeCutOff) {
 			replica.Wake()
 		}
-		if r.server.CutOff() != cutOff {
+		if r.cutOff() != cutOff {
 			cutOff = !cutOff
+			log.NoteRecord(*r.record.Load())
 			log.SetCutOff(cutOff)
 			if cutOff {
 				r.doubtEpoch()

@@ -137,7 +137,7 @@ func (r *runner) settleDoubts(ctx context.Context) {
 			r.sureFloor.Store(uint64(before.Floor))
 			r.server.wake.Raise()
 		}
-		if err != nil || r.server.CutOff() {
+		if err != nil || r.cutOff() {
 			_ = wait.Sleep(ctx, firstRecordCheck)
 			r.doubtDue.Raise()
 		} else if r.doubts.CompareAndSwap(doubts, 0) {

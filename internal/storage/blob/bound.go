@@ -35,7 +35,7 @@ func Bind(store Store, cluster string) *Bound {
 		checked.cluster = cluster
 		store = &checked
 	}
-	return &Bound{store: store, cluster: cluster, probes: probes{hung: map[string]bool{}}}
+	return &Bound{store: store, cluster: cluster, probes: probes{hung: map[string]verdict{}}}
 }
 
 // Check reads the store's ID, and fails with ErrWrongStore if it is not the cluster's.

@@ -24,17 +24,33 @@ const (
 
 var errHung = fmt.Errorf("%w: its reads are not answered", ErrUnreadable)
 
+// verdict is what a probe has found.
+type verdict int
+
+const (
+	unblamed verdict = iota
+	// overdue means that the probe has had no answer for hungRounds. The object may only be slow.
+	overdue
+	// unanswered means that the probe has then failed.
+	unanswered
+)
+
 // probes holds the objects that are being probed, or lately were.
 type probes struct {
 	mu        sync.Mutex // guards the fields below
-	hung      map[string]bool
+	hung      map[string]verdict
 	undecided int
 }
 
-func (p *probes) hangs(name string) bool {
+// hangs reports whether a reader should give an object up. One that has the time waits for the end of the probe.
+func (p *probes) hangs(ctx context.Context, name string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.hung[name]
+	if p.hung[name] == overdue {
+		deadline, limited := ctx.Deadline()
+		return limited && time.Until(deadline) < probeTimeout
+	}
+	return p.hung[name] == unanswered
 }
 
 func (p *probes) update(change func()) {
@@ -45,13 +61,13 @@ func (p *probes) update(change func()) {
 
 // watch runs a read that starts at an offset, and ends it with ErrUnreadable if its object hangs.
 func (b *Bound) watch(ctx context.Context, name string, offset int64, read func(context.Context) error) error {
-	if b.probes.hangs(name) {
+	if b.probes.hangs(ctx, name) {
 		return errHung
 	}
 	reading, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(probeAfter, func() {
-		for ; reading.Err() == nil && !b.probes.hangs(name); time.Sleep(hungPause) {
+		for ; reading.Err() == nil && !b.probes.hangs(ctx, name); time.Sleep(hungPause) {
 			b.startProbe(name, offset)
 		}
 		cancel(errHung)
@@ -67,7 +83,7 @@ func (b *Bound) startProbe(name string, offset int64) {
 	p := &b.probes
 	p.update(func() {
 		if _, known := p.hung[name]; !known && p.undecided < maxUndecided {
-			p.hung[name] = false
+			p.hung[name] = unblamed
 			p.undecided++
 			go b.probe(name, offset)
 		}
@@ -86,12 +102,14 @@ func (b *Bound) probe(name string, offset int64) {
 		time.Sleep(hungPause)
 		hung = len(answer) == 0 && b.Check(ctx) == nil
 	}
-	p.update(func() {
-		p.hung[name] = hung
-		p.undecided--
-	})
-	if hung && !isReadFailure(context.Background(), <-answer) {
-		p.update(func() { p.hung[name] = false })
+	p.update(func() { p.undecided-- })
+	if hung {
+		p.update(func() { p.hung[name] = overdue })
+		final := unblamed
+		if isReadFailure(context.Background(), <-answer) {
+			final = unanswered
+		}
+		p.update(func() { p.hung[name] = final })
 	}
 	time.Sleep(verdictKeep)
 	p.update(func() { delete(p.hung, name) })
