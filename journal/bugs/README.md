@@ -605,9 +605,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
 | [720](bug-720-forwarding-has-no-record.md) |  | a change of where takedowns are forwarded had no record of its own | fixed |
 | [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
-| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
-| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
-| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
+| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | fixed |
+| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | fixed |
+| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
 
 ### Known items with no number
 

@@ -18,7 +18,7 @@ No message reaches them, so nothing can tell them to stop. No message leaves the
 The command must go on when the machines are really gone, so only the old replicas can prevent this, by stopping by themselves.
 
 A node that has not reached the store for 8 s is now *cut off*. At first it also had to have lost etcd, which left out a side that had a majority of the meta nodes. Its replicas lead only while they hear from every other voter.
-The command takes 9 s to give a node up, and forces a replica that the others do not hear. So they have stopped by then. That closes the history above.
+The command takes over 8 s to give a node up, and forces a replica that the others do not hear. So they have stopped by then. That closes the history above.
 
 The command's help and the runbook say to stop the missing nodes first. It refuses if they can reach the store, and those that
 were only paused are [fenced](bug-129-paused-majority-after-a-force.md).

@@ -21,7 +21,7 @@ A node that fails to answer a roll call, or may have answered late, is cut off f
 
 ## Cost
 
-A store that takes over 2 s for a listing now counts as out. If a replica is down as well, its shard refuses takedowns, as in bug 131.
+A store that took over 2 s for a listing counted as out. That was bug 732, whose lease has replaced both rules.
 
 ## Tests
 

@@ -18,7 +18,7 @@ The replica first [saves](../../internal/role/stream/superseded.go) its unsealed
 After a pause or a loss of the store, it takes no floor from a view until it has read the shard's record again.
 
 Each delete applies only if its key has not changed since, because an unconditional one would erase a new listing. A ban applies regardless.
-The shard also spares a key that it cannot check, as when its tables of recent writes no longer reach back that far. The gateway logs how many keys were spared, the first 100 of each call, and how many rows the old log had.
+The shard also spares a key that it cannot check, as bug 730 describes. The gateway logs how many keys were spared, the first 100 of each call, and how many rows the old log had.
 The two logs' timestamps are compared, so their clocks decide the order of a delete and a listing that are close in time.
 
 ## Tests

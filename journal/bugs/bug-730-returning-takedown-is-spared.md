@@ -9,10 +9,18 @@ Found by: an independent test of the fixes of the core.
 Replicas that were cut off acknowledged a delete after `force-recover --accept-data-loss`. Before they returned, the new log took 600,000 other keys, or one partial update of that row.
 The gateway then logged the key as spared, and the row stayed. With 100 other keys the delete applies. This is what remains of bug 690, and it breaks P43.
 
-## Likely cause
+## Cause
 
 `deleteAgain` uses a client's condition, which skips a key that the shard cannot check, and counts an edit as a new listing. The saved file is then removed.
-It could look up the key's last write in the store, as a late call does.
+
+## What is fixed
+
+The keys that the condition skips are [sent again](../../internal/role/gateway/superseded.go) as a late call, whose guard looks up their last writes in the store. So writes of other keys no longer spare them.
+
+## What remains
+
+A partial update still spares its key, because the check sees only when a key was written, and not how. No fix of that was tried.
+A key is also spared if the record of last writes has a gap, or if one call has spent 15 s on telling relisted keys from the others.
 
 ## Tests
 

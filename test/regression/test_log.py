@@ -280,6 +280,7 @@ def test_restore_after_force_recover_gave_up_a_takedown(up):
     assert comes_back(k, [1, 2]), "set-up: the takedown was not given up"
     for node in lost:
         k.start(node)
+    assert eventually(lambda: live(k) == [1], 40), "the replicas that returned did not bring the takedown back"
     client = reconnect(k)
     assert eventually(lambda: create(client, "other") or True), "set-up: no collection can be created"
 
@@ -293,7 +294,7 @@ def test_restore_after_force_recover_gave_up_a_takedown(up):
     k.cli("backup", "c", backups)
     refuses("after a seal and a backup")
     k.cli("restore", "c", backups, "--as", "later")
-    assert live(k, "later") == [1, 2, 3]
+    assert live(k, "later") == [1, 3]
     client.delete("c", ids=[2], timeout=8)  # as the operator was told to
     client.drop_collection("c")
     refuses("after a drop")

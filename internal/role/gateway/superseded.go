@@ -2,9 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -14,6 +19,8 @@ const (
 	maxSupersededCalls = 16
 	// maxLoggedKeys bounds the keys in one line of the log.
 	maxLoggedKeys = 100
+	// maxRelistedSearch bounds the time that one call spends on telling relisted keys from others, so that it ends before its deadline.
+	maxRelistedSearch = 15 * time.Second
 )
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
@@ -30,11 +37,15 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 	ctx = Decoded(ctx, "", def)
 	var deletes, rows int
 	var spared []schema.Key
+	searchEnds := time.Now().Add(maxRelistedSearch)
 	for _, w := range old.Writes {
 		if w.Time <= lost[0].After {
 			continue
 		}
 		skipped, err := g.deleteAgain(ctx, id, w)
+		if err == nil {
+			skipped, err = g.deleteLate(ctx, id, skipped, w.Time, searchEnds)
+		}
 		if err != nil {
 			return none, err
 		}
@@ -64,6 +75,35 @@ func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.Mir
 			return nil, err
 		}
 		keys, spared = keys[n:], append(spared, skipped...)
+	}
+	return spared, nil
+}
+
+// deleteLate deletes keys as a late call from some time does. Unlike a condition, its guard looks up the writes that
+// the shard has forgotten. It refuses all the keys if one has been written since, so they are then halved, until a deadline.
+func (g *Gateway) deleteLate(ctx context.Context, id catalog.ID, keys []schema.Key, at hlc.Timestamp, until time.Time) (spared []schema.Key, err error) {
+	asked := time.Now()
+	if len(keys) == 0 || asked.After(until) {
+		return keys, nil
+	}
+	now, err := g.Now(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	late := shardclient.Retry{Earliest: asked.Add(at.Time().Sub(now.Time())), GuardFlags: protocol.GuardFlags{Late: true, Strict: true}}
+	_, _, err = g.WriteIf(ctx, id, Mutation{Deletes: keys, Retry: late}, protocol.Condition{})
+	if !errors.Is(err, shardclient.ErrSuperseded) {
+		return nil, err
+	}
+	if len(keys) == 1 {
+		return keys, nil
+	}
+	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
+		left, err := g.deleteLate(ctx, id, half, at, until)
+		if err != nil {
+			return nil, err
+		}
+		spared = append(spared, left...)
 	}
 	return spared, nil
 }

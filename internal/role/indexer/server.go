@@ -23,6 +23,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 )
 
@@ -134,7 +135,7 @@ func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name 
 			common.Prefix += peercache.BriefMark(s.node.Net.Self())
 		}
 		if err = failpoint.Hit("index/job"); err == nil {
-			result, err = run(ctx, job)
+			result, err = run(blob.Impatient(ctx), job)
 		}
 		if err != nil {
 			outcome = "failed"

@@ -42,13 +42,20 @@ type probes struct {
 	undecided int
 }
 
+type impatientKey struct{}
+
+// Impatient marks reads that hold up other work, and whose caller has an unreadable object mended. They give up an overdue one.
+func Impatient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatientKey{}, true)
+}
+
 // hangs reports whether a reader should give an object up. One that has the time waits for the end of the probe.
 func (p *probes) hangs(ctx context.Context, name string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.hung[name] == overdue {
 		deadline, limited := ctx.Deadline()
-		return limited && time.Until(deadline) < probeTimeout
+		return ctx.Value(impatientKey{}) != nil || limited && time.Until(deadline) < probeTimeout
 	}
 	return p.hung[name] == unanswered
 }

@@ -64,6 +64,18 @@ func TestAnObjectHangsOnlyWhileTheStoreAnswers(t *testing.T) {
 	}
 }
 
+// Bug 731.
+func TestAReaderWithTimeWaitsForASlowObject(t *testing.T) {
+	for delay, want := range map[time.Duration]error{7 * time.Second: nil, 20 * time.Second: nil, time.Hour: ErrUnreadable} {
+		synctest.Test(t, func(t *testing.T) {
+			if err := Bind(slowReads{file: delay}, "id").ReadAt(t.Context(), "file", make([]byte, 8), 0); !errors.Is(err, want) {
+				t.Errorf("a read that takes %v gave %v, want %v", delay, err, want)
+			}
+			time.Sleep(time.Minute) // The probe ends.
+		})
+	}
+}
+
 func TestAReadOfAFolderThatHangsCanBeGivenUp(t *testing.T) {
 	dir := t.TempDir()
 	store, err := Open(dir)

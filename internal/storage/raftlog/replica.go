@@ -123,6 +123,13 @@ func (r *Replica) Tick(elapsed time.Duration) {
 	}
 }
 
+// IsFromLaterEpoch reports whether a peer's message comes from a log that was forced to go on without this one.
+func (r *Replica) IsFromLaterEpoch(data []byte) bool {
+	var e envelope
+	e.Decode(codec.NewReader(data))
+	return e.epoch > r.known.epoch
+}
+
 // Receive takes a peer's message, and keeps references into data.
 func (r *Replica) Receive(from transport.Addr, data []byte) error {
 	var e envelope

@@ -158,10 +158,12 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
+	// A later epoch's floor does not say that this log's writes are sealed, and would trim takedowns that Unsealed must keep.
+	raisesFloor := m.Floor > r.floor && !r.Log.IsFromLaterEpoch(m.Data)
 	if err := r.Log.Receive(from, m.Data); err != nil {
 		return err
 	}
-	if m.Floor > r.floor {
+	if raisesFloor {
 		r.SetFloor(m.Floor)
 	}
 	return nil
