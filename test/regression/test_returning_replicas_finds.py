@@ -18,7 +18,8 @@ def import_other_keys(k, rows):
 
 
 @pytest.mark.parametrize("case", ["many_other_keys", "partial_update", "control"])
-@bug(730)
+@bug(730, case="partial_update")
+@bug(690, case="many_other_keys")
 def test_takedown_of_a_returning_replica_whose_key_was_not_listed_again(up, case):
     k = up(stream=6)
     client, replicas = one_sealed_row(k)
