@@ -605,9 +605,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
 | [720](bug-720-forwarding-has-no-record.md) |  | a change of where takedowns are forwarded had no record of its own | fixed |
 | [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
-| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | open |
-| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | open |
-| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | open |
+| [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | fixed |
+| [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | fixed |
+| [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
 | [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | fixed |
 | [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | fixed |
 | [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | fixed |
@@ -637,6 +637,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [806](bug-806-java-with-a-short-backoff.md) |  | Java's retry undoes a takedown if its backoff was shortened | open |
 | [807](bug-807-proxy-resends-a-write.md) |  | A proxy's own resend of an insert undoes a takedown | open |
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
+| [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 
 ### Known items with no number
 
