@@ -609,6 +609,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | fixed |
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
+| [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
 
 ### Known items with no number
 

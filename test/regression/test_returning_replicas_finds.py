@@ -9,6 +9,7 @@ import pytest
 from conftest import bug, eventually, ids, row
 from scenarios import live, one_sealed_row, rest
 from test_log import force_recover_without
+from test_market_finds import FORWARD, copy, create_listings
 
 
 def import_other_keys(k, rows):
@@ -35,3 +36,25 @@ def test_takedown_of_a_returning_replica_whose_key_was_not_listed_again(up, case
     reports = lambda: re.findall(r'a replica has returned.*("deletes".*)', "".join(log.read_text() for log in k.dir.glob("logs/gateway-*.log")))
     assert eventually(reports, 40), "set-up: no replica returned"
     assert eventually(lambda: not ids(client, among=[1]), 3), f"an acknowledged takedown was dropped, though nobody listed its key again: {reports()[0]}"
+
+
+@bug(786)
+def test_takedowns_of_a_returning_replica_reach_the_successor(up):
+    """The old side deletes rows 1 and 2 and bans row 3. The new side copies them all to a successor, switches to it, and lists 2 again."""
+    k = up(stream=6)
+    client, rows = k.client(), [row(key, version=1) for key in (1, 2, 3, 4)]
+    create_listings(client, "v1", shards=1)
+    client.create_alias("v1", "c", timeout=60)
+    client.insert("c", [dict(each) for each in rows])
+    client.flush("c", timeout=60)
+    assert live(k, gateway=1) == [1, 2, 3, 4], "set-up: the rows are not there"
+    heal = force_recover_without(k, k.replicas("v1/0"))
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1, 2]")["code"] == 0), "set-up: no delete"
+    assert eventually(lambda: rest(k, 1, "bans/create", collectionName="c", id=3, reason="fake")["code"] == 0), "set-up: no ban"
+    create_listings(client, "v2", shards=1)
+    client.alter_collection_properties("v1", {FORWARD: "v2"}, timeout=60)
+    copy(client, rows, timeout=60)
+    client.alter_alias("v2", "c", timeout=60)
+    client.upsert("c", [row(2, version=2)], timeout=60)
+    heal()
+    assert eventually(lambda: live(k) == [2, 4], 40), f"after the old replicas' return the successor has {live(k)}"

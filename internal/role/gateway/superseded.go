@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -46,6 +47,9 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		if err == nil {
 			skipped, err = g.deleteLate(ctx, id, skipped, w.Time, searchEnds)
 		}
+		if err == nil {
+			err = g.forwardSuperseded(ctx, def, w)
+		}
 		if err != nil {
 			return none, err
 		}
@@ -56,6 +60,32 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 			"collection", def.Name, "deletes", deletes, "rows_not_applied", rows, "spared", len(spared), "spared_keys", spared[:min(len(spared), maxLoggedKeys)])
 	}
 	return none, nil
+}
+
+// forwardSuperseded passes on a write that def has judged, as sendAndForward does a client's.
+// A successor that has taken over keeps the keys that have changed there since.
+func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) error {
+	p, err := g.pairOf(def.ID, def.Naming.Successor)
+	if err != nil || len(w.Deletes) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
+		return nil
+	}
+	if len(w.Bans) > 0 {
+		if err := g.AddBans(ctx, p.next.ID, w.Bans); err != nil {
+			return err
+		}
+		_, err := g.DeleteIfBanned(ctx, p.next.ID, w.Deletes)
+		return err
+	}
+	keys := slices.Clone(w.Deletes)
+	if p.old.AwaitsSwitchTo(p.next.Collection) {
+		return p.deleteTakenDown(ctx, (*filter.Expr)(nil).Among(&p.next.Schema, sortedKeys(keys)))
+	}
+	since := w.Time
+	moves := g.State.Catalog().Moves
+	if i := slices.IndexFunc(moves, func(m catalog.Move) bool { return m.From == def.ID && p.next.HasName(m.Name) }); i >= 0 {
+		since = max(since, moves[i].At)
+	}
+	return p.repeatDeletes(ctx, keys, since)
 }
 
 // deleteAgain applies the bans and deletes of a write as of its own time, so that a key which has been listed again stays unless it is banned.
