@@ -638,6 +638,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [807](bug-807-proxy-resends-a-write.md) |  | A proxy's own resend of an insert undoes a takedown | open |
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
+| [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
 
 ### Known items with no number
 
