@@ -692,34 +692,44 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 ## What remains
 
-The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md).
+The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
 
 **Lost data and wrong answers with a fix left to try**
 
-- 498, 620, 627: a restarted import. One fix was undone, since it lost rows in ordinary work.
-- 422 and 624: restores. The fix of 422's other half emptied a live collection (622).
-- 207, 260, 424, 489, 493, 496, 497, 546, 570, 571 and 572 have had no attempt since 9c5d3a5, or only part of one.
+- 775 and 776 have had no attempt. Refusing 775's deletes would break a documented rule, and refuse some takedowns.
+- 620 needs a mark that tells expiry's deletes from takedowns. 498 and 627 remain for a run without `--skip`, and a killed import prints none.
+- 572 and 730: a returning replica's inserts are lost, and its takedown of a row that was edited since.
+- 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
 - 488 needs a choice, since its case contradicts P128.
+
+An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697.
+
+**Outages with no real attempt:** 156, 176, 184, 194, 301, 495 and 702. 309 is a shortage of processor time. K24, the rest of K28, K30, K36 and K37 have no case.
 
 **Limits of bugs that are marked fixed**
 
-- 427: a delete's filter is lost if its gateway stops during an outage of the store. The stored filters have not been checked against the promise of erasure.
+- 679: stored filters are redacted, but keep bounds, shapes and member names. That is a new exception to P51, so the promise is weaker than in 9c5d3a5.
+- 427 and 760: a delete's filter is lost if its gateway stops before the store has it.
 - 603: if the store fails while a TTL is being raised, rows expire by the old one until it returns.
 - 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
-- The new keys of `LastRemovals` and the error `ErrStalled` are not behind the cluster version. The last rolling upgrade under load was at 6e8dda3c, before most fixes.
+- 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges.
 
 **Leads with no case**
 
+- [Six failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
+- A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
-- A TTL that is raised during a change of model is not compared at the switch.
-- Several exports of a collection, imported into it together, are refused after a lowered limit, though each passes alone.
-- Three quick fault scenarios broke promise 9 while two suites shared the same cores and disk, with syncs of up to 1.2 s. The soak failed once on shared cores.
-- [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host.
+- A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
+- `checkSpelling` counts expired rows. An iterator that begins during a partition's drop may show a dropped version.
+- Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
+- Overloaded stateless gateways took up to 4.9 s over a delete by filter, and K22's case asserts nothing about deletes.
+- [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 
 **Tests**
 
-- No independent test has tried the fixes of 131, 162, 223, 262, 332, 454, 455, 490, 538, 539, 551 to 558, 575, 580 to 587, 600 to 604, 622, 623, 625 or 628. Those of 403, 412, 413, 428 to 430, 447 to 451 and 474 were given to one that did not reach them.
-- An independent reading found two tests weaker than in 9c5d3a5. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (bug 332), and the stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` no longer shows that a stale write is detected.
-- K42's case and three like it now get six cores, which is [less strict](../testing/flaky-tests.md#after-9c5d3a5) until they bound the cluster's processor time. Their set-up can still fail, and so can fail CI.
-- Several open bugs have no test, such as 493 to 496. Many new tests, apart from the finds' own cases, were never run without their fixes.
-- Not done: the whole fault suite, the table of damaged files, the scenario through every SDK, changes of definition in the simulator, the promise check in CI, 30 runs of K42 and K43, and sorting Milvus's differences.
+- Four rolling upgrades from 9c5d3a5 to 49bffbee under load lost nothing, but each failed calls (678, and 358 in the old program). Two failed calls were not traced, and the first switch afterwards needed a second backfill. None has run since.
+- No independent test has tried the fixes of 645 to 647, 657 to 659, 663 to 665, 678, 679, 720, 725, 726, 731 to 733, 740 to 745, 750 to 752, 760 to 765, 770, 778, 785, 786, 795 or 800.
+  Those of 240, 262, 332, 342, 347, 447, 449, 455, 538, 552, 557, 601, 655, 687, 691 to 694, 700, 701 and 710 were at most read.
+- Many new Go tests were never run without their fixes. K61 and K70 are not undone. K38 to K41, K44, K45 and K51 to K55 are not explained.
+- `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
+- Not done: the whole fault suite, changes of definition in the simulator, 30 runs of K42 and K43, the regression tests with stateless gateways, and the cost at 10M rows.

@@ -99,3 +99,18 @@ In one of eight repeats its cluster did not start: the harness reserved two port
 `slow-gateway`, seed 18161087426881122294, failed once after the port of bug 347. Beside the starved gateway, the p99 of strong calls was 88 ms, where 80 are allowed.
 Bounded calls took 39 ms too, against under 10 with the other faults, and the machine's load average was about 60. So we suspect the machine, but did not prove it.
 That seed then gave 7 and 20 ms before the port, and 14 and 7 ms after it, in alternate runs.
+
+## Failures on an overloaded machine
+
+Each of these came once, while several suites shared the cores, at load averages of 60 to 210.
+
+| Test | What it said | Outcome |
+|---|---|---|
+| `TestFaults/every-workload` | No restore succeeded. Its only one ran for 18 s, until every node was killed | The faults are now played up to three times, until one has |
+| `test_every_client_agrees_with_the_model[go]` | Our client's Session read lacked another client's writes | The test was wrong, since a session owes only what it has seen. It now makes a strong read first |
+| `TestForcingALaggingReplicaKeepsSealedAndUnsealedBans` | A banned write's outcome was unknown | By reading, it had been sent twice, and a lift could admit the first copy. Unchanged |
+| `TestARestoreSparesWritesToTheOpenedCopy` | An insert was refused as delayed | Not explained; 12 further runs passed |
+| `TestNoCallerStopsTheOthers/costly_filters_end_with_their_callers` | A count was refused as overloaded | Not explained; two further runs passed |
+| `TestBriefStallsUndoNoDeleteAndStopNoRelisting/pymilvus` | **A stalled insert undid a delete** | Not explained. The test does not wait for its SIGSTOP to act, and the fix of bug 490 allows an insert only 10 ms to reach its leader. Either would do it |
+| `test_idle_strangers_on_the_ports_between_nodes` | A restarted gateway took no row down in 20 s | Not explained; four further runs passed |
+| `TestFaults/slow-gateway` | A p99 of 88 ms, against 80 | Not explained; its seed passed twice |

@@ -802,3 +802,6 @@ These are all the runs. The load changed between them, and all shared the machin
 | 6e8dda3c | 14 older profiles, by an independent test of the core | 11 held. `shops` showed banned rows at a switch, probably bug 402. `takedowns` broke P52 once (1.60 s) and lost a drill. `machines` could not start |
 | d8b59a94 | `stateless-definitions` 6 | Held |
 | d8b59a94 | `definitions` 6 | P23 broken once, by a Bounded snapshot over a second old, at a load average of 340. Not explained further |
+| 9c5d3a5 | `definitions` 1, 2, 3, 1, 2, once a field was added whenever a gateway fell silent | P236 broken in all five: bug 401. Before, the one thread that made changes was stuck in a flush during each pause |
+| 8374d643 | `definitions` 11, 13; `stateless-definitions` 12, 14 | Held |
+| 49bffbee | 11 older profiles, by an independent test of the core | Nine held. `stateless-shops` and `stateless-markets-isolated` gave no wrong answer, but were too slow to judge |
