@@ -716,7 +716,7 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 **Leads with no case**
 
-- [Six failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
+- [Seven failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
 - A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
@@ -730,6 +730,8 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 - Four rolling upgrades from 9c5d3a5 to 49bffbee under load lost nothing, but each failed calls (678, and 358 in the old program). Two failed calls were not traced, and the first switch afterwards needed a second backfill. None has run since.
 - No independent test has tried the fixes of 645 to 647, 657 to 659, 663 to 665, 678, 679, 720, 725, 726, 731 to 733, 740 to 745, 750 to 752, 760 to 765, 770, 778, 785, 786, 795 or 800.
   Those of 240, 262, 332, 342, 347, 447, 449, 455, 538, 552, 557, 601, 655, 687, 691 to 694, 700, 701 and 710 were at most read.
+- An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
+  The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
 - Many new Go tests were never run without their fixes. K61 and K70 are not undone. K38 to K41, K44, K45 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
 - Not done: the whole fault suite, changes of definition in the simulator, 30 runs of K42 and K43, the regression tests with stateless gateways, and the cost at 10M rows.

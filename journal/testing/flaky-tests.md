@@ -106,7 +106,7 @@ Each of these came once, while several suites shared the cores, at load averages
 
 | Test | What it said | Outcome |
 |---|---|---|
-| `TestFaults/every-workload` | No restore succeeded. Its only one ran for 18 s, until every node was killed | The faults are now played up to three times, until one has |
+| `TestFaults/every-workload` | No restore succeeded. Its only one ran for 18 s, until every node was killed | Syncs took up to 400 ms, as in bug 184. Playing the faults again until one succeeded was judged less strict, and undone |
 | `test_every_client_agrees_with_the_model[go]` | Our client's Session read lacked another client's writes | The test was wrong, since a session owes only what it has seen. It now makes a strong read first |
 | `TestForcingALaggingReplicaKeepsSealedAndUnsealedBans` | A banned write's outcome was unknown | By reading, it had been sent twice, and a lift could admit the first copy. Unchanged |
 | `TestARestoreSparesWritesToTheOpenedCopy` | An insert was refused as delayed | Not explained; 12 further runs passed |

@@ -45,18 +45,8 @@ func workloadScenarios() []scenario {
 		{name: "proxy-retries", workloads: only(checker.ProxiedRetries), play: commonAnd(cutOff.to(leader))},
 		// A resent delete is judged by reading its rows. Clients get few calls through an outage, so there are two.
 		{name: "sdk-retries-without-reads", workloads: only(checker.SDKRetries), play: outlast(kill.toAll(every("query")), kill.toAll(every("query")))},
-		{name: "every-workload", quick: true, workloads: all, play: untilRestored(inTurn(
-			withoutTimeLimits(pause.to(gateway)), storeFails.to(gateway), withoutTimeLimits(kill.to(leader))))},
-	}
-}
-
-// untilRestored plays some faults up to three times, since on a slow machine one round can be shorter than a backup and its restore.
-func untilRestored(play func(*run)) func(*run) {
-	return func(r *run) {
-		play(r)
-		for round := 1; round < 3 && !r.load.HasRestored(); round++ {
-			play(r)
-		}
+		{name: "every-workload", quick: true, workloads: all, play: inTurn(
+			withoutTimeLimits(pause.to(gateway)), storeFails.to(gateway), withoutTimeLimits(kill.to(leader)))},
 	}
 }
 

@@ -174,10 +174,12 @@ func passBansOn(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 		func() { rename("shop", "second"); rename(stocked("third"), "shop") },
 		func() {
 			drop("shop")
-			insist(t, func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", stocked("fourth")) })
+			stocked("fourth")
+			insist(t, func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", "fourth") })
 		},
 		func() {
-			insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", stocked("fifth")) })
+			stocked("fifth")
+			insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", "fifth") })
 		},
 		func() {
 			insist(t, func(ctx context.Context) error { return admin.DropAlias(ctx, "shop") })

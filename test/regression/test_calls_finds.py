@@ -10,23 +10,22 @@ from scenarios import background
 from test_sdk_filters import keys_of, with_string_keys
 
 
-@pytest.mark.parametrize("taken_down", [True, False], ids=["taken_down", "control"])
+@pytest.mark.parametrize("last", ['b" and id > "y', "b"], ids=["taken_down", "control"])
 @bug(750)
-def test_iterator_whose_last_key_has_quotes_and_is_taken_down(up, taken_down):
-    """Either page may be refused, but must skip no row."""
-    client = with_string_keys(up(gateways=1), keys := ["a", 'b" and id > "y', "c", "d", "z"])
+def test_iterator_whose_last_key_has_quotes_and_is_taken_down(up, last):
+    """With such a key either page may be refused, but must skip no row."""
+    client = with_string_keys(up(gateways=1), keys := ["a", last, "c", "d", "z"])
     assert keys_of(client) == keys, "set-up: the rows were not listed"
     pages = client.query_iterator("c", 2)
     try:
         first = pages.next()
     except MilvusException as refusal:
-        assert "does not escape its last key" in str(refusal), f"the first page failed for another reason: {refusal}"
+        assert last != "b" and "does not escape its last key" in str(refusal), f"the first page failed for another reason: {refusal}"
         return
     assert [r["id"] for r in first] == keys[:2], "set-up: the first page is wrong"
-    if taken_down:
-        client.delete("c", filter="id in {keys}", filter_params={"keys": [keys[1]]})
+    client.delete("c", filter="id in {keys}", filter_params={"keys": [keys[1]]})
     rest = attempt(lambda: [r["id"] for page in iter(pages.next, []) for r in page])
-    assert rest in (None, keys[2:]), f"of {keys[2:]}, the iterator gave {rest} and no error"
+    assert rest == keys[2:] or (rest is None and last != "b"), f"of {keys[2:]}, the iterator gave {rest} and no error"
 
 
 @pytest.mark.parametrize("lapsed", [True, False], ids=["lapsed", "control"])

@@ -260,7 +260,8 @@ def test_folder_in_place_of_a_log_file(up):
 
 
 @bug(177)
-def test_restore_after_force_recover_gave_up_a_takedown(up):
+@pytest.mark.parametrize("logs", ["lost", "returning"])
+def test_restore_after_force_recover_gave_up_a_takedown(up, logs):
     """A row is backed up and taken down, and force-recover gives up the takedown. A restore of that backup
     cannot know every delete. It must warn and refuse, even after a later backup and a drop. The later backup needs no consent."""
     k = up(gateways=1)
@@ -279,11 +280,14 @@ def test_restore_after_force_recover_gave_up_a_takedown(up):
     assert eventually(lambda: k.cli("force-recover", "--accept-data-loss", node="meta-1"), 40)
     assert comes_back(k, [1, 2]), "set-up: the takedown was not given up"
     for node in lost:
-        for log in list(Path(k.nodes[node]["dir"]).rglob("shard-*-0")):  # A log that returned would bring the takedown back.
-            shutil.rmtree(log)
+        if logs == "lost":
+            for log in list(Path(k.nodes[node]["dir"]).rglob("shard-*-0")):
+                shutil.rmtree(log)
         k.start(node)
+    left = [1, 2] if logs == "lost" else [1]  # A log that returns brings the takedown back.
     client = reconnect(k)
     assert eventually(lambda: create(client, "other") or True), "set-up: no collection can be created"
+    assert eventually(lambda: live(k) == left, 40), f"the rows are not {left}"
 
     def refuses(when):
         done = k.cli("restore", "c", backups, "--backup", before, "--as", "copy", check=False)
@@ -295,7 +299,7 @@ def test_restore_after_force_recover_gave_up_a_takedown(up):
     k.cli("backup", "c", backups)
     refuses("after a seal and a backup")
     k.cli("restore", "c", backups, "--as", "later")
-    assert live(k, "later") == [1, 2, 3]
+    assert live(k, "later") == [*left, 3]
     client.delete("c", ids=[2], timeout=8)  # as the operator was told to
     client.drop_collection("c")
     refuses("after a drop")

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -55,8 +54,6 @@ type Config struct {
 
 // Recorder keeps a cluster under load, and records every call.
 type Recorder struct {
-	restored atomic.Bool
-
 	config   Config
 	gateways []*gateway
 	library  *client.Client

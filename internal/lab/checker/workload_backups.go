@@ -71,13 +71,9 @@ func (s *session) restoreTwice(ctx context.Context, e *episode) {
 		if !ok {
 			return
 		}
-		s.restored.Store(true)
 		deleteFrom = restored
 		if s.rand.IntN(2) == 0 {
 			s.insist(ctx, original, dropCollection)
 		}
 	}
 }
-
-// HasRestored reports whether any restore has succeeded so far.
-func (r *Recorder) HasRestored() bool { return r.restored.Load() }

@@ -122,12 +122,12 @@ func testVariant(t *testing.T, v variant, events ...string) {
 		counts = map[string]int{}
 	)
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	// An event may be so rare that any change of timing loses it from those seeds. The next ones then run too, until it is seen.
+	// One event is so rare that any change of timing can lose it from those seeds. The next ones then run too, until it is seen.
 	const furtherSeeds = 500
 	unseen := func() bool {
 		mu.Lock()
 		defer mu.Unlock()
-		return slices.ContainsFunc(events, func(name string) bool { return counts[name] == 0 })
+		return slices.Contains(events, electionsWhileStaging) && counts[electionsWhileStaging] == 0
 	}
 	for i := uint64(0); i < seeds || enough && i < seeds+furtherSeeds && unseen(); i++ {
 		runs.Go(func() error {
