@@ -716,7 +716,7 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 **Leads with no case**
 
-- [Seven failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
+- [Eight failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
 - A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
@@ -734,4 +734,4 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
 - Many new Go tests were never run without their fixes. K61 and K70 are not undone. K38 to K41, K44, K45 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
-- Not done: the whole fault suite, changes of definition in the simulator, 30 runs of K42 and K43, the regression tests with stateless gateways, and the cost at 10M rows.
+- Not done: the whole fault suite, changes of definition in the simulator, 30 runs of K42 and K43, and the regression tests with stateless gateways. The cost at 10M rows must be measured again after the last fix, under heavier compaction.

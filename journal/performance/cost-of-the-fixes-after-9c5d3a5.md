@@ -1,6 +1,30 @@
 # What the fixes after 9c5d3a5 cost
 
-This is not known yet. The one comparison so far ran on a virtual machine whose host was busy, so its latencies show the host.
+At 10M rows, a query takes 13% more processor time, and its p99 is two to two and a half times as long.
+
+## At 10M rows
+
+We alternated 9c5d3a5 and ad84059c three times, on a virtual AMD EPYC with 32 cores and no AVX-512:
+
+    scripts/tidewater-run.sh 8 --rows 10000000 --skip-compaction --max-wait 60s --seed 20270109 --rate 5500 --warm-up 10s --duration 40s --json
+
+| | 9c5d3a5 | ad84059c |
+|---|---|---|
+| Processor time a query, in µs | 1,023, 1,001, 1,022 | 1,153, 1,174, 1,117 |
+| Strong p99, in ms | 22.4, 26.6, 19.9 | 43.2, 48.8, 39.1 |
+| Session p99 | 17.2, 22.1, 14.8 | 41.9, 44.8, 35.1 |
+| Bounded p99 | 17.0, 22.3, 14.7 | 40.9, 45.1, 34.7 |
+| Insert p99 | 31.8, 24.9, 18.2 | 32.3, 39.5, 32.7 |
+| Delete p99 | 34.9, 31.4, 24.1 | 40.6, 49.1, 39.5 |
+| Recall | 0.964, 0.966, 0.974 | 0.985, 0.985, 0.984 |
+| Waited for the host, in s | 3.9, 9.4, 0.5 | 0.8, 4.6, 0.6 |
+
+No call failed, and every p99 was within its limit. No run is a formal pass, since each rewrote only 0.76 to 0.84 rows for each one inserted, so this is no steady state.
+The query nodes went from 2.42 cores to 3.18. That fits the margin of recall, but we did not isolate it.
+
+## At 1M rows
+
+An earlier comparison ran on a virtual machine whose host was busy, so its latencies show the host.
 
 It alternated 9c5d3a5 and 2622e776 on the standard workload: 1M rows, 4,000 queries a second, 8 cores of an AMD EPYC, and windows of 20 s.
 The wait is summed over the machine's 32 virtual cores, in runs of 58 to 79 s.
@@ -11,9 +35,11 @@ The wait is summed over the machine's 32 virtual cores, in runs of 58 to 79 s.
 | 2622e776 | 244, 74, 253 | 154, 44, 5,001 | 187, 49, 251 | 865, 833, 824 | 0.985, 0.984, 0.988 |
 
 By the medians, a query takes about 11% more processor time. The likely cause is the margin of recall (bugs 332 and 455), which probes 45 to 58% more cells in replays.
-In the last run, queries reached their timeout of 5 s. Nothing shows that the host alone caused that, so it is a lead. The comparison must be repeated at 10M rows on a quiet host.
+In the last run, queries reached their timeout of 5 s. Nothing shows that the host alone caused that, so it is a lead. It did not recur at 10M rows.
 
-Other costs are in each bug's file. The largest are these:
+## Other costs
+
+Each bug's file has its own. The largest are these:
 
 - With stateless gateways, each delete's reply waits 50 ms (490).
 - A switch with forwarding scans both collections on one gateway. A million rows took 19 s, so billions would take days.

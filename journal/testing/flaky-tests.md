@@ -114,3 +114,4 @@ Each of these came once, while several suites shared the cores, at load averages
 | `TestBriefStallsUndoNoDeleteAndStopNoRelisting/pymilvus` | **A stalled insert undid a delete** | Not explained. The test does not wait for its SIGSTOP to act, and the fix of bug 490 allows an insert only 10 ms to reach its leader. Either would do it |
 | `test_idle_strangers_on_the_ports_between_nodes` | A restarted gateway took no row down in 20 s | Not explained; four further runs passed |
 | `TestFaults/slow-gateway` | A p99 of 88 ms, against 80 | Not explained; its seed passed twice |
+| `test_ordinary_work_with_threads_of_one_client[proxy]` | Two of 150 relistings "took too long to come back" | A build ran on its cores. A client that stalls during a challenge looks like a retry (bug 155), but no stall was measured |
