@@ -115,3 +115,4 @@ Each of these came once, while several suites shared the cores, at load averages
 | `test_idle_strangers_on_the_ports_between_nodes` | A restarted gateway took no row down in 20 s | Not explained; four further runs passed |
 | `TestFaults/slow-gateway` | A p99 of 88 ms, against 80 | Not explained; its seed passed twice |
 | `test_ordinary_work_with_threads_of_one_client[proxy]` | Two of 150 relistings "took too long to come back" | A build ran on its cores. A client that stalls during a challenge looks like a retry (bug 155), but no stall was measured |
+| `TestDeleteByFilterUnderUpserts/a_row_that_stops_matching_survives` | An insert that raced a delete in a new collection was refused | Probably the cost of the fixes of 642 and 751, which stop such an insert after a stall of 40 ms. 28 further runs passed |

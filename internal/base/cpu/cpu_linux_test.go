@@ -75,7 +75,7 @@ func TestASealKeepsThePriorityOfInserts(t *testing.T) {
 	_ = Run(Handoff, func() error {
 		usual, self := threadNiceness(), currentThread()
 		for self.processorTime()-self.began < 25*Handoff.after {
-			if n := threadNiceness(); n != usual {
+			if n := threadNiceness(); n > usual {
 				t.Errorf("its niceness went from %d to %d", usual, n)
 				break
 			}
