@@ -701,6 +701,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 - 572 and 730: a returning replica's inserts are lost, and its takedown of a row that was edited since.
 - 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
 - 488 needs a choice, since its case contradicts P128.
+- 489 and 752 need one too. Their fix fails a delete in a named partition if one of its keys is in `_default`. The promise check counts that as a valid call that failed, so **its market profiles now fail**, and its short form was taken out of CI again. Either the fix or the check must change.
 
 An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697.
 

@@ -805,3 +805,4 @@ These are all the runs. The load changed between them, and all shared the machin
 | 9c5d3a5 | `definitions` 1, 2, 3, 1, 2, once a field was added whenever a gateway fell silent | P236 broken in all five: bug 401. Before, the one thread that made changes was stuck in a flush during each pause |
 | 8374d643 | `definitions` 11, 13; `stateless-definitions` 12, 14 | Held |
 | 49bffbee | 11 older profiles, by an independent test of the core | Nine held. `stateless-shops` and `stateless-markets-isolated` gave no wrong answer, but were too slow to judge |
+| 3b85837d | `definitions` 11; `stateless-definitions` 11 | P76 broken 8 times and once, and so P137. Deletes in a partition were refused by the fixes of bugs 489 and 752. No answer was wrong |
