@@ -717,6 +717,7 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 **Leads with no case**
 
+- **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
 - A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.

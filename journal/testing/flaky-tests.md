@@ -116,3 +116,15 @@ Each of these came once, while several suites shared the cores, at load averages
 | `TestFaults/slow-gateway` | A p99 of 88 ms, against 80 | Not explained; its seed passed twice |
 | `test_ordinary_work_with_threads_of_one_client[proxy]` | Two of 150 relistings "took too long to come back" | A build ran on its cores. A client that stalls during a challenge looks like a retry (bug 155), but no stall was measured |
 | `TestDeleteByFilterUnderUpserts/a_row_that_stops_matching_survives` | An insert that raced a delete in a new collection was refused | Probably the cost of the fixes of 642 and 751, which stop such an insert after a stall of 40 ms. 28 further runs passed |
+
+## Three failures of `make test` with no known cause
+
+They came in one run, with little else on the machine. The same product code had passed them in the run before.
+
+    --- FAIL: TestDeletesDuringARestoreHold (47.22s)
+    restore_test.go:216: exit status 1
+    --- FAIL: TestADeletedRowLeavesEveryFileInTime (29.79s)
+    erasure_test.go:70: the search finds no .seal file even now, so it proves nothing: /nodes/query-1/query/aa284166eae2def4.image /nodes/query-1/query/aa284166eae2def4.originals /nodes/query-1/query/e835e3e9d18e7708.image /nodes/query-1/query/e835e3e9d18e7708.originals /nodes/query-2/query/5ae5b55f
+    --- FAIL: TestNoCallerStopsTheOthers (71.02s)
+    --- FAIL: TestNoCallerStopsTheOthers/costly_filters_end_with_their_callers (33.68s)
+    abuse_test.go:288: a scan beside them counted 0: tidewater: refused: overloaded: too many long reads are already waiting on this query node
