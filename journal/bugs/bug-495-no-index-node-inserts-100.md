@@ -1,6 +1,6 @@
 # Bug 495: With no index node, inserts of 100 rows or more fall to 0.7 MB a second
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K35).
 
@@ -15,11 +15,17 @@ With no index node they stay slow, so the pace stays at its least. That is an ei
 
 ## Fix
 
-None has been built. Inserts are slowed and not stopped, and both changes that we considered would harm ordinary work.
+After 30 s at about the least pace, the gateway notes how slow the reads are at that pace. The pace may then rise for as long as no more reads are slow, and their mean latency is within a quarter of that.
+The note is forgotten when the reads recover or the load ends.
 
-- Taking the slow reads as usual after 10 s at the least pace would also give a backfill its full pace on an overloaded cluster. That would undo the fix of [bug 176](bug-176-searches-beside-a-backfill.md).
-- Pacing by bytes, so that 99 large rows do not escape, would slow calls that P102 says never wait.
+We had rejected taking the share of slow reads alone as usual. Once every read is slow that share cannot rise, so a backfill would get its full pace on an overloaded cluster, and undo the fix of [bug 176](bug-176-searches-beside-a-backfill.md). The mean can still rise.
+
+Calls of under 100 rows still escape the pacing, as P102 says they must.
 
 ## Tests
 
-`TestReadsThatAreSlowAtAnyPaceDoNotKeepABackfillSlow` is expected to fail. `flood` still sends 96 rows a call (K61).
+`TestReadsThatAreSlowAtAnyPaceDoNotKeepABackfillSlow` and `TestABackfillStaysSlowWhileItsPaceHurtsReads`. Both drive the control loop with made-up latencies. `flood` still sends 96 rows a call (K61).
+
+## Cost
+
+Where reads are slow even at the least pace, a backfill can make them a quarter slower again.
