@@ -82,10 +82,7 @@ func (l *Ledger) Nonce(ctx context.Context, version uint64) (nonce uint64, err e
 
 func decode(version uint64, data []byte) (*Catalog, error) {
 	// A newer release's record may not fit this one's types at all, so its versions are read first.
-	var head struct {
-		Format         int
-		ClusterVersion compat.Version
-	}
+	var head envelope
 	err := json.Unmarshal(data, &head)
 	switch {
 	case err != nil:
@@ -101,6 +98,11 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 		return nil, err
 	}
 
+	if head.Zstd != nil {
+		if data, err = decompress(head.Zstd); err != nil {
+			return nil, fmt.Errorf("catalog %d: %w", version, err)
+		}
+	}
 	var r record
 	unread, err := unmarshal(data, &r)
 	if err != nil {
@@ -120,11 +122,18 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 }
 
 func (c *Catalog) encode() ([]byte, error) {
-	return json.Marshal(record{
+	data, err := json.Marshal(record{
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
 	})
+	if err != nil || len(data) < compressFrom || !c.Allows(compat.Fenced) {
+		return data, err
+	}
+	if data, err = compress(data); err != nil {
+		return nil, err
+	}
+	return json.Marshal(envelope{Format: format, ClusterVersion: c.ClusterVersion, Zstd: data})
 }
 
 // Update publishes the catalog that edit makes of the newest, starting again if
