@@ -23,12 +23,23 @@ const firstFencePause, longestFencePause = 5 * time.Millisecond, 100 * time.Mill
 // holds a lease answers from an earlier definition. It fails with failure.Unavailable if some
 // shard does not confirm in time, and the epoch may then be in any of the logs.
 func (n Node) Fence(ctx context.Context, def *catalog.Collection) error {
-	ctx, cancel := context.WithTimeout(ctx, protocol.FenceTimeout)
-	defer cancel()
+	return n.onEachShard(def, func(index int) error { return n.fenceShard(ctx, def, index) })
+}
+
+// CheckDroppable fails if some shard can neither commit a drop nor have its log closed. It changes nothing.
+func (n Node) CheckDroppable(ctx context.Context, def *catalog.Collection) error {
+	return n.onEachShard(def, func(index int) error {
+		_, err := n.fenceUnlessBroken(ctx, def, index)
+		return err
+	})
+}
+
+// onEachShard calls do for all the shards at once, and returns the first error unless the collection has gone.
+func (n Node) onEachShard(def *catalog.Collection, do func(index int) error) error {
 	errs := make([]error, len(def.Shards))
 	var shards sync.WaitGroup
 	for i := range def.Shards {
-		shards.Go(func() { errs[i] = n.fenceShard(ctx, def, i) })
+		shards.Go(func() { errs[i] = do(i) })
 	}
 	shards.Wait()
 	if n.State.Catalog().Dropped(def.ID) {
@@ -44,7 +55,7 @@ func (n Node) Fence(ctx context.Context, def *catalog.Collection) error {
 
 // fenceShard asks all the replicas at once, so that one that is paused delays nothing.
 func (n Node) fenceShard(ctx context.Context, def *catalog.Collection, index int) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, protocol.FenceTimeout)
 	defer cancel()
 	request := protocol.Fence{Shard: catalog.ShardID{Collection: def.ID, Index: index}, Epoch: def.Epoch}
 	members := def.Shards[index].Members
@@ -80,13 +91,20 @@ func (n Node) fenceReplica(ctx context.Context, addr transport.Addr, request pro
 // FinishDrop fences a collection that the catalog marks as being dropped, and then removes it
 // from the catalog, which frees its name and its files. Any number of nodes may do so at once.
 func (n Node) FinishDrop(ctx context.Context, def *catalog.Collection) error {
-	if err := n.Fence(ctx, def); err != nil {
+	err := n.onEachShard(def, func(index int) error {
+		broken, err := n.fenceUnlessBroken(ctx, def, index)
+		if broken {
+			return n.closeLog(ctx, def, index)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if err := failpoint.Hit("drop/fenced"); err != nil {
 		return err
 	}
-	err := n.State.Update(ctx, func(c *catalog.Catalog) error {
+	err = n.State.Update(ctx, func(c *catalog.Catalog) error {
 		if c.Get(def.ID) == nil {
 			return failure.NotFound
 		}

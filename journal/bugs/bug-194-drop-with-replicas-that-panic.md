@@ -1,6 +1,6 @@
 # Bug 194: a collection whose log replicas panic at every start cannot be dropped
 
-State: open
+State: fixed
 
 Found by: the independent [review of the fixes to takedowns](../reviews/review-of-takedown-fixes.md).
 
@@ -18,16 +18,21 @@ and how the last deletes reach the record that restores consult. A forced recove
 
 ## Fix
 
-None was attempted. A drop that skipped the logs could be acknowledged while a replica that was merely cut off still took writes and granted leases, and a later restore could bring back rows that were taken down.
-It would have to be a separate command with the operator's consent, like `force-recover`, and there was no time to build and test one. Until then, run a build without the panic, and drop the collection again.
+If a shard has not confirmed a drop within a second, its nodes are asked why. When a majority answers, and some replica keeps panicking, the drop [closes the log](../../internal/cluster/close_log.go) in place of committing to it.
 
-A second design was worked out, and not built either. Every member would attest that its replica has been stopped for longer than a lease, and promise not to start it again. One would then store the last deletes from its log's files.
-That must be the member with the best log, since the record of last writes may keep only the first such file. It would fail if decoding the log is what panics.
+1. Each node checks that the catalog marks the drop, puts a file named `closed` in the log's folder, and stops the replica. That file keeps it stopped after a restart.
+2. Their reports must show a majority with intact logs, by the rule that `force-recover` uses. So nothing more can commit, and the best log has all that did.
+3. The node with that log stores its deletes and bans. It only decodes the entries, since applying them may be what panics.
+4. The drop waits until every lease has ended.
+
+Two other designs were not built. A command that skips the logs with the operator's consent would lose takedowns that the files still hold. Having every replica store its own tail would let a shorter log's file win.
+
+A log that cannot even be decoded is not given up silently. The drop stays unfinished, and [the manual](../../docs/operations.md#dropping-or-changing-a-collection) says how to give up its takedowns. That remedy has no test.
 
 ## Tests
 
-`test_drop_of_a_collection_whose_replicas_always_panic`, which is expected to fail.
+`test_drop_of_a_collection_whose_replicas_always_panic`, and `test_drop_of_replicas_that_panic_keeps_their_unsealed_takedowns`, with all three nodes and with the leader's dead.
 
 ## Cost
 
-None.
+Such a drop takes about 4 s, and 12 s more if one of the nodes is paused. A delete whose outcome was unknown counts as made. There are three new calls, behind cluster version 34.

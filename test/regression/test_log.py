@@ -733,6 +733,36 @@ def test_drop_of_a_collection_whose_replicas_always_panic(up):
     assert eventually(lambda: not client.has_collection("c"), 5), f"the collection is still there after force-recover and a drop: {reply}"
 
 
+@bug(194)
+@pytest.mark.parametrize("dead", [0, 1])
+def test_drop_of_replicas_that_panic_keeps_their_unsealed_takedowns(up, dead):
+    """A delete and a ban are only in the log when its replicas begin to panic. Both bind a restore after the drop."""
+    up.__self__.env["TIDEWATER_EXIT_ON_PANIC"] = "0"
+    k = up(gateways=1, index=1)
+    create(client := k.client())
+    client.insert("c", [row(key) for key in range(4)])
+    k.cli("backup", "c", k.dir / "backups")
+    replicas = k.replicas()
+    k.failpoint(replicas, "seal/before", "fail")
+    client.delete("c", ids=[1])
+    assert rest(k, 0, "bans/create", collectionName="c", id=[2], reason="counterfeit")["code"] == 0, "set-up: the ban failed"
+    k.failpoint(replicas, "stream/replica", "panic c")
+    assert eventually(lambda: all(metric(k, node, "tidewater_panics_total") >= 3 for node in replicas), 60), "set-up: the replicas do not panic"
+    for node in replicas[:dead]:
+        k.kill(node)
+    reply = rest(k, 0, "collections/drop", collectionName="c")
+    assert reply["code"] == 0 and not client.has_collection("c"), f"the drop failed: {reply}"
+
+    for name in ("stream/replica", "seal/before"):
+        k.failpoint(replicas[dead:], name, "")
+    for node in replicas[:dead]:
+        k.start(node)
+    assert eventually(lambda: all(k.status(node)["ready"] for node in replicas)), "a stream node is not ready after the drop"
+    k.cli("restore", "c", k.dir / "backups")
+    assert ids(client) == [0, 3], "the restore undid a takedown"
+    assert "banned" in str(rest(k, 0, "entities/upsert", collectionName="c", data=[row(2)])), "the ban was lost"
+
+
 def take_role_away(k, node):
     k.kill(node)
     set_flag(k, node, "--roles", "index")

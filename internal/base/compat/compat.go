@@ -34,6 +34,8 @@ const (
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
 	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
+	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
+	//   - A large record of the catalog is compressed.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.

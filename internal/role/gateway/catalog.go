@@ -325,7 +325,7 @@ func checkNoAliases(def *catalog.Collection) error {
 // repeats the present epoch in the logs. A shard that has no majority thus gets the drop
 // refused with the collection intact, instead of leaving it half dropped.
 func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call uint64) (marked *catalog.Collection, err error) {
-	if err := g.Fence(ctx, def); err != nil {
+	if err := g.CheckDroppable(ctx, def); err != nil {
 		return nil, err
 	}
 	err = g.State.Update(ctx, func(c *catalog.Catalog) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
@@ -139,6 +140,11 @@ func (r *runner) recordLastDeletes(ctx context.Context, unsealed *growing.Segmen
 	if err != nil {
 		return err // A seal has just raised the floor, and the caller will ask again.
 	}
+	return r.recordTail(ctx, floor, changes)
+}
+
+// recordTail stores the deletes and bans among changes, which are all the shard's writes after floor.
+func (r *runner) recordTail(ctx context.Context, floor hlc.Timestamp, changes []*growing.Change) error {
 	if err := r.recordBans(ctx, changes); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ type runner struct {
 	shards       int    // in the collection
 	collection   string // its name
 	name         string
+	founders     []transport.Addr
 	lastWrites   lastwrite.Shard
 	bans         shardBans
 	log          *slog.Logger
@@ -78,6 +79,9 @@ type runner struct {
 	doubtDue     wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
+
+	lastPanic atomic.Pointer[lastPanic] // or nil
+	closing   sync.Mutex                // guards the log's files once the replica has stopped for good
 
 	mu         sync.Mutex // guards the fields below
 	inbox      []event
@@ -121,7 +125,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
-		shards: len(c.Shards), recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
+		shards: len(c.Shards), founders: c.Shards[index].Founders, recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
 	r.lastWrites.Namesake = c.Naming.Namesake
@@ -131,13 +135,17 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		defer close(r.done)
 		var backoff panics.Backoff
 		for {
-			err := r.openAndRun(ctx, c.Shards[index].Founders)
+			err := r.openAndRun(ctx)
 			if ctx.Err() != nil {
 				return
 			}
 			r.reset()
-			if err != nil && wait.Sleep(ctx, backoff.Next(time.Now())) != nil {
-				return
+			if err != nil {
+				pause := backoff.Next(time.Now())
+				r.notePanic(pause)
+				if wait.Sleep(ctx, pause) != nil {
+					return
+				}
 			}
 			r.reset()
 			s.wake.Raise() // The next replica needs its placement.
@@ -148,9 +156,9 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 
 // openAndRun runs a replica until ctx ends or it must be opened again, and returns an error only if it panics. To its peers
 // either is a crash: it keeps nothing but its files, and must catch up before it votes or answers.
-func (r *runner) openAndRun(ctx context.Context, founders []transport.Addr) (err error) {
+func (r *runner) openAndRun(ctx context.Context) (err error) {
 	defer r.server.Panics.Recover(r.collection, "a log replica", &err)
-	log := r.open(ctx, founders)
+	log := r.open(ctx)
 	if log == nil {
 		return nil
 	}
@@ -183,9 +191,13 @@ func (r *runner) stop() {
 }
 
 // open returns the log, or nil if ctx ends first.
-func (r *runner) open(ctx context.Context, founders []transport.Addr) *raftlog.Replica {
+func (r *runner) open(ctx context.Context) *raftlog.Replica {
+	if r.isClosed() {
+		<-ctx.Done()
+		return nil
+	}
 	for warned := false; ; warned = true {
-		log, err := r.tryOpen(ctx, founders)
+		log, err := r.tryOpen(ctx)
 		if err == nil {
 			return log
 		}
@@ -201,12 +213,12 @@ func (r *runner) open(ctx context.Context, founders []transport.Addr) *raftlog.R
 	}
 }
 
-func (r *runner) tryOpen(ctx context.Context, founders []transport.Addr) (*raftlog.Replica, error) {
+func (r *runner) tryOpen(ctx context.Context) (*raftlog.Replica, error) {
 	if err := r.readRecord(ctx); err != nil {
 		return nil, err
 	}
 	log, err := raftlog.Open(ctx, raftlog.Config{
-		Shard: r.id.LogName(), Self: r.server.Net.Self(), Founders: founders,
+		Shard: r.id.LogName(), Self: r.server.Net.Self(), Founders: r.founders,
 		FS: raftlog.Dir(r.server.folder(r.id)), Store: r.server.Store, Record: *r.record.Load(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.log,
 	})

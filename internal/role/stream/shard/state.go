@@ -86,6 +86,12 @@ func (x *write) deleteSent() hlc.Timestamp {
 	return min(x.Time, x.sent)
 }
 
+// change completes the write's Change with its call, and returns it.
+func (x *write) change() *growing.Change {
+	x.Call = x.fingerprint &^ twinBit
+	return &x.Change
+}
+
 func (s *state) apply(committed raftlog.Entry) error {
 	if len(committed.Data) > 0 {
 		var e entry
@@ -123,8 +129,7 @@ func (s *state) applyEntry(e *entry) {
 	}
 	for i := range e.writes {
 		w := &e.writes[i]
-		w.Call = w.fingerprint &^ twinBit
-		s.segment.Append(&w.Change)
+		s.segment.Append(w.change())
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
 		s.ids[w.id] = w.Time
 		s.recentWrites.record(w)
