@@ -640,6 +640,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
 | [880](bug-880-catalog-of-many-collections.md) | K36 | the catalog took up to 126 times the size of its definitions | fixed |
+| [881](bug-881-slow-readers-take-every-tokens-room.md) | K28 | one token's slow readers got every other's large results refused | fixed |
+| [882](bug-882-iterator-across-a-switch-blames-a-drop.md) | K37 | an iterator across a switch said that its collection had been dropped | fixed |
+| [883](bug-883-no-takedowns-without-the-store-and-a-replica.md) | K24 | a shard refuses takedowns while the store and one replica are both down | open |
+| [884](bug-884-resent-append-fails.md) | K37 | a resent append fails although it applied | open |
+| [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
 
 ### Known items with no number
 
@@ -649,14 +654,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K8 | Safety is opt-in. A queued upsert, a REST or proxy resend, or Java with a short backoff undoes a plain delete. Bans, retry IDs and `deletes_are_bans` are off by default. | open as bugs 40, 806 and 807; a queued upsert is a new write, which promise 11 allows |
 | K13 | A restore holds back live, relisted rows until they are released by hand. It cannot warn of deletes that a rollback lost before any backup, and misses those of its last 6 to 11 ms. | open as bugs 803, 804 and 805 |
 | K15 | When a kind becomes harder, recall dips for 1,000 to 20,000 searches. The metric hides hard queries. Under IP, long rows missed k = 1 and 0.99. | open, with no case |
-| K24 | With the store, etcd's majority and one replica down, a shard refuses takedowns. A replica restarts only while both others answer, and takes no rows as leader until it reads its bans from the store. | open, with no case |
 | K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | fixed as bug 691 |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
-| K28 | Slow readers get others' large results refused. Connection floods delay nodes' own connections. Its other parts are bug 700. | open, with no case |
-| K30 | The new, own gRPC server has had no outside HTTP/2 suite, no Envoy and no frame flood on a real port. | open, with no case |
+| K28 | Connection floods delay nodes' own connections. Its other parts are bugs 700 and 881. | open, with no case |
+| K30 | The new, own gRPC server has not been run behind Envoy. [h2spec](../testing/h2spec.md) found it lenient in places. | open, with no case |
 | K31 | Nothing warns before the nodes' certificate expires. Revoking a token needs every node restarted. Whoever can write to the store controls the cluster. | a missing feature |
 | K32 | The brief's load never passed under steady compaction. The p99 was 126 ms on 600 machines; nothing ran on 1,000. Distant filters miss their rate. All figures are of earlier builds. | speed work |
-| K37 | A resent append ends "outcome unknown". An iterator across a switch fails as "dropped and created again". A bounded query to an idle shard may wait for an election. | open, with no case |
 | K38 | An insert by Go SDK 2.4 never applied while its reply was withheld, with stateless gateways. | not explained yet |
 | K39 | `stateless-long-faults` and `proxy-retries` each broke promise 9 in both runs (1.2 to 1.58 s). | not explained yet |
 | K40 | `stateless-catalog`, seed 270314: calls took 8 s or failed while index nodes were dead, and for 45 s after. | not explained yet |

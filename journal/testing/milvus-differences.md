@@ -55,7 +55,7 @@ Those were judged deliberate because they lose no data and give no wrong answer;
 | **Deliberate** | 201 | 174 | 375 | | |
 | An index's nested `params` are described flat | 0 | 10 | 10 | [Bug 777](../bugs/bug-777-index-parameters-described-flat.md) | `test_index_default` |
 | An empty value passes for a true-or-false property | 1 | 0 | 1 | [Bug 778](../bugs/bug-778-empty-value-turns-a-switch-off.md) | `test_milvus_client_alter_index_unsupported_value` |
-| An iterator across a switch of its alias rightly fails, but says "dropped and created again" | 0 | 1 | 1 | K37 in [the list of bugs](../bugs/README.md) | `test_milvus_client_search_iterator_alias_different_col` |
+| An iterator across a switch of its alias rightly fails, but says "dropped and created again" | 0 | 1 | 1 | [Bug 882](../bugs/bug-882-iterator-across-a-switch-blames-a-drop.md), since fixed | `test_milvus_client_search_iterator_alias_different_col` |
 | **Bugs** | 1 | 11 | 12 | | |
 | **All** | 202 | 185 | 387 | | |
 

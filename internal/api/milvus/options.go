@@ -247,7 +247,7 @@ func (c *collection) page(ctx context.Context, f shardclient.Freshness, o option
 		return nil, nil
 	}
 	if o.collectionID != 0 && o.collectionID != int64(c.ID) {
-		return nil, invalid("collection %q has been dropped and created again since this iterator began", c.Name)
+		return nil, invalid("since this iterator began, the name that it reads has passed to another collection, by a switch of an alias, a rename or a drop; start a new iterator")
 	}
 	return &gateway.Page{Snapshot: f.Token}, nil
 }

@@ -48,6 +48,7 @@ type Budget struct {
 	mu             sync.Mutex // guards the fields below, and those of its holds
 	bytes          int64
 	largeBytes     int64         // the part of bytes that is in holds over smallCall
+	largeByCaller  map[int]int64 // that part, for each caller
 	smallBytes     map[int]int64 // the rest, for each caller
 	oldest, newest *Hold         // of those that wait for a client, by their last progress
 	refusals       int64
@@ -113,7 +114,7 @@ func (h *Hold) Grow(total int64) error {
 		return errEvicted
 	case total <= h.bytes:
 		return nil
-	case b.makeRoom(h, total, limit):
+	case b.makeRoom(h, total, limit), b.takeShare(h, total, limit):
 	case total > smallCall || b.smallBytes[h.Caller]+total-h.bytes > callerBytes:
 		b.refusals++
 		return failure.Overloaded.Errorf("this gateway has %d MiB of %s in flight; retry later", b.bytes>>20, b.name)
@@ -134,25 +135,41 @@ func (h *Hold) force(total int64) {
 
 // resize records that h holds total bytes. The caller holds mu.
 func (b *Budget) resize(h *Hold, total int64) {
-	var small int64
-	if h.bytes > smallCall {
-		b.largeBytes -= h.bytes
-	} else {
-		small -= h.bytes
-	}
-	if total > smallCall {
-		b.largeBytes += total
-	} else {
-		small += total
-	}
-	if small != 0 {
-		if b.smallBytes == nil {
-			b.smallBytes = map[int]int64{}
-		}
-		b.smallBytes[h.Caller] += small
-	}
-	b.bytes += total - h.bytes
+	b.count(h.Caller, h.bytes, -1)
+	b.count(h.Caller, total, 1)
 	h.bytes = total
+}
+
+// count adds a hold of some size to the sums, or with a sign of -1 takes it away.
+func (b *Budget) count(caller int, size, sign int64) {
+	if b.smallBytes == nil {
+		b.smallBytes, b.largeByCaller = map[int]int64{}, map[int]int64{}
+	}
+	b.bytes += sign * size
+	switch {
+	case size > smallCall:
+		b.largeBytes += sign * size
+		b.largeByCaller[caller] += sign * size
+	case size > 0:
+		b.smallBytes[caller] += sign * size
+	}
+}
+
+// takeShare is the last resort after makeRoom. It evicts the large replies of another caller that has over half
+// of the budget, even if they are being read. The caller holds mu.
+func (b *Budget) takeShare(h *Hold, total, limit int64) bool {
+	more, half := total-h.bytes, (b.maxBytes-reserveBytes)/2
+	if total <= smallCall || b.largeByCaller[h.Caller]+more > half {
+		return false
+	}
+	for victim := b.oldest; victim != nil && b.bytes+more > limit; {
+		next := victim.newer
+		if victim.reply && victim.bytes > smallCall && b.largeByCaller[victim.Caller] > half {
+			b.evict(victim)
+		}
+		victim = next
+	}
+	return b.bytes+more <= limit
 }
 
 // makeRoom evicts calls until h can hold total bytes with the budget no fuller than

@@ -72,6 +72,26 @@ func TestLargeRepliesLeaveTheReserve(t *testing.T) {
 	}
 }
 
+func TestOneTokensSlowReadersLeaveRoomForAnothersResults(t *testing.T) {
+	budgets := NewBudgets()
+	b, replies := &budgets.Results, make([]Hold, 17)
+	for i := range replies {
+		replies[i].Caller = 1
+		budgets.HoldReply(&replies[i], 60<<20, false, &fakeTransfer{})
+		replies[i].progress = time.Now().Add(time.Hour) // so that it does not stall, however slow the test is
+	}
+	if err := (&Hold{budget: b, Caller: 1}).Grow(10 << 20); err == nil || b.evictions > 0 {
+		t.Errorf("the same token's result got %v, and evicted %d replies", err, b.evictions)
+	}
+	other := &Hold{budget: b, Caller: 2}
+	if err := other.Grow(10 << 20); err != nil || b.evictions != 1 {
+		t.Fatalf("another token's result got %v, and evicted %d replies", err, b.evictions)
+	}
+	if err := other.Grow(600 << 20); err == nil || b.evictions != 1 {
+		t.Errorf("a result of over half the budget got %v, after %d evictions", err, b.evictions)
+	}
+}
+
 func TestTheUploadThatIsFurthestAlongWins(t *testing.T) {
 	const active = -time.Hour // so that it does not stall, however slow the test is
 	b := &NewBudgets().Inserts
