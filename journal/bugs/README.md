@@ -610,7 +610,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
 | [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | fixed |
 | [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | fixed |
-| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | fixed |
+| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
 | [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | fixed |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | fixed |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | fixed |
@@ -701,7 +701,6 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 - 572 and 730: a returning replica's inserts are lost, and its takedown of a row that was edited since.
 - 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
 - 488 needs a choice, since its case contradicts P128.
-- 489 and 752 need one too. Their fix fails a delete in a named partition if one of its keys is in `_default`. The promise check counts that as a valid call that failed, so **its market profiles now fail**, and its short form was taken out of CI again. Either the fix or the check must change.
 
 An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697.
 

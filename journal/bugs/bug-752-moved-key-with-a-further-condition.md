@@ -1,6 +1,6 @@
 # Bug 752: a takedown of a key with a further condition silently misses a row that has moved
 
-State: fixed
+State: open
 
 Found by: an independent test of the fix of bug 489.
 
@@ -10,16 +10,15 @@ A row was inserted into `uk`, and upserted with no partition. A delete of `id in
 
 ## Cause
 
-`checkMovedKeys` asked whether the keys were all that the filter tested.
+`checkMovedKeys` looks only at a delete whose filter tests nothing but keys.
 
-## Fix
+## What was tried
 
-It asks whether the filter lists keys. The delete fails only if the row in `_default` passes the whole filter.
+2ba2d837 checked every filter that lists keys, and failed the delete if a row in `_default` passed it. That refused ordinary work, so it is undone.
+The promise check's sellers keep rows in several partitions, and send `stall == 4 and id in [48, 49]` to one of them. As 9c5d3a5 documents, they expect it to succeed and to spare the other partitions. Every profile with such sellers failed.
+
+Those sellers and this bug's moderator send the same calls, and need opposite results. A delete by keys alone is still checked (bug 489), since that is how a takedown is made.
 
 ## Tests
 
-`test_takedown_of_a_moved_key_with_a_further_condition`.
-
-## Cost
-
-One more read for such a delete.
+`test_takedown_of_a_moved_key_with_a_further_condition`, expected to fail. The `definitions` profile of the promise check shows the other history.

@@ -120,8 +120,9 @@ func (c *collection) inTarget(which *filter.Expr) *filter.Expr {
 
 // checkMovedKeys follows a delete in a named partition, and fails if that listed a key which is live in the default one.
 // A write that names no partition moves its row there, so the caller may believe that the row has been taken down.
+// A filter that tests more than keys does not say that it expects each of their rows to go.
 func (s *server) checkMovedKeys(ctx context.Context, c *collection, which *filter.Expr, mayHaveDeleted bool) error {
-	if _, listsKeys, _ := which.Keys(); !listsKeys || c.target == nil || c.target[0].ID == 0 {
+	if _, _, byKeysAlone := which.Keys(); !byKeysAlone || c.target == nil || c.target[0].ID == 0 {
 		return nil
 	}
 	inDefault := which.And(c.visibleIn([]catalog.Partition{{}}, s.gateway.ExpiryTime(c.Collection)))
