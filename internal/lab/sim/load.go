@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // limits are promise 9's. A bounded query must carry on, and so hardly wait at all.
@@ -24,6 +25,8 @@ type load struct {
 	stopped  bool
 	sessions [3]hlc.Timestamp // each one's token
 	slowest  map[string]time.Duration
+
+	published catalog.Epoch // of the newest definition
 }
 
 func (w *world) startLoad() *load {

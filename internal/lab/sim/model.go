@@ -164,6 +164,7 @@ func (m *model) extend(shard int, c *growing.Change) {
 		m.w.fail("write %d was applied to shard %d at %v and again at %v", x.number, shard, x.applied[shard], c.Time)
 	}
 	x.applied[shard] = c.Time
+	m.checkDefinition(x, shard)
 	m.checkBans(x, shard, c)
 	m.checkAge(x, c)
 	if x.Condition.Set() {

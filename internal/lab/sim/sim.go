@@ -53,6 +53,7 @@ type variant struct {
 	conditional bool // a client makes conditional writes
 	edits       bool // a client makes partial updates
 	bans        bool // a client bans keys, and lifts the bans
+	definitions bool // the definition keeps changing, and a client's writes say which one decoded them
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
 	stateless   bool // most calls go through gateways that use the others as their read replicas
@@ -83,6 +84,10 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	}
 	if v.bans {
 		load.callBans()
+	}
+	if v.definitions {
+		load.redefine()
+		load.callByDefinition()
 	}
 	switch {
 	case v.suspends:

@@ -99,6 +99,12 @@ func TestStatelessGateways(t *testing.T) {
 	testVariant(t, variant{stateless: true, conditional: true}, copiesInDoubt, copiesResent, ticketsUsed, ticketsRefused, finishesHedged)
 }
 
+// TestDefinitions changes the definition under writes and faults, in both layouts of gateways.
+func TestDefinitions(t *testing.T) {
+	testVariant(t, variant{definitions: true}, writesDecodedAgain, writesFinished)
+	testVariant(t, variant{definitions: true, stateless: true}, writesDecodedAgain, writesFinished)
+}
+
 // testVariant runs a quarter of the seeds, and requires each of some events to happen in one of them.
 func testVariant(t *testing.T, v variant, events ...string) {
 	seeds := (*seedCount + 3) / 4
