@@ -37,8 +37,8 @@ type Edited[K Key] struct {
 	Time Timestamp
 }
 
-// Edit changes the given fields of some rows and keeps the rest, the vector included unless one is given. It never brings back
-// a deleted row, and is atomic on each shard. The rows must all give the same fields of the schema, and may differ in dynamic ones.
+// Edit changes the given fields of some rows and keeps the rest, the vector included unless one is given. It creates no row
+// without InsertMissing, and is atomic on each shard. The rows must all give the same fields of the schema, and may differ in dynamic ones.
 func (c *Collection[K]) Edit(ctx context.Context, options EditOptions, rows ...Row[K]) (Edited[K], error) {
 	if options.Version == "" && (options.OrEqual || options.OnMissing != SkipMissing) {
 		return Edited[K]{}, refuse("OrEqual and OnMissing need a Version")

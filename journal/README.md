@@ -156,6 +156,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The fault suite and its checker](testing/fault-suite.md)
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
+- [The last result for each promise](testing/promise-results.md)
+- [What the closing checks of earlier releases showed](testing/closing-checks.md)
 - [The API fuzzer](testing/api-fuzzer.md)
 - [Fuzzing the limits](testing/fuzzing-the-limits.md)
 - [Tests that failed now and then](testing/flaky-tests.md)

@@ -151,7 +151,7 @@ timing and load are the same, though they no longer bear a neighbour's load, whi
 address was already in use; 8a998a7 addresses that. `slow-leader` and `slow-leader-in-part` missed the p99 of 80 ms, at 80.9 and 83, which
 [has its own account](../log/slow-nodes.md#two-failures-beside-another-cluster).
 
-**The closing run,** at 83b3017, had one scenario at a time on each of twelve such machines, and took seven minutes. [The guarantees](../../docs/guarantees.md#the-closing-check) have the counts.
+**The closing run,** at 83b3017, had one scenario at a time on each of twelve such machines, and took seven minutes. [The guarantees](closing-checks.md#the-closing-check) have the counts.
 The seeds were 10684489018733173541, 14951465526426293060, 15917209966272631781, 388966359105398995, 7366225268853899205, 4250264019908744036,
 5429158681717833327, 6129299258582701244, 7546815342837132550, 2927198637930377894, 2214094612497513001 and 17386294465705991823.
 

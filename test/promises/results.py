@@ -1,9 +1,9 @@
-"""Fills in the column "Last result" of docs/promises.md from the verdicts of some runs, and prints those runs' rows for the journal."""
+"""Fills in the column "Last result" of journal/testing/promise-results.md from the verdicts of some runs, and prints those runs' rows for the journal."""
 import json, re, sys
 from pathlib import Path
 
-PAGE = Path(__file__).resolve().parents[2] / "docs/promises.md"
-RESULT = 3  # The column's place, after the number, the promise and its source.
+PAGE = Path(__file__).resolve().parents[2] / "journal/testing/promise-results.md"
+RESULT = 1  # The column's place, after the number.
 # These promises have no rule of their own. Each is judged through other promises, in the profiles that set its scene (None means any).
 THROUGH = {
     "P60": (["P52", "P53", "P54"], ["machines", "bulk", "busy"]), "P70": (["P71"], ["metrics", "catalog", "operations", "takedowns"]),

@@ -54,5 +54,5 @@ def main(profiles, seed, seconds):
     isolated = subprocess.run("unshare -Urn nft add table inet t", shell=True, capture_output=True).returncode == 0
     with ThreadPoolExecutor(max(1, total // 2) if isolated else 1) as pool:
         passed = list(pool.map(run, sorted(profiles or PROFILES, key=lambda profile: profile not in LONG)))
-    print(f"{sum(passed)} of {len(passed)} runs kept every promise. To record the results in docs/promises.md: test/promises/run results {records}")
+    print(f"{sum(passed)} of {len(passed)} runs kept every promise. To record the results in the journal: test/promises/run results {records}")
     return all(passed)
