@@ -156,6 +156,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The fault suite and its checker](testing/fault-suite.md)
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
+- [The last result for each promise](testing/promise-results.md)
+- [What the closing checks of earlier releases showed](testing/closing-checks.md)
 - [The API fuzzer](testing/api-fuzzer.md)
 - [Fuzzing the limits](testing/fuzzing-the-limits.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
@@ -169,6 +171,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A review of what a busy node does differently](reviews/review-of-busy-nodes.md)
 - [What independent testers found](testing/testers.md)
 - [The differences that Milvus's own tests find](testing/milvus-differences.md)
+- [The gRPC server under h2spec](testing/h2spec.md)
 - [Runs of the promise check](testing/promise-checks.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)
