@@ -24,7 +24,10 @@ Calls of under 100 rows still escape the pacing, as P102 says they must.
 
 ## Tests
 
-`TestReadsThatAreSlowAtAnyPaceDoNotKeepABackfillSlow` and `TestABackfillStaysSlowWhileItsPaceHurtsReads`. Both drive the control loop with made-up latencies. `flood` still sends 96 rows a call (K61).
+`TestReadsThatAreSlowAtAnyPaceDoNotKeepABackfillSlow` and `TestABackfillStaysSlowWhileItsPaceHurtsReads`. Both drive the control loop with made-up latencies.
+
+We also ran a real cluster once, on two cores, with no index node and a slow link that made every read take 49 ms. In each 10 s the backfill took 0.8, 0.5, 0.5, 1.4, 3.7 and 4.2 MB a second, and the reads got no slower.
+`flood` still sends 96 rows a call (K61), and was not run with more.
 
 ## Cost
 
