@@ -34,6 +34,10 @@ A second attempt made two changes. Deleted keys no longer counted toward the siz
 
 Neither change was kept. They do not help without a placeholder, the first lifts the bound on a seal's memory, and the second leaves a gap in the record of last writes.
 
+A third attempt looked for room among what the bucket already held. On top of those two changes, a seal with deletes first removed every run of written keys. The test failed in both runs.
+It failed in two more when that seal also stored no run of last writes, which is not safe. The seal then got further, but its delta or its view did not fit. None of this was kept.
+So giving up these records is not enough, and a fix probably has to refuse inserts earlier, from a quota that the operator states.
+
 ## Tests
 
 `test_deletes_free_a_bucket_of_narrow_rows` is expected to fail.
