@@ -27,11 +27,12 @@ If a shard has not confirmed a drop within a second, its nodes are asked why. Wh
 
 Two other designs were not built. A command that skips the logs with the operator's consent would lose takedowns that the files still hold. Having every replica store its own tail would let a shorter log's file win.
 
-A log that cannot even be decoded is not given up silently. The drop stays unfinished, and [the manual](../../docs/operations.md#dropping-or-changing-a-collection) says how to give up its takedowns. That remedy has no test.
+A log that cannot even be decoded is not given up silently. The drop stays unfinished, and [the manual](../../docs/operations.md#dropping-or-changing-a-collection) says how to give up its takedowns.
 
 ## Tests
 
 `test_drop_of_a_collection_whose_replicas_always_panic`, and `test_drop_of_replicas_that_panic_keeps_their_unsealed_takedowns`, with all three nodes and with the leader's dead.
+Three more drops, of three shards, were each tried once and finished: with two replicas of three panicking, with every node restarted after the logs were closed, and by the manual's remedy.
 
 ## Cost
 
