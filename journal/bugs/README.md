@@ -639,6 +639,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | open |
+| [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | open |
+| [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | open |
+| [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | open |
+| [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
+| [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
+| [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | open |
 
 ### Known items with no number
 
