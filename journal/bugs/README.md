@@ -646,6 +646,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
 | [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
 | [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | open |
+| [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | open |
+| [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
+| [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
 
 ### Known items with no number
 

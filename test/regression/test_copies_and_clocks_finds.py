@@ -5,9 +5,10 @@ import pytest
 from pymilvus import DataType, MilvusException
 
 from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import bare_schema, live
+from scenarios import bare_schema, live, one_sealed_row, rest
 from test_market_finds import FORWARD, NEWER, begin_change_of_model, copy, create_listings
 from test_retries import Relay
+from test_log import force_recover_without
 
 TTL = "collection.ttl.seconds"
 
@@ -170,3 +171,61 @@ def test_copy_counts_from_the_first_ttl_after_a_failed_attempt(up, tried):
     found, age = ids(client), time.monotonic() - began
     assert age < 11 and ids(client, "v1") == [1], "set-up: the read came too late"
     assert found == [1], f"{age:.1f} s after a first TTL of 12 s was set, the switch has lost a row whose original lives"
+
+
+@bug(817)
+@pytest.mark.parametrize("conditional", [True, False], ids=["first_change_had_conditions", "control"])
+def test_second_change_of_model_with_plain_copies_compares_every_field(up, conditional):
+    client = up().client()
+    begin_change_of_model(client)
+    client.upsert("c", [row(1, version=1, state="on sale")])
+    client.upsert("v2", [row(1, version=1, state="on sale")], **({"write_condition": NEWER} if conditional else {}))
+    client.alter_alias("v2", "c"), client.drop_collection("v1")
+    create_listings(client, "v3")
+    client.alter_collection_properties("v2", {FORWARD: "v3"})
+    client.upsert("v3", [row(1, version=1, state="on sale")])
+    client.upsert("c", [{"id": 1, "state": "sold"}], partial_update=True)
+    attempt(client.alter_alias, "v3", "c", timeout=20)
+    assert client.get("c", [1], output_fields=["state"])[0]["state"] == "sold", "the switch undid an edit, though no copy had a write_condition"
+
+
+@bug(818)
+@pytest.mark.parametrize("case", ["ban_without_forwarding", "late_copy", "control_ban", "control_delete"])
+def test_takedown_of_a_returning_replica_follows_the_name(up, case):
+    """The old side takes row 1 down. The new side copies it and switches, and the old side returns."""
+    k = up(stream=6)
+    client, rows = k.client(), [row(key, version=1) for key in (1, 2)]
+    create_listings(client, "v1", shards=1)
+    client.create_alias("v1", "c", timeout=60)
+    client.insert("c", [dict(each) for each in rows])
+    client.flush("c", timeout=60)
+    assert live(k, gateway=1) == [1, 2], "set-up: the rows are not there"
+    heal = force_recover_without(k, k.replicas("v1/0"))
+    path, what = ("bans/create", {"id": 1, "reason": "fake"}) if "ban" in case else ("entities/delete", {"filter": "id in [1]"})
+    assert eventually(lambda: rest(k, 1, path, collectionName="c", **what)["code"] == 0), "set-up: the old side took nothing down"
+    create_listings(client, "v2", shards=1)
+    if case != "ban_without_forwarding":
+        client.alter_collection_properties("v1", {FORWARD: "v2"}, timeout=60)
+    copy(client, rows, timeout=60)
+    client.alter_alias("v2", "c", timeout=60)
+    if case == "late_copy":
+        time.sleep(1)
+        late = client.upsert("v2", rows[:1], write_condition={"field": "version", "op": "gte"}, timeout=60)
+        assert late["upsert_count"] == 1, "set-up: the late copy was skipped"
+    heal()
+    assert eventually(lambda: live(k, "v1") == [2], 40), "set-up: the takedown did not reach the old collection"
+    assert eventually(lambda: live(k) == [2], 5), "a returning replica's takedown reached the old collection, but the row still shows under the name"
+
+
+@bug(819)
+@pytest.mark.parametrize("down", [True, False], ids=["follower_down", "control"])
+def test_takedown_with_etcd_and_a_majority_but_no_store(up, down):
+    k = up()
+    follower = one_sealed_row(k)[1][-1]
+    for point in "blob/read", "blob/write":
+        k.failpoint(k.nodes, point, "fail")
+    if down:
+        k.kill(follower)
+    time.sleep(13)
+    reply = rest(k, 0, "entities/delete", collectionName="c", filter="id in [1]")
+    assert reply["code"] == 0, f"a majority that has etcd refused a takedown during an outage of the store: {reply}"

@@ -1,0 +1,19 @@
+# Bug 818: A returning replica's takedown can still miss the name's next holder
+
+State: open
+
+Found by: an independent test of the core.
+
+## How it showed
+
+As in bug 786, cut-off replicas acknowledge a takedown after `force-recover --accept-data-loss`, and return after a switch. It reaches the old collection, but the row still shows under the alias.
+That happens to a ban if no forwarding was set, and to a delete if the guide's `copy()` wrote the same version again after the switch.
+That breaks P201, and for a ban P103 and P128.
+
+## Likely cause
+
+`forwardSuperseded` reaches only a successor, although bans follow the name. It also takes a late copy for a new listing. The fix of bug 786 lists both among its limits.
+
+## Tests
+
+`test_takedown_of_a_returning_replica_follows_the_name`.
