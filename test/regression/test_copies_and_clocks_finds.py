@@ -4,8 +4,8 @@ import time
 import pytest
 from pymilvus import DataType, MilvusException
 
-from conftest import attempt, bug, create, eventually, ids, row
-from scenarios import bare_schema, live, one_sealed_row, rest
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from scenarios import bare_schema, live, one_sealed_row, rest, restart
 from test_market_finds import FORWARD, NEWER, begin_change_of_model, copy, create_listings
 from test_retries import Relay
 from test_log import force_recover_without
@@ -229,3 +229,18 @@ def test_takedown_with_etcd_and_a_majority_but_no_store(up, down):
     time.sleep(13)
     reply = rest(k, 0, "entities/delete", collectionName="c", filter="id in [1]")
     assert reply["code"] == 0, f"a majority that has etcd refused a takedown during an outage of the store: {reply}"
+
+
+@bug(820)
+@pytest.mark.parametrize("dropped", [True, False], ids=["dropped_meanwhile", "control"])
+def test_force_recover_ends_though_a_collection_is_dropped(up, dropped):
+    """The command's node reads the store slowly, so that the drop falls between two of its looks at the shard."""
+    k = up()
+    _, (lost, *others) = one_sealed_row(k)
+    k.kill(lost), restart(k, *others)
+    k.failpoint(["gateway-2"], "blob/read", "sleep 500ms")
+    command = k.spawn([BINARY, "force-recover", "--node", k.nodes["gateway-2"]["status_url"]])
+    assert eventually(lambda: any("c/0" in k.status(node).get("leader_of", []) for node in others), 40, 0.01), "set-up: the shard did not resume"
+    if dropped:
+        k.rest("collections/drop", {"collectionName": "c"})
+    assert eventually(lambda: command.poll() == 0, 8), "force-recover has not succeeded 8 s after it had nothing left to do"
