@@ -639,6 +639,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | open |
+| [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | open |
+| [842](bug-842-lookup-misses-a-lost-file-of-bans.md) |  | A lookup says that a banned key has no ban if its file is lost | open |
+| [843](bug-843-copy-of-a-copy-is-not-checked.md) |  | A switch from a copy's copy that replaced the original shows takedowns again | open |
+| [844](bug-844-drop-lets-a-name-pass-to-a-lapsed-successor.md) |  | Dropping a restored collection lets its name pass to a successor that missed its takedowns | open |
+| [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | open |
+| [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | open |
+| [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
 
 ### Known items with no number
 
