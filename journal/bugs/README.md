@@ -647,6 +647,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | open |
 | [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | open |
 | [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
+| [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
 
 ### Known items with no number
 

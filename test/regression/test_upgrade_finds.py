@@ -5,9 +5,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from pymilvus import DataType, MilvusException
 
 from conftest import BINARY, bug, create, row
-from scenarios import live, rest_call
+from scenarios import bare_schema, live, rest_call
+from test_market_finds import after
 from test_operators_names_finds import old_cluster, previous, run_with  # noqa: F401
 from test_reruns_and_restores_finds import filled
 
@@ -52,3 +54,28 @@ def test_delete_by_filter_that_is_under_way_outlasts_a_switch(up, switched):
             stop.set()
         failed = sum(failures, [])
     assert not failed, f"{len(failed)} takedowns failed, the first with: {failed[0]}"
+
+
+@bug(848)
+@pytest.mark.parametrize("seconds_left", [-100, 9999], ids=["expired", "control"])
+def test_purge_refuses_no_new_write_of_an_expired_key(up, seconds_left):
+    """Each key is deleted first, so that its upserts are challenged. A purge must land just before one applies, so there are many of both."""
+    k = up()
+    clients = [k.client(key % 2) for key in range(48)]
+    schema = bare_schema(clients[0], 4).add_field("ends", DataType.TIMESTAMPTZ, nullable=True)
+    for number in range(24):
+        clients[0].create_collection(f"c{number}", schema=schema, properties={"ttl_field": "ends"}, num_shards=1)
+    end = time.monotonic() + 15
+
+    def relist(key):
+        client, name, turns = clients[key], f"c{key % 24}", itertools.count()
+        client.delete(name, ids=[key])
+        while time.monotonic() < end:
+            try:
+                client.upsert(name, [row(key, ends=after(seconds_left - next(turns)))], timeout=15)
+            except MilvusException as error:
+                yield error.message
+
+    with ThreadPoolExecutor(len(clients)) as pool:
+        failed = sum(pool.map(list, map(relist, range(len(clients)))), [])
+    assert not failed, f"each key has one writer, and {len(failed)} upserts failed, the first with: {failed[0]}"
