@@ -13,8 +13,7 @@ const floodLimit = 2 << 30
 // until they are refused. Its deletes and queries must go on, and so must the
 // recorded collection's. Once healed it must take inserts again, and hold every row.
 func flood(r *run) {
-	// A gateway paces calls of 100 rows or more while reads are slow, so those might take half an hour to fill the shard.
-	const dim, perCall = 4096, 96
+	const dim, perCall = 4096, 128
 	ctx := r.Context()
 	c, err := client.DialTLS(r.admin.TLS, r.admin.Token, r.Gateways...)
 	r.must(err)
