@@ -639,6 +639,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [825](bug-825-javas-takedown-in-a-partition.md) |  | Java's first takedown by ids fails if it names a partition and arrives a little late | open |
+| [826](bug-826-resent-delete-in-a-partition-is-called-refused.md) |  | A resent delete in a partition is called refused, though it applied | open |
+| [827](bug-827-go-iterator-of-single-rows.md) |  | A Go iterator with batches of one skips rows if its last key has quotes and is taken down | open |
+| [828](bug-828-older-search-iterator-and-a-backslash.md) |  | The search iterator of pymilvus's `Collection` repeats a key that has a backslash | open |
+| [829](bug-829-older-search-iterator-ends-at-a-gap.md) |  | The search iterator of pymilvus's `Collection` ends silently at a gap in the scores | open |
+| [830](bug-830-pymilvus-iterator-skips-extreme-keys.md) |  | With no filter, the query iterator of pymilvus's `Collection` skips the empty key and the greatest Int64 | open |
+| [831](bug-831-named-json-type-as-an-array.md) |  | The Go client stores an array that is given as a named JSON type as the codes of its characters | open |
 
 ### Known items with no number
 

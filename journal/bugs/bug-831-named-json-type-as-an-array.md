@@ -1,0 +1,17 @@
+# Bug 831: The Go client stores an array that is given as a named JSON type as the codes of its characters
+
+State: open
+
+Found by: an independent test of the clients.
+
+## How it showed
+
+An insert gave `[42]` in a named type of bytes that has `MarshalJSON`, as SQL libraries use for a JSON column. A JSON field stored `[42]`, but an Array of Int64 stored `[91, 52, 50, 93]`. A `json.RawMessage` is stored rightly.
+
+## Likely cause
+
+The fix of bug 664, in `fieldColumn`, tests only for `json.RawMessage`, and not for any type that `encodesItself`.
+
+## Tests
+
+`test_own_client_writes_an_array_that_is_given_as_a_named_json_type`, which is expected to fail, and its control.

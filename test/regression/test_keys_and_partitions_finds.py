@@ -1,0 +1,144 @@
+"""What an independent test of the clients found with partitions and string keys."""
+import json
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from pymilvus import DataType
+
+from conftest import bug, create, eventually, ids, row
+from test_clients_finds import GO_MODULES, PROGRAMS, REPO, create_from, gateway_at, stored
+from test_every_client import WriteRelay
+from test_older_sdks import python_with
+from test_sdk_filters import keys_of, with_string_keys
+
+# Prints an iterator's keys and its error. It stops after 20 pages.
+ITERATE = r"""
+import json, sys
+from pymilvus import Collection, MilvusException, connections
+url, kind, batch = json.loads(sys.argv[1])
+connections.connect(uri=url)
+c, keys, error = Collection("c"), [], None
+try:
+    options = {"batch_size": batch, "consistency_level": "Strong"}
+    pages = c.query_iterator(**options) if kind == "query" else c.search_iterator([[0.0, 0.0]], "vector", {"metric_type": "L2"}, **options)
+    for _ in range(20):
+        if not len(page := pages.next()):
+            break
+        keys += [r["id"] if kind == "query" else r.id for r in page]
+except MilvusException as e:
+    error = str(e)
+print(json.dumps([keys, error]))
+"""
+
+
+def iterate(k, version, kind, batch):
+    python = python_with(version) if version else sys.executable
+    return json.loads(subprocess.run([python, "-c", ITERATE, json.dumps([k.urls[0], kind, batch])], stdout=subprocess.PIPE, timeout=60, check=True).stdout)
+
+
+def along_a_line(k, places):
+    client = k.client()
+    client.create_collection("c", dimension=2, id_type="string", max_length=100, metric_type="L2")
+    client.insert("c", [{"id": key, "vector": [x, 0]} for key, x in places.items()])
+
+
+@pytest.mark.parametrize("partition", ["uk", ""], ids=["partition", "control"])
+@bug(825)
+def test_javas_first_takedown_in_a_partition_arrives_late(up, partition):
+    admin = (k := up(gateways=1)).client()
+    create(admin)
+    admin.create_partition("c", "uk")
+    admin.insert("c", [row(1)], partition_name="uk")
+    argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "partition_delete.java", k.urls[0]]
+    java = k.spawn(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    for absent in range(10, 30):  # The gateway learns how long this client's calls take to arrive.
+        print(f"{absent},", file=java.stdin, flush=True)
+        assert java.stdout.readline() == "ok\n", "set-up: a plain delete failed"
+    k.signal(gateway_at(k), signal.SIGSTOP)
+    try:
+        print(f"1,{partition}", file=java.stdin, flush=True)
+        time.sleep(0.3)
+    finally:
+        k.signal(gateway_at(k), signal.SIGCONT)
+    reply = java.stdout.readline().strip()
+    assert (reply, ids(admin)) == ("ok", []), f"the key's first takedown ended with {reply!r}, and left {ids(admin)}"
+
+
+@pytest.mark.parametrize("relisted_in", ["_default", "uk"], ids=["default", "control"])
+@bug(826)
+def test_resent_delete_in_a_partition_is_not_called_refused(up, relisted_in):
+    seller, relay = (k := up(gateways=1)).client(), WriteRelay(k.gateways[0])
+    create(seller)
+    seller.create_partition("c", "uk")
+    seller.insert("c", [row(1), row(2)], partition_name="uk")
+    moderator = k.client(url="http://" + relay.address)
+    for absent in range(10, 15):
+        moderator.delete("c", filter=f"id in [{absent}]", partition_name="uk")
+    with ThreadPoolExecutor() as pool:
+        relay.armed = True
+        pending = pool.submit(moderator.delete, "c", filter="id in [1, 2]", partition_name="uk")
+        try:
+            assert eventually(lambda: ids(seller) == [], 10), "set-up: the first attempt did not apply"
+            seller.upsert("c", [row(1, price=5)], partition_name=relisted_in)
+        finally:
+            relay.cut()
+    assert ids(seller) == [1], f"the retry left {ids(seller)}"
+    assert "message=refused" not in str(pending.exception()), f"the call deleted two rows, and ended with {pending.exception()}"
+
+
+@pytest.mark.parametrize("batch", [1, 2], ids=["one_row", "control"])
+@bug(827)
+def test_go_iterator_of_single_rows_whose_last_key_has_quotes_and_is_taken_down(up, batch):
+    """The first page ends with the key that has quotes."""
+    client = with_string_keys(k := up(gateways=1), keys := ["a", 'b" and id > "y', "c", "d", "z"][2 - batch:])
+    assert keys_of(client) == keys, "set-up: the rows were not listed"
+    argv = ["go", "run", PROGRAMS / "iterate_and_delete.go", k.gateways[0], str(batch)]
+    printed = subprocess.run(argv, cwd=REPO / GO_MODULES["gosdk"], stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert printed.splitlines() == keys or "does not escape" in printed, f"of {keys}, the iterator gave {printed.splitlines()}"
+
+
+@pytest.mark.parametrize("version, key", [(None, r"shop\new"), ("2.4.15", r"shop\new"), (None, "shop/new")], ids=["newest", "2.4.15", "control"])
+@bug(828)
+def test_older_search_iterator_with_a_backslash_in_a_key(up, version, key):
+    along_a_line(k := up(gateways=1), places := {"a": 1, key: 2, "y": 3, "z": 4})
+    found, error = iterate(k, version, "search", 2)
+    assert found == list(places) or (error and "\\" in key and len(set(found)) == len(found)), f"the iterator gave {found}, and the error {error}"
+
+
+@pytest.mark.parametrize("version, last", [(None, 20), ("2.4.15", 20), (None, 4)], ids=["newest", "2.4.15", "control"])
+@bug(829)
+def test_older_search_iterator_crosses_a_gap_in_the_scores(up, version, last):
+    along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": last})
+    found, error = iterate(k, version, "search", 2)
+    assert found == list(places) or (error and last == 20), f"of {list(places)}, the iterator gave {found}, and the error {error}"
+
+
+@pytest.mark.parametrize("key", ["", 2**63 - 1, 2**63 - 2], ids=["empty", "greatest", "control"])
+@bug(830)
+def test_pymilvus_iterator_with_no_filter_gives_every_key(up, key):
+    k = up(gateways=1)
+    if key == "":
+        client = with_string_keys(k, keys := [key, "a"])
+    else:
+        create(client := k.client())
+        client.insert("c", [row(n) for n in [1, key]])
+        keys = [1, key]
+    assert keys_of(client) == keys, "set-up: the rows were not listed"
+    found, error = iterate(k, None, "query", 10)
+    assert found == keys or (error and key != 2**63 - 2), f"of {keys}, the iterator gave {found}, and the error {error}"
+
+
+@pytest.mark.parametrize("kind", ["named", "raw"], ids=["named", "control"])
+@bug(831)
+def test_own_client_writes_an_array_that_is_given_as_a_named_json_type(up, kind):
+    admin = (k := up(gateways=1)).client()
+    schema = admin.create_schema().add_field("id", DataType.INT64, is_primary=True).add_field("vector", DataType.FLOAT_VECTOR, dim=4)
+    create_from(admin, schema.add_field("info", DataType.JSON).add_field("sizes", DataType.ARRAY, element_type=DataType.INT64, max_capacity=9))
+    reply = subprocess.run(["go", "run", PROGRAMS / "own_json_array.go", k.gateways[0], kind], cwd=REPO, stdout=subprocess.PIPE, text=True, check=True).stdout
+    if kind == "raw" or "refused" not in reply:
+        assert (found := stored(admin, 1))["info"] == [42], "set-up: the JSON field does not hold the value"
+        assert list(found["sizes"]) == [42], f"a write of [42] was acknowledged, and stored {found['sizes']}"
