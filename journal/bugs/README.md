@@ -665,6 +665,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | open |
 | [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
 | [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
+| [825](bug-825-javas-takedown-in-a-partition.md) |  | Java's first takedown by ids fails if it names a partition and arrives a little late | open |
+| [826](bug-826-resent-delete-in-a-partition-is-called-refused.md) |  | A resent delete in a partition is called refused, though it applied | open |
+| [827](bug-827-go-iterator-of-single-rows.md) |  | A Go iterator with batches of one skips rows if its last key has quotes and is taken down | open |
+| [828](bug-828-older-search-iterator-and-a-backslash.md) |  | The search iterator of pymilvus's `Collection` repeats a key that has a backslash | open |
+| [829](bug-829-older-search-iterator-ends-at-a-gap.md) |  | The search iterator of pymilvus's `Collection` ends silently at a gap in the scores | open |
+| [830](bug-830-pymilvus-iterator-skips-extreme-keys.md) |  | With no filter, the query iterator of pymilvus's `Collection` skips the empty key and the greatest Int64 | open |
+| [831](bug-831-named-json-type-as-an-array.md) |  | The Go client stores an array that is given as a named JSON type as the codes of its characters | open |
 
 ### Known items with no number
 
