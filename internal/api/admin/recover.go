@@ -173,6 +173,8 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		candidate = nil
 		switch {
 		case ctx.Err() != nil:
+		case j.State.Catalog().Dropped(j.id.Collection):
+			return done
 		case err != nil:
 			obstacle = err
 		case a.Action == raftlog.NoAction:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,13 +37,28 @@ func (s *Server) describe(ctx context.Context, name string, out reply) error {
 // Create makes an empty collection that is like another in all but its name and origin.
 func (c Client) Create(ctx context.Context, name string, like catalog.Collection, origin *catalog.Origin) (def *catalog.Collection, err error) {
 	like.Name, like.Origin = name, origin
+	if origin != nil {
+		v, err := c.ClusterVersion(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if cmp.Or(v.Active, v.Possible()) < compat.Fenced { // An older gateway refuses fields that it does not know.
+			like.Origin = beforeFenced(*origin)
+		}
+	}
 	err = c.call(ctx, "create", like, &def, nil)
 	return def, err
 }
 
+// beforeFenced returns an origin without the fields that need compat.Fenced.
+func beforeFenced(o catalog.Origin) *catalog.Origin {
+	o.LapsedSuccessor, o.Beside, o.GivenTTL = "", 0, catalog.GivenTTL{}
+	return &o
+}
+
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
 	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 && !current.Allows(compat.Fenced) {
-		def.Origin.LapsedSuccessor, def.Origin.Beside, def.Origin.GivenTTL = "", 0, catalog.GivenTTL{}
+		def.Origin = beforeFenced(*def.Origin)
 	}
 	err := catalog.CheckName(def.Name)
 	if err == nil {

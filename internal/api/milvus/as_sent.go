@@ -225,11 +225,13 @@ func dependsOnDefinition(refusal error) bool {
 	return isUnfit(refusal) || special.milvusCode == partitionNotFound || failure.CodeOf(refusal) == failure.NotFound
 }
 
-// alteredHolders returns the collection that has a name, if it has ever been altered, and the last one to give the name up.
+// alteredHolders returns the collection that has a name, if it has ever been altered, and those that have given the name up.
 func alteredHolders(c *catalog.Catalog, name string) []*catalog.Collection {
 	holders := []*catalog.Collection{c.Resolve(name)}
-	if moves := c.MovesOf(name); len(moves) > 0 {
-		holders = append(holders, c.Get(moves[len(moves)-1].From))
+	for _, move := range slices.Backward(c.MovesOf(name)) {
+		if former := c.Get(move.From); !slices.Contains(holders, former) {
+			holders = append(holders, former)
+		}
 	}
 	return slices.DeleteFunc(holders, func(def *catalog.Collection) bool { return def == nil || def.Epoch == 0 || def.Dropping() })
 }

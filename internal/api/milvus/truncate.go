@@ -18,7 +18,7 @@ func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCol
 	to := writeTarget{name: r.CollectionName, rows: s.sentDelete(ctx, deleteOptions{}, deleteOfEveryRow)}
 	_, err := s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
 		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
-			return nil, invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty)
+			return nil, markUnfit(invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty))
 		}
 		return s.deleteRows(ctx, c, call, deleteOfEveryRow(c), deleteOptions{})
 	})

@@ -299,7 +299,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		err = s.forwardAgain(ctx, c, r)
 	}
 	if err == nil && !sufficient {
-		err = s.checkMovedKeys(ctx, c, anywhere, call.deleted > 0 || call.stopped)
+		err = s.checkMovedKeys(ctx, c, anywhere)
 	}
 	if err == nil && start != nil {
 		err = s.outlastEarlierAttempts(ctx, c, start)
