@@ -624,8 +624,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
 | [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
 | [775](bug-775-negated-delete-removes-rows-without-the-member.md) |  | a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps | open |
-| [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | open |
-| [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | open |
+| [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | fixed |
+| [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | fixed |
 | [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | fixed |
 | [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 | [800](bug-800-contains-all-outruns-the-limit.md) |  | `json_contains_all` takes far more processor time than a filter is allowed | fixed |
@@ -639,6 +639,11 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [865](bug-865-switch-after-a-canary.md) |  | After a canary alias has been switched, the real switch is not checked | fixed |
+| [866](bug-866-switch-from-a-restored-collection.md) |  | A switch from a restored collection deletes newer rows, or advises that | fixed |
+| [867](bug-867-switch-shows-a-released-partition.md) |  | A released partition shows again after a switch | fixed |
+| [868](bug-868-spelling-check-counts-expired-rows.md) |  | The check of a delete's spelling counts expired rows | fixed |
+| [869](bug-869-iterator-shows-a-dropped-version.md) |  | An iterator that begins during a partition's drop shows a dropped version | fixed |
 
 ### Known items with no number
 

@@ -69,6 +69,10 @@ func (s *server) unexpiredAtSnapshot(ctx context.Context, c *collection, page *g
 
 // readLive answers a query without the rows that c's definition hides.
 func (s *server) readLive(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	if q.Page != nil && q.Page.Snapshot != 0 {
+		// The snapshot may have rows that a drop had hidden, and that were replaced before its purge could delete them.
+		q = limitedTo(q, c.UndroppedAt(q.Page.Snapshot))
+	}
 	later := q.Page != nil && q.Page.Snapshot != 0 && c.HidesRows() && q.Requests[0].Limit > 0
 	if !later {
 		return s.readCurrent(ctx, c, limitedTo(q, c.Visible(s.gateway.ExpiryTime(c.Collection))))
@@ -89,7 +93,7 @@ func limitedTo(q gateway.Query, live *filter.Expr) gateway.Query {
 		request.Filter = which
 		if request.Page != nil && request.Page.Like != nil {
 			page := *request.Page
-			page.Scope, request.Page = live, &page
+			page.Scope, request.Page = page.Scope.And(live), &page
 		}
 	}
 	return q

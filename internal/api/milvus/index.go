@@ -14,6 +14,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
@@ -67,7 +68,11 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 			return err
 		}
 		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
-		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), catalog.Index{Field: r.FieldName, Params: params}); err != nil {
+		x := catalog.Index{Field: r.FieldName, Params: params}
+		if s.gateway.Allows(compat.Fenced) {
+			x.Nested, _ = propertyIn(r.ExtraParams, "params")
+		}
+		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), x); err != nil {
 			return err
 		}
 	}
@@ -199,15 +204,38 @@ func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeInde
 	for i, name := range names {
 		x := c.Indexes[name]
 		description := &milvuspb.IndexDescription{
-			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field,
+			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field, Params: sortedPairs(paramsAsGiven(x)),
 			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),
-		}
-		for _, key := range slices.Sorted(maps.Keys(x.Params)) {
-			description.Params = append(description.Params, &commonpb.KeyValuePair{Key: key, Value: x.Params[key]})
 		}
 		reply.IndexDescriptions = append(reply.IndexDescriptions, description)
 	}
 	return reply, err
+}
+
+// paramsAsGiven nests the parameters that came nested. Clients look for the type and the metric at the top, so those stay there.
+func paramsAsGiven(x catalog.Index) map[string]string {
+	members, err := parseParams(x.Nested)
+	if err != nil {
+		return x.Params // None came nested.
+	}
+	given := maps.Clone(x.Params)
+	given["params"] = x.Nested
+	for _, p := range members {
+		switch {
+		case p.key == "index_type" || p.key == "metric_type":
+		case x.Params[p.key] != p.value:
+			return x.Params // It has been altered since.
+		default:
+			delete(given, p.key)
+		}
+	}
+	return given
+}
+
+func sortedPairs(params map[string]string) []*commonpb.KeyValuePair {
+	return convert(slices.Sorted(maps.Keys(params)), func(key string) *commonpb.KeyValuePair {
+		return &commonpb.KeyValuePair{Key: key, Value: params[key]}
+	})
 }
 
 func (s *server) indexState(ctx context.Context, r *milvuspb.GetIndexStateRequest) (*milvuspb.GetIndexStateResponse, error) {

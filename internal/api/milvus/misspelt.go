@@ -14,7 +14,11 @@ import (
 // See journal/api/misspelt-fields.md.
 func (d *filterDelete) checkSpelling(ctx context.Context) error {
 	s := &d.collection.Schema
+	visible := d.collection.Visible(d.gateway.ExpiryTime(d.collection.Collection))
 	ask := func(requests ...read.Request) ([]read.Result, error) {
+		for i := range requests {
+			requests[i].Filter = requests[i].Filter.And(visible)
+		}
 		answer, err := d.gateway.Read(ctx, d.collection.ID, gateway.Query{Requests: requests})
 		return answer.Results, err
 	}

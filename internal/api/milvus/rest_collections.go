@@ -109,7 +109,8 @@ func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	return restReply{Data: convert(reply.GetIndexDescriptions(), func(d *milvuspb.IndexDescription) record {
 		x := c.indexRecord(d.IndexName)
 		x["totalRows"], x["indexedRows"], x["pendingRows"] = d.TotalRows, d.IndexedRows, d.PendingIndexRows
-		x["indexParams"] = append(convert(d.Params, pairRecord), record{"key": "params", "value": buildParams(d.Params)})
+		flat := sortedPairs(c.Indexes[d.IndexName].Params)
+		x["indexParams"] = append(convert(flat, pairRecord), record{"key": "params", "value": buildParams(flat)})
 		x["indexState"], x["failReason"] = d.State.String(), ""
 		return x
 	})}, err

@@ -215,6 +215,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if which == nil {
 		return nil, invalid("a delete needs a filter expression, and this one is empty")
 	}
+	if which.AlwaysTrue() {
+		return nil, invalid("this delete's filter is always true; to delete every row, truncate the collection or use the filter %s", deleteOfEveryRow(c).Expr)
+	}
 	if err := s.checkIDs(ctx, c, r.Expr, which, shardclient.Freshness{Level: shardclient.Strong}); err != nil {
 		return nil, s.explainDrop(ctx, c, err)
 	}

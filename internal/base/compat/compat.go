@@ -32,7 +32,7 @@ const (
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
-	//     and the notes "redefined:FIELD".
+	//     and the notes "redefined:FIELD". An index has Nested.
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.

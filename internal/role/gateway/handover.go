@@ -50,7 +50,7 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 		}
 		return err
 	}
-	if from == nil || !from.AwaitsSwitchTo(to) {
+	if from == nil || !g.State.Catalog().ChecksSwitch(from, to) {
 		return g.change(ctx, change)
 	}
 	h, err := g.takeHandover(ctx, from.ID, to.ID)
@@ -125,6 +125,7 @@ type handover struct {
 	from, to   catalog.ID
 	changed    [2]*changedKeys // in from and in to
 	pair       *pair           // as of the last comparison
+	earlier    catalog.Move    // its catalog.Catalog.LastSwitch
 	differing  map[schema.Key]bool
 	unsettled  []schema.Key
 	close      func()      // stops following the changes
@@ -159,6 +160,7 @@ func (h *handover) withPair(step func(*pair) error) (err error) {
 	for {
 		h.pair, err = h.g.pairOf(h.from, h.to)
 		if err == nil {
+			h.earlier = h.g.State.Catalog().LastSwitch(h.pair.old.Collection, h.pair.next.Collection)
 			err = step(h.pair)
 		}
 		if !errors.Is(err, ErrDecodeAgain) {
@@ -173,10 +175,10 @@ func (h *handover) scan(ctx context.Context) error {
 		var suspects []schema.Key
 		var through *schema.Key
 		err := h.withPair(func(p *pair) (err error) {
-			if !p.old.AwaitsSwitchTo(p.next.Collection) {
+			if !h.g.State.Catalog().ChecksSwitch(p.old.Collection, p.next.Collection) {
 				return errOvertaken
 			}
-			if err := p.old.CheckSettingsOf(p.next.Collection); err != nil || h.scanned {
+			if err := p.old.CheckSettingsOf(p.next.Collection, h.earlier.Version); err != nil || h.scanned {
 				return err
 			}
 			suspects, through, err = p.scanPage(ctx, h.after)
@@ -222,6 +224,10 @@ func (h *handover) settle(ctx context.Context, keys []schema.Key) (rewritten []s
 	}
 	return rewritten, h.withPair(func(p *pair) error {
 		differing, err := p.reconcile(ctx, h.unsettled)
+		if err == nil && h.earlier.Version != 0 {
+			again := keySet(rewritten)
+			differing, err = p.owedSince(ctx, differing, h.earlier.At, func(key schema.Key) bool { return again[key] || h.differing[key] })
+		}
 		if err != nil {
 			return err
 		}
@@ -280,7 +286,8 @@ func (h *handover) awaitLastCopies(ctx context.Context) error {
 
 func (h *handover) refusal(keys []schema.Key) error {
 	return failure.Invalid.Errorf("the name has not moved, because %[1]q does not have the same rows as %[2]q, which forwards its takedowns there. "+
-		"Create any partition that it lacks, copy these keys from %[2]q, or delete them from %[1]q if it alone has them, and switch again. At least %[3]d differ: %[4]s",
+		"Copy each of these keys from the collection that has its newest row, and switch again. That may be %[1]q, if it has other writers or %[2]q was restored, "+
+		"so delete a key there only if it was taken down or has expired. To switch without a check, drop the property tidewater.forward_takedowns_to. At least %[3]d differ: %[4]s",
 		h.pair.next.Name, h.pair.old.Name, len(keys), schema.NameKeys(sortedKeys(keys)))
 }
 
@@ -291,7 +298,7 @@ func (h *handover) conclude(c *catalog.Catalog) error {
 		return errOvertaken
 	}
 	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false
-	return from.CheckSettingsOf(to)
+	return from.CheckSettingsOf(to, h.earlier.Version)
 }
 
 // finish forwards the takedowns that followed the last comparison, in case one was cut short.

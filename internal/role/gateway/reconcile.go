@@ -117,7 +117,7 @@ func (p *pair) reconcile(ctx context.Context, keys []schema.Key) (differing []sc
 			differing = append(differing, slices.Concat(found[outdated], found[surplus])...)
 			continue
 		}
-		kept, err := p.deleteSurplus(ctx, found[surplus], originals, copies.at)
+		kept, err := p.deleteEnded(ctx, found[surplus], originals, copies.at)
 		if err != nil {
 			return nil, err
 		}

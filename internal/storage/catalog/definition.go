@@ -12,6 +12,8 @@ type Index struct {
 	// Field is the name of a field, or of a member of the dynamic field.
 	Field  string            `json:"Field"`
 	Params map[string]string `json:"Params"`
+	// Nested is the JSON object in which the client gave some of the Params, if it did. It needs compat.Fenced.
+	Nested string `json:"Nested,omitempty"`
 }
 
 // Properties are the settings of a collection that clients can alter.

@@ -40,6 +40,14 @@ const (
 // FieldPart is the part that adding a field sets.
 func FieldPart(name string) string { return "field/" + name }
 
+// LoadedPart is the part that releasing or loading a partition sets.
+func LoadedPart(partition string) string { return "loaded/" + partition }
+
+// lastTouch returns a version of the catalog after which no recorded call has set a part.
+func (c *Collection) lastTouch(kind Removal, part string) uint64 {
+	return cmp.Or(c.LastRemovals[kind.Of(part)].Version, c.LastRemovals[forgottenTouch].Version)
+}
+
 // Touch records that the call which is editing a definition has set some of its parts, whether or not that changed them.
 // It returns a version of the catalog after which no other call has set any of them.
 func (c *Collection) Touch(parts ...string) (last uint64) {
@@ -52,7 +60,7 @@ func (c *Collection) Touch(parts ...string) (last uint64) {
 		if part == TTLPart || part == BansPart || part == ZonePart || strings.HasPrefix(part, FieldPart("")) {
 			kind = lastingTouch
 		}
-		last = max(last, cmp.Or(c.LastRemovals[kind.Of(part)].Version, c.LastRemovals[forgottenTouch].Version))
+		last = max(last, c.lastTouch(kind, part))
 		if kind == lastingTouch {
 			c.LastRemovals[kind.Of(part)] = Drop{}
 		} else {

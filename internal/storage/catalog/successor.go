@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
@@ -21,6 +22,29 @@ func (c *Collection) AwaitsSwitchTo(next *Collection) bool {
 	passed := func(name string) bool { return !c.HasName(name) && next.hasHad(name) }
 	return c.Naming.Successor == next.ID && !c.Dropping() &&
 		(c.Naming.SwitchOwed || !slices.ContainsFunc(c.Naming.AllAliases, passed) && !slices.ContainsFunc(c.Naming.FormerNames, passed))
+}
+
+// LastSwitch returns the last move of a name from old to its successor next. It is the zero Move if old still AwaitsSwitchTo that.
+func (c *Catalog) LastSwitch(old, next *Collection) Move {
+	if old.Naming.Successor != next.ID || old.Dropping() || old.AwaitsSwitchTo(next) {
+		return Move{}
+	}
+	for _, move := range slices.Backward(c.Moves) {
+		if move.From == old.ID && !old.HasName(move.Name) && next.hasHad(move.Name) && move.Version <= next.NamedIn() {
+			return move
+		}
+	}
+	return Move{}
+}
+
+// ChecksSwitch reports whether two collections are compared before a name passes from one to the other.
+func (c *Catalog) ChecksSwitch(from, to *Collection) bool {
+	return from.AwaitsSwitchTo(to) || c.LastSwitch(from, to).Version != 0
+}
+
+// MayBeRestoredBehind reports whether c came from a backup that may be older than some of next's rows.
+func (c *Collection) MayBeRestoredBehind(next *Collection) bool {
+	return c.Origin != nil && (c.ID > next.ID || next.Origin != nil)
 }
 
 // GaveNameTo reports whether next's own name was once c's, so that the application uses it.
@@ -46,7 +70,8 @@ func (c *Catalog) NoteSwitch(from, to ID) {
 
 // CheckSettingsOf refuses a switch that would lose one of c's partitions or newer fields, or undo a change of its properties.
 // The successor may differ on purpose, so a property counts only if it was set in c later than there.
-func (c *Collection) CheckSettingsOf(next *Collection) error {
+// Nothing counts that an earlier switch has checked, in the catalog's version checkedIn.
+func (c *Collection) CheckSettingsOf(next *Collection, checkedIn uint64) error {
 	for _, setting := range []struct {
 		part, name string
 		same       bool
@@ -55,20 +80,33 @@ func (c *Collection) CheckSettingsOf(next *Collection) error {
 		{BansPart, "property tidewater.deletes_are_bans", c.Properties.DeletesAreBans == next.Properties.DeletesAreBans},
 		{ZonePart, "timezone", c.Schema.Timezone == next.Schema.Timezone},
 	} {
-		if !setting.same && c.touchedIn(setting.part) > max(uint64(next.ID), next.touchedIn(setting.part)) {
+		if !setting.same && c.touchedIn(setting.part) > max(uint64(next.ID), checkedIn, next.touchedIn(setting.part)) {
 			return failure.Invalid.Errorf("the name has not moved, because the %s of %q was set after that of %q, and they differ; "+
 				"set it in %[3]q to the value that it should have, and switch again", setting.name, c.Name, next.Name)
 		}
 	}
 	for _, f := range c.Schema.Attrs {
-		if next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > uint64(next.ID) {
+		if next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > max(uint64(next.ID), checkedIn) {
 			return failure.Invalid.Errorf("the name has not moved, because %q lacks the field %q, which was added to %q after its creation; "+
 				"add it, and switch again", next.Name, f.Name, c.Name)
 		}
 	}
+	return c.checkPartitionsOf(next, checkedIn)
+}
+
+func (c *Collection) checkPartitionsOf(next *Collection, checkedIn uint64) error {
+	// Releasing every partition retires a collection, and says nothing of any one.
+	retired := !slices.ContainsFunc(c.AllPartitions(), func(p Partition) bool { return !p.Released })
 	for _, p := range c.AllPartitions() {
-		if _, found := next.Partition(p.Name); !found && !c.Keyed() && !next.Keyed() {
+		namesake, found := next.Partition(p.Name)
+		isNew := checkedIn == 0 || cmp.Or(p.CreatedIn, c.ChangedIn) > checkedIn
+		if !found && isNew && !c.Keyed() && !next.Keyed() {
 			return failure.Invalid.Errorf("the name has not moved, because %q lacks the partition %q of %q; create it, and switch again", next.Name, p.Name, c.Name)
+		}
+		shows := (found || next.Keyed()) && !namesake.Released && !next.Released
+		if p.Released && shows && !retired && (checkedIn == 0 || c.lastTouch(touch, LoadedPart(p.Name)) > checkedIn) {
+			return failure.Invalid.Errorf("the name has not moved, because the partition %q is released in %q, and its rows would show in %q; "+
+				"release it there too, or load or drop it in %[2]q, and switch again", p.Name, c.Name, next.Name)
 		}
 	}
 	return nil
