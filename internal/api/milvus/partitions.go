@@ -148,6 +148,9 @@ func (s *server) dateDrop(ctx context.Context, r *milvuspb.DropPartitionRequest)
 	if err != nil || !s.gateway.Allows(compat.Fenced) {
 		return 0, 0
 	}
+	if p, _ := c.Partition(r.PartitionName); p.ID == 0 || c.Keyed() {
+		return 0, 0 // There is nothing that can be dropped.
+	}
 	at, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true})
 	if err != nil {
 		return 0, 0
