@@ -235,19 +235,27 @@ def test_iterator_after_a_pause_of_its_gateway(up):
     assert [r["id"] for r in seen] == list(range(1000))  # No message, because wrong rows are not the expected failure.
 
 
-@bug(702)
-def test_iterator_after_a_pause_of_the_only_gateway(up):
+@pytest.mark.parametrize("case", ["insert", "delete", "past_the_lease"])
+@bug(870, case="insert")
+@bug(870, case="delete")
+@bug(702, case="past_the_lease")
+def test_iterator_after_a_pause_of_the_only_gateway(up, case):
     """The gateway stops before it has heard that its own write was applied. The logs are trimmed past that write before it goes on."""
     k = up(gateways=1)
     client = k.client()
     create(client)
     client.insert("c", [row(key) for key in range(1000)])
+    if case == "past_the_lease":  # The query nodes then have the rows, and keep an old view for 10 s.
+        client.flush("c")
     pages = client.query_iterator("c", batch_size=100, filter="id >= 0")
     pages.next()
     k.failpoint(k.streams, f"link/to/{k.nodes['gateway-1']['addr']}", "fail")
-    attempt(client.insert, "c", [row(1000)], timeout=0.5)
+    if case == "delete":
+        attempt(client.delete, "c", ids=[150], timeout=0.5)
+    else:
+        attempt(client.insert, "c", [row(1000)], timeout=0.5)
     k.signal("gateway-1", SIGSTOP)
-    time.sleep(10)
+    time.sleep(20 if case == "past_the_lease" else 10)
     k.failpoint(k.streams, f"link/to/{k.nodes['gateway-1']['addr']}", "")
     k.signal("gateway-1", SIGCONT)
     assert eventually(lambda: client.get("c", [0], consistency_level="Strong")), "set-up: the gateway did not recover"
@@ -256,7 +264,7 @@ def test_iterator_after_a_pause_of_the_only_gateway(up):
     except Exception as error:
         assert "snapshot" in str(error), f"set-up: {error}"
         pytest.fail(f"the iterator failed, though no node had restarted: {error}")
-    assert [r["id"] for r in page] == list(range(100, 200))
+    assert [r["id"] for r in page] == [key for key in ids(client) if key >= 100][:100]
 
 
 @bug(46)

@@ -237,23 +237,27 @@ func (h *Host) tell(addrs []transport.Addr, kind transport.Kind, message any) {
 
 // answerPinned answers q at its pinned snapshot. The mirrors in current have every
 // delete that the answer must honour.
-func (c *Collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (Answer, error) {
-	v, shards := c.acquirePinned(q.pinned, current.Shards)
+func (c *Collection) answerPinned(ctx context.Context, current shardclient.Snapshot, q Query) (answer Answer, err error) {
+	v, shards, gaps := c.acquirePinned(q.pinned, current.Shards)
 	if v == nil {
 		return Answer{}, errSnapshotGone(q.pinned, failure.NotPinned)
 	}
 	defer v.Readers.Add(-1)
-	answer, err := c.answerFrom(ctx, v, reader.SnapshotAt(q.pinned, shards...), q)
+	if len(gaps) == 0 {
+		answer, err = c.answerFrom(ctx, v, reader.SnapshotAt(q.pinned, shards...), q)
+	} else {
+		answer, err = c.answerAcrossGaps(ctx, v, shards, gaps, q)
+	}
 	if err == nil && q.Page.Snapshot != 0 {
 		c.renewPin(q.pinned, q.Requests[0].Limit > 0 && len(answer.Results[0].Hits) == 0)
 	}
 	return answer, err
 }
 
-// acquirePinned returns the view and the segments from which to read a snapshot, or nil. It counts
+// acquirePinned returns the view, the segments and their gaps from which to read a snapshot, or nil. It counts
 // the caller among the view's readers. A snapshot that no seal has overtaken needs no earlier pin,
 // so an iterator over a collection that is not being written never expires.
-func (c *Collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment) (*heldView, []*growing.Segment) {
+func (c *Collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment) (*heldView, []*growing.Segment, []*gap) {
 	t, now := &c.host.pins, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -262,16 +266,16 @@ func (c *Collection) acquirePinned(at hlc.Timestamp, mirrors []*growing.Segment)
 		p = t.add(c, at, mirrors, now)
 	}
 	if p == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if p.segments != nil {
 		if !p.catchUp(mirrors) {
 			t.remove(p)
-			return nil, nil
+			return nil, nil, nil
 		}
 		mirrors = p.segments
 	}
 	p.used = now
 	p.view.Readers.Add(1)
-	return p.view, mirrors
+	return p.view, mirrors, p.gaps
 }

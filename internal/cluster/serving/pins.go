@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -49,6 +50,8 @@ type pin struct {
 
 	segments []*growing.Segment // by shard; nil while the mirrors serve
 	bytes    int                // of segments
+	followed []*growing.Segment // the mirrors as last seen; one that skips writes is replaced
+	gaps     []*gap             // whose deletes the segments lack
 	detached time.Time          // when segments were first made
 
 	created           time.Time
@@ -110,6 +113,7 @@ func (t *pinTable) add(c *Collection, at hlc.Timestamp, mirrors []*growing.Segme
 	if at > p.through {
 		// Any segments that it has lack the newest rows, which the mirrors still hold.
 		p.view, p.through, p.segments, p.bytes = held[i], at, nil, 0
+		p.followed, p.gaps = slices.Clone(mirrors), nil
 	}
 	p.used, p.iterators = now, p.iterators+1
 	return p
@@ -132,31 +136,56 @@ func (t *pinTable) renew(c *Collection, at hlc.Timestamp, finished bool, now tim
 	return announce
 }
 
-// catchUp copies into the pin's own segments whatever the mirrors have gained. It returns false
-// if a mirror has skipped writes, as happens to a gateway that was cut off for longer than a seal.
+// catchUp copies into the pin's own segments whatever the mirrors have gained. A mirror skips writes if its
+// gateway was cut off for longer than a seal. It returns false if those may belong to the pin's snapshots.
 func (p *pin) catchUp(mirrors []*growing.Segment) bool {
 	for i, mirror := range mirrors {
-		_, have := p.segments[i].Bounds()
-		_, newest := mirror.Bounds()
-		if newest <= have {
-			continue
-		}
-		changes, err := mirror.Changes(have, newest)
-		if err != nil {
+		if !p.copyFrom(i, mirror) && !p.crossGap(i, mirror) {
 			return false
 		}
-		for _, c := range changes {
-			if c.Time > p.through {
-				if len(c.Deletes) == 0 {
-					continue
-				}
-				c = &growing.Change{Time: c.Time, Write: schema.Write{Deletes: slices.Clone(c.Deletes)}}
-			}
-			p.segments[i].Append(c)
-			p.bytes += c.Size() + changeOverhead + keyOverhead*(len(c.Deletes)+c.Rows.Len())
-		}
-		p.segments[i].Advance(newest)
 	}
+	p.followed = slices.Clone(mirrors)
+	return true
+}
+
+// crossGap is copyFrom for a mirror that has skipped writes. It first takes what the mirror before it had.
+func (p *pin) crossGap(shard int, mirror *growing.Segment) bool {
+	p.copyFrom(shard, p.followed[shard])
+	_, have := p.segments[shard].Bounds()
+	floor, _ := mirror.Bounds()
+	if have < p.through || len(p.gaps) == maxGaps {
+		return false
+	}
+	if have < floor {
+		p.gaps = append(p.gaps, &gap{shard: shard, Interval: takedown.Interval{After: have, Through: floor}})
+		p.segments[shard].Advance(floor)
+		p.bytes += gapBytes
+	}
+	return p.copyFrom(shard, mirror)
+}
+
+// copyFrom brings one segment up to a mirror, and returns false if that does not reach back far enough.
+func (p *pin) copyFrom(shard int, mirror *growing.Segment) bool {
+	_, have := p.segments[shard].Bounds()
+	_, newest := mirror.Bounds()
+	if newest <= have {
+		return true
+	}
+	changes, err := mirror.Changes(have, newest)
+	if err != nil {
+		return false
+	}
+	for _, c := range changes {
+		if c.Time > p.through {
+			if len(c.Deletes) == 0 {
+				continue
+			}
+			c = &growing.Change{Time: c.Time, Write: schema.Write{Deletes: slices.Clone(c.Deletes)}}
+		}
+		p.segments[shard].Append(c)
+		p.bytes += c.Size() + changeOverhead + keyOverhead*(len(c.Deletes)+c.Rows.Len())
+	}
+	p.segments[shard].Advance(newest)
 	return true
 }
 
