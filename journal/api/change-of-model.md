@@ -46,6 +46,8 @@ Without one, every shared field is, since nothing else shows that a plain upsert
 
 Deleting every row that the old collection lacks would erase rows that were written only to the new one. So the switch asks the old one's leaders which of those keys have a delete on record, by the dry run of an edit, and names the rest.
 
+A later switch, or one from a restored collection, counts only what has changed in the old one since: see bugs [865](../bugs/bug-865-switch-after-a-canary.md) and [866](../bugs/bug-866-switch-from-a-restored-collection.md).
+
 ## What is left
 
 - A plain upsert that reaches the new collection after the last comparison cannot be told from a new listing.

@@ -644,6 +644,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [867](bug-867-switch-shows-a-released-partition.md) |  | A released partition shows again after a switch | fixed |
 | [868](bug-868-spelling-check-counts-expired-rows.md) |  | The check of a delete's spelling counts expired rows | fixed |
 | [869](bug-869-iterator-shows-a-dropped-version.md) |  | An iterator that begins during a partition's drop shows a dropped version | fixed |
+| [870](bug-870-iterator-after-skipped-writes.md) |  | An iterator fails if every replica has skipped a write | fixed |
+| [871](bug-871-repeat-with-a-new-deadline.md) |  | An application's repeat of a write passes for the Go SDK's restart | fixed |
+| [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
+| [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
 
 ### Known items with no number
 
@@ -725,9 +729,6 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 - **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
 - A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
-- After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
-- A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
-- `checkSpelling` counts expired rows. An iterator that begins during a partition's drop may show a dropped version.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
 - Overloaded stateless gateways took up to 4.9 s over a delete by filter, and K22's case asserts nothing about deletes.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.

@@ -10,7 +10,7 @@ A gateway fails an iteration that would skip rows only if it has served the desc
 
 - The gateway restarts, or the calls go to several gateways.
 - The client counts with the same filter again before the first page, or runs two such iterators at once.
-- The first page comes over a minute after the count, or the filter or the greatest key has over 1 KiB.
+- The first page comes over a minute after the count, or the greatest key has over 1 KiB. A long filter was [bug 872](bug-872-node-iterator-with-a-long-filter.md).
 - The gateway serves over 16,384 other counts and pages of Node iterators between two pages.
 
 ## Fix

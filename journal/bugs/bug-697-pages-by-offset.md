@@ -18,7 +18,7 @@ For writes between pages, these histories send the same bytes. The nearest rows 
 | B | Two shoppers share a client. One asks for offset 0, and the other for offset 1 | Row 2, which is second |
 
 The rest is the recall of an approximate search. Ending it would make every search exact, since a first page looks like any other search. `page_retain_order` and `exact` do that for callers who ask.
-The same find says that a pasted cursor is misread if its row is deleted, which is the rest of bug 272. Nothing was tried for that.
+The same find says that a pasted cursor is misread if its row is deleted, which is fixed as [bug 873](bug-873-cursor-of-a-deleted-row.md).
 
 ## Tests
 

@@ -14,8 +14,12 @@ It is what remains of [bug 213](bug-213-iterator-after-a-paused-gateway.md). The
 
 ## Fix
 
-None has been tried. The gateway could read the deletes that it missed from the object store's record of takedowns.
+The gateway now reads the deletes that it missed from the record of takedowns ([bug 870](bug-870-iterator-after-skipped-writes.md)). A page still fails in these cases:
+
+- It needs sealed rows, and the pause outlasts the 10 s for which query nodes keep an old view. A longer lease would hold their memory for dead gateways, and only move the limit.
+- A shard had over 16,384 deletes meanwhile, or 32 pages' worth of the iterator's next rows were deleted.
+- Any row was deleted meanwhile, and the page is a count or part of a search.
 
 ## Tests
 
-`test_iterator_after_a_pause_of_the_only_gateway`, expected to fail.
+`test_iterator_after_a_pause_of_the_only_gateway` (`past_the_lease`), expected to fail.

@@ -15,8 +15,9 @@ A description and a repeat are also what the SDK sends when it has dropped its c
 
 ## Fix
 
-None was built. Refusing the repeat would refuse every struct that really lacks the field.
+A repeat with a new deadline is now told from a restart ([bug 871](bug-871-repeat-with-a-new-deadline.md)). The field is still lost if the first call had no deadline or one under 500 ms,
+if the repeat has less time than it had, or if this happens twice to one client. Refusing every such repeat would refuse every struct that really lacks the field.
 
 ## Tests
 
-`test_go_sdk_describes_a_collection_between_a_lost_reply_and_its_repeat` is expected to fail.
+`test_go_sdk_describes_a_collection_between_a_lost_reply_and_its_repeat` (`hurried`) is expected to fail.

@@ -6,7 +6,8 @@ const client = new MilvusClient({ address: process.env.TIDEWATER_GATEWAYS, logLe
 const lines = require('node:readline').createInterface({ input: process.stdin })[Symbol.asyncIterator]();
 
 async function iterate() {
-  const options = { collection_name: process.env.TIDEWATER_COLLECTION, filter: 'id >= 0', output_fields: ['id'], batchSize: 50 };
+  const filter = process.env.TIDEWATER_FILTER ?? 'id >= 0';
+  const options = { collection_name: process.env.TIDEWATER_COLLECTION, filter, output_fields: ['id'], batchSize: 50 };
   const pages = process.argv[2] === 'searchIterator' ? client.searchIterator({ ...options, data: [0, 1, 0, 0] }) : client.queryIterator(options);
   for await (const page of await pages) {
     console.log('page:', JSON.stringify(page.map(row => Number(row.id))));

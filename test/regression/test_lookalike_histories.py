@@ -17,20 +17,22 @@ from test_sdk_finds import add_field
 from test_undone_drops import call, listed_and_backed_up, roll_back, save
 
 
-@pytest.mark.parametrize("case", ["described", "control"])
-@bug(801)
+@pytest.mark.parametrize("case", ["described", "hurried", "control"])
+@bug(871, case="described")
+@bug(871, case="control")
+@bug(801, case="hurried")
 def test_go_sdk_describes_a_collection_between_a_lost_reply_and_its_repeat(up, case):
     admin, relay = (k := up(gateways=1)).client(), Relay(k.gateways[0])
     create_from(admin, bare_schema(admin, 4))
     (program := Program(k, "gosdk", relay.address))("query", fields=["id"])
     add_field(admin, "stock")
     relay.mute = True
-    assert "error" in program.reply("upsert", row=row(1, stock=5), millis=2000), "set-up: the first call did not time out"
+    assert "error" in program.reply("upsert", row=row(1, stock=5), millis=450 if case == "hurried" else 2000), "set-up: the first call did not time out"
     for s in list(relay.sockets):
         attempt(s.shutdown, socket.SHUT_RDWR)
     relay.mute = False
     assert eventually(lambda: "result" in program.reply("query", fields=["id"])), "set-up: the client did not connect again"
-    if case == "described":
+    if case != "control":
         program("describe")
     program("upsert", row=row(1, stock=5))
     assert stored(admin, 1)["stock"] == 5, f"a write with stock 5 was acknowledged, and stored {stored(admin, 1)['stock']}"

@@ -9,14 +9,14 @@ DRIVER = Path(__file__).resolve().parents[1] / "promises/iterate.js"
 KEYS = range(0, 1000, 2)
 
 
-def iterate(up, after_first_page, how="queryIterator"):
+def iterate(up, after_first_page, how="queryIterator", where="id >= 0"):
     """Returns the lasting keys that the iterator skipped, and "ok" or the error that ended it."""
     folder = node_sdk()
     k, found = up(), []
     client = k.client()
     create(client)
     client.insert("c", [row(key) for key in KEYS])
-    k.env.update(NODE_PATH=folder + "/node_modules", TIDEWATER_GATEWAYS=k.gateways[0], TIDEWATER_COLLECTION="c")
+    k.env.update(NODE_PATH=folder + "/node_modules", TIDEWATER_GATEWAYS=k.gateways[0], TIDEWATER_COLLECTION="c", TIDEWATER_FILTER=where)
     assert live_keys(k) == list(KEYS), "set-up: the rows are not there"
     driver = k.spawn(["timeout", "50", "node", DRIVER, how], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     for line in driver.stdout:
@@ -49,6 +49,12 @@ def test_node_iterator_under_inserts(up):
     """After the first page, 100 rows are inserted just ahead of the iterator."""
     skipped, end = iterate(up, insert)
     assert end != "ok" or not skipped, f"the iterator ended with no error, and skipped {len(skipped)} of {len(KEYS)} rows that existed throughout"
+
+
+@bug(872)
+def test_node_iterator_with_a_long_filter_under_inserts(up):
+    skipped, end = iterate(up, insert, where=f"id in {list(range(1000))}")
+    assert "rows were inserted" in end, f"the iterator ended with {end}, and skipped {len(skipped)} of {len(KEYS)} rows that existed throughout"
 
 
 def test_node_iterator_under_appends(up):

@@ -78,3 +78,26 @@ def test_takedown_of_a_key_with_a_backslash_by_the_earlier_go_sdk(up, tmp_path):
     client = with_string_keys(k := up(), keys := [r"shop\1", r"shop\\1"])
     said = subprocess.run([module / "takedown", k.gateways[0], keys[1]], capture_output=True, text=True, check=True).stdout.strip()
     assert keys_of(client) == (keys[:1] if said == "<nil>" else keys), f"the takedown of {keys[1]} said {said}, and left {keys_of(client)}"
+
+
+DELETING_READER = r"""
+import sys
+from pymilvus import Collection, connections
+
+connections.connect(uri=sys.argv[1])
+pages = Collection("c").query_iterator(batch_size=2, expr="id != ''", consistency_level="Strong")
+assert [row["id"] for row in pages.next()] == ["shop1", r"shop\new"]
+Collection("c").delete(r'(id == "shop\\new")')
+try:
+    print([row["id"] for row in pages.next()])
+except Exception as error:
+    print(error)
+"""
+
+
+@bug(873)
+def test_an_unmarked_page_after_its_cursor_was_deleted(up):
+    python = python_with("2.4.0")
+    with_string_keys(k := up(), ["shop1", r"shop\new", "toys"])
+    page = subprocess.run([python, "-c", DELETING_READER, k.urls[0]], capture_output=True, text=True, timeout=120, check=True).stdout
+    assert "does not escape" in page or page.strip() == "['toys']", f"the second page repeats a row of the first: {page}"

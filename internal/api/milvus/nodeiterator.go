@@ -29,10 +29,10 @@ const iterationStart = time.Minute
 
 // nodeIteration is what an iterator has yet to return.
 type nodeIteration struct {
-	filter    string     // its caller's
-	remaining int64      // of the rows that it counted
-	greatest  schema.Key // that passed the filter as it began
-	counted   time.Time  // zero after the first page
+	clauseBytes int        // of what follows the bound on the key in a page's filter
+	remaining   int64      // of the rows that it counted
+	greatest    schema.Key // that passed the filter as it began
+	counted     time.Time  // zero after the first page
 }
 
 // nodeIterations follows the iterations of one gateway. The zero value is ready.
@@ -71,12 +71,12 @@ func (n *nodeIterations) noteDescribe(ctx context.Context, c *collection) {
 	}
 }
 
-// maxFollowedBytes bounds the filter, and the key, that an iteration keeps.
+// maxFollowedBytes bounds the key that an iteration keeps.
 const maxFollowedBytes = 1 << 10
 
 // mayBegin reports whether a query may be an iterator's count.
 func (n *nodeIterations) mayBegin(ctx context.Context, c *collection, r *milvuspb.QueryRequest) bool {
-	if len(r.OutputFields) != 1 || r.OutputFields[0] != "count(*)" || len(r.Expr) > maxFollowedBytes || !sdkretry.MayBeNodeCall(ctx) {
+	if len(r.OutputFields) != 1 || r.OutputFields[0] != "count(*)" || !sdkretry.MayBeNodeCall(ctx) {
 		return false
 	}
 	n.mu.Lock()
@@ -85,9 +85,9 @@ func (n *nodeIterations) mayBegin(ctx context.Context, c *collection, r *milvusp
 	return found && time.Since(at) < iterationStart
 }
 
-// expect records that an iteration's next page will ask for the keys after a literal.
-func (n *nodeIterations) expect(ctx context.Context, c *collection, after string, it nodeIteration) {
-	n.put(ctx, c, c.key.Name+" > "+after+it.clause(), it)
+// expect records that an iteration's next page will ask for the keys after a literal, with a clause for its caller's filter.
+func (n *nodeIterations) expect(ctx context.Context, c *collection, after, clause string, it nodeIteration) {
+	n.put(ctx, c, c.key.Name+" > "+after+clause, it)
 }
 
 func (n *nodeIterations) put(ctx context.Context, c *collection, source string, it nodeIteration) {
@@ -115,12 +115,12 @@ func (n *nodeIterations) take(ctx context.Context, c *collection, source string)
 	return it, found && (it.counted.IsZero() || time.Since(it.counted) < iterationStart)
 }
 
-// clause returns what follows the bound on the key in a page's filter.
-func (it nodeIteration) clause() string {
-	if it.filter == "" {
+// clauseFor returns what follows the bound on the key in a page's filter, given its caller's.
+func clauseFor(source string) string {
+	if source == "" {
 		return ""
 	}
-	return " && (" + it.filter + ")"
+	return " && (" + source + ")"
 }
 
 // countForIterator answers a count that may begin an iteration, and starts to follow that.
@@ -142,7 +142,8 @@ func (s *server) countForIterator(ctx context.Context, c *collection, q gateway.
 			start = "''"
 		}
 		for _, count := range reply.FieldsData[0].GetScalars().GetLongData().GetData() {
-			s.iterations.expect(ctx, c, start, nodeIteration{strings.Clone(r.Expr), count, schema.Key{Int: hits[0].Key.Int, Str: strings.Clone(hits[0].Key.Str)}, time.Now()})
+			clause, greatest := clauseFor(r.Expr), schema.Key{Int: hits[0].Key.Int, Str: strings.Clone(hits[0].Key.Str)}
+			s.iterations.expect(ctx, c, start, clause, nodeIteration{len(clause), count, greatest, time.Now()})
 		}
 	}
 	return reply, err
@@ -164,7 +165,7 @@ func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Qu
 	if !found || len(page) == 0 || it.counted.IsZero() && limit > it.remaining {
 		return nil
 	}
-	last := page[len(page)-1].Key
+	last, clause := page[len(page)-1].Key, source[max(0, len(source)-it.clauseBytes):]
 	if remaining := it.remaining - int64(len(page)); remaining > 0 {
 		if err := c.checkLastKey(last, `'`); err != nil {
 			s.iterations.put(ctx, c, source, it) // The SDK may ask for this page again.
@@ -175,13 +176,13 @@ func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Qu
 		if c.key.Type == schema.String {
 			after = "'" + last.Str + "'"
 		}
-		s.iterations.expect(ctx, c, after, it)
+		s.iterations.expect(ctx, c, after, clause, it)
 		return nil
 	}
 	if last.Compare(it.greatest) >= 0 {
 		return nil
 	}
-	rest, err := c.filter(ctx, c.key.Name+" > {last} && "+c.key.Name+" <= {greatest}"+it.clause(),
+	rest, err := c.filter(ctx, c.key.Name+" > {last} && "+c.key.Name+" <= {greatest}"+clause,
 		map[string]*schemapb.TemplateValue{"last": c.keyTemplate(last), "greatest": c.keyTemplate(it.greatest)})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -179,7 +180,7 @@ func (c *collection) pastedIDs(list, quote string) (ids []schema.Value) {
 // another. isPage says that the query is marked as a page, which those of Node and of early pymilvus 2.4 are not.
 //
 // The key may have been deleted since, so no read can show that the filter was escaped. An SDK's page is therefore always
-// refused. Any other query of that form was probably written by hand, and is refused only if the pasted key is live.
+// refused. Any other query of that form was probably written by hand, and is refused only if the pasted key is live, or lately was.
 func (s *server) checkCursor(ctx context.Context, c *collection, source string, isPage, limited bool) error {
 	if _, isGRPC := grpc.Method(ctx); !isGRPC || !strings.Contains(source, c.key.Name+" > ") {
 		return nil
@@ -206,11 +207,25 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 	if !limited || c.key.Type != schema.String {
 		return nil
 	}
-	live, err := s.anyLive(ctx, c, []schema.Value{stringValue(cursor)}, shardclient.Freshness{Level: shardclient.Strong}, advice)
+	live, err := s.wasLatelyLive(ctx, c, cursor, advice)
 	if live {
 		return refusal
 	}
 	return err
+}
+
+// cursorLife is how long an iterator is taken to pause between two pages, at most.
+const cursorLife = 5 * time.Minute
+
+// wasLatelyLive is anyLive for a key on which an SDK's last page may have ended. Its row may have been deleted since.
+func (s *server) wasLatelyLive(ctx context.Context, c *collection, cursor, advice string) (bool, error) {
+	live, err := s.anyLive(ctx, c, []schema.Value{stringValue(cursor)}, shardclient.Freshness{Level: shardclient.Strong}, advice)
+	if live || err != nil || !usesSDK(ctx) {
+		return live, err
+	}
+	late := shardclient.Retry{Earliest: time.Now().Add(-cursorLife), GuardFlags: protocol.GuardFlags{Strict: true}}
+	err = s.gateway.CheckInsert(ctx, c.ID, []schema.Key{{Str: cursor}}, late)
+	return errors.Is(err, shardclient.ErrSuperseded) || errors.Is(err, shardclient.ErrBanned), nil
 }
 
 func (c *collection) pagingAdvice() string {

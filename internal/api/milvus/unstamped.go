@@ -24,12 +24,26 @@ import (
 // goRestartTime is enough for the Go SDK to restart a call, which it does after a sleep of 200 ms.
 const goRestartTime = 500 * time.Millisecond
 
+// goRestartLoss is less than a restart has lost of its call's time, by that sleep.
+const goRestartLoss = 100 * time.Millisecond
+
 // refreshedClients remembers since when, by its own clock, a client is known to have a schema.
 type refreshedClients struct {
 	mu    sync.Mutex                            // guards the maps
 	since bounded.Map[[2]uint64, hlc.Timestamp] // by the client, and a hash of the name and the schema's time
 	// told has the clients that were told here, and whether the call had too little time left for a restart.
 	told bounded.Map[[2]uint64, bool]
+	// doubted has those whose seeming restart had too much time left.
+	doubted bounded.Map[[2]uint64, bool]
+}
+
+// doubt reports true only once for a client, since a proxy may give every call the same time.
+func (r *refreshedClients) doubt(key [2]uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, before := r.doubted.Get(key)
+	r.doubted.Put(key, true)
+	return !before
 }
 
 func (r *refreshedClients) noteTold(key [2]uint64, hurried bool) {
@@ -73,24 +87,47 @@ func (s *server) requireRefresh(ctx context.Context, c *collection, call *writeC
 		return false
 	}
 	// The description and the restart may reach other gateways, so the records are kept with those of challenges.
+	allowed := timeAllowed(ctx, call)
 	ask := func(op protocol.ChallengeOp, record uint64) protocol.ChallengeFound {
-		return s.gateway.Challenge(ctx, protocol.AskChallenge{Client: call.Client.Key, Request: version + record, Op: op})
+		told := protocol.Challenge{FirstHeld: allowed}
+		return s.gateway.Challenge(ctx, protocol.AskChallenge{Client: call.Client.Key, Request: version + record, Op: op, Challenge: told})
 	}
 	rows := c.hashKeysAndVectors(columns)
 	described := ask(protocol.TakeChallenge, describedRecord)
 	// A retry may have lost the reply that told it, and has the rows of its first attempt.
 	if described.Found && described.Challenge.FirstSent <= call.SendTime.Time().UnixMilli() && call.Retries == 0 {
 		hurried, _ := s.refreshed.wasTold(client) // Then no restart comes, and waiting for one would fail every call.
-		if hurried || ask(protocol.TakeChallenge, rows).Found {
+		if hurried || s.refreshed.isRestart(client, allowed, func() protocol.ChallengeFound { return ask(protocol.TakeChallenge, rows) }) {
 			s.refreshed.note(client, call.SendTime)
 			return false
 		}
 	}
-	deadline, limited := ctx.Deadline()
-	s.refreshed.noteTold(client, limited && deadline.Sub(call.Arrived) < goRestartTime)
+	s.refreshed.noteTold(client, allowed != 0 && allowed < goRestartTime)
 	ask(protocol.PutChallenge, toldRecord)
 	ask(protocol.PutChallenge, rows)
 	return true
+}
+
+// timeAllowed returns the time that a call had left as it was sent, or zero if its client set no limit.
+func timeAllowed(ctx context.Context, call *writeCall) time.Duration {
+	deadline, limited := ctx.Deadline()
+	if left := deadline.Sub(call.Arrived); limited && left < maxCallTime-time.Minute {
+		return left
+	}
+	return 0
+}
+
+// isRestart reports whether a call restarts one of those with its rows that were told of a mismatch, which take returns in turn.
+// A restart keeps its call's deadline, while an application's repeat usually has a new one.
+func (r *refreshedClients) isRestart(client [2]uint64, allowed time.Duration, take func() protocol.ChallengeFound) bool {
+	repeats := false
+	for told := take(); told.Found; told = take() {
+		if had := told.Challenge.FirstHeld; had == 0 || allowed != 0 && allowed < had-goRestartLoss {
+			return true
+		}
+		repeats = true
+	}
+	return repeats && !r.doubt(client)
 }
 
 // noteRefresh records that a client has described a collection, if it had been told of a mismatch.

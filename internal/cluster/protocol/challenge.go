@@ -37,6 +37,7 @@ type Challenge struct {
 	// FirstSent is the send time of the first attempt, in Unix milliseconds by the client's clock, or 0.
 	FirstSent int64
 	// FirstHeld and Elapsed are the times from that attempt's arrival to its answer, and to the last answer.
+	// In the record of a schema mismatch, FirstHeld runs to the attempt's deadline instead.
 	FirstHeld, Elapsed time.Duration
 
 	// Reason, unless empty, is why the call cannot go ahead as it is: a conflict, or else an error with code Refusal.
