@@ -21,9 +21,9 @@ The old collection's leaders say which keys have changed, by the dry run of a la
 
 ## Tests
 
-`test_switch_after_a_canary_is_checked`, and `test_later_switches_allow_the_canarys_own_changes_control`.
+`test_switch_after_a_canary_is_checked`, and `test_later_switches_allow_the_canarys_own_changes`.
 
 ## Cost
 
 Each switch now scans both collections, and makes up to two dry runs for a key that differs. A row that was renewed or listed again only through the canary is named if its original has ended since.
-So may any differing key be, if the last switch is older than the horizon. There is no check once the catalog has forgotten that switch, 256 moves later.
+So may a differing key be, if it was written in the last moments before that switch, or the switch is older than the horizon. There is no check once the catalog has forgotten that switch, 256 moves later.

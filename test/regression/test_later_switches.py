@@ -1,4 +1,6 @@
 """Switches to a successor that is already in use, or that is newer than a restored collection. See docs/guide/aliases.md."""
+import time
+
 import pytest
 
 from conftest import bug, eventually, ids, row
@@ -18,6 +20,7 @@ def switch_a_canary(client):
     for name in "v1", "v2":
         client.create_partition(name, "shop")
     list_and_copy(client, *(row(key, version=1) for key in (1, 2, 3)))
+    time.sleep(2)  # A write from the last moments before a switch may be taken for a later one.
     client.alter_alias("v2", "canary")
 
 
@@ -33,8 +36,8 @@ def test_switch_after_a_canary_is_checked(up):
     assert not refusal(k) and ids(client) == [1, 4], "the switch failed once the rows were mended"
 
 
-@bug(865, case="control")
-def test_later_switches_allow_the_canarys_own_changes_control(up):
+@bug(865)
+def test_later_switches_allow_the_canarys_own_changes(up):
     switch_a_canary(client := up().client())
     client.upsert("c", [row(5, version=1)]), client.upsert("canary", [row(1, version=2), row(4, version=1), row(5, version=2)])
     client.delete("canary", ids=[2])

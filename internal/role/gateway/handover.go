@@ -298,6 +298,7 @@ func (h *handover) conclude(c *catalog.Catalog) error {
 		return errOvertaken
 	}
 	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false
+	from.DatePartitions(from.ChangedIn) // so that a later switch can tell which are new
 	return from.CheckSettingsOf(to, h.earlier.Version)
 }
 
