@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -24,6 +25,10 @@ const (
 	askAllUpTo = 100
 	// stalledAfter is several missed ticks, and still short of the default bound.
 	stalledAfter = 1.0 // seconds
+	// commitPatience is how long such a shard's leader is watched for a commit, at intervals of lookEvery.
+	commitPatience, lookEvery = 2 * time.Second, 100 * time.Millisecond
+	// tickAge begins the name of a shard's value in Vitals: the age of its newest entry, in seconds.
+	tickAge = "stream_tick_age_seconds:"
 )
 
 // Overview is the whole cluster at one moment, as one node sees it.
@@ -38,6 +43,8 @@ type Node struct {
 	State   string  `json:"state"`  // "ready", "degraded" (it has problems), "catching up", "silent", "dead", or "alive" if not asked
 	Vitals  *Vitals `json:"vitals"` // nil unless it answered
 	Drained bool    `json:"drained"`
+
+	stalled []string // the shards that it leads, and that commit nothing
 }
 
 // Collection is one collection's two sides.
@@ -91,8 +98,6 @@ func (c *Console) survey(ctx context.Context) []Node {
 	if len(members) > askAllUpTo {
 		limit = crowdPatience
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
 	nodes := make([]Node, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
@@ -103,8 +108,15 @@ func (c *Console) survey(ctx context.Context) []Node {
 		if len(members) > askAllUpTo && !m.Has(meta.GatewayRole) && !m.Has(meta.StreamRole) && !m.Has(meta.MetaRole) {
 			continue
 		}
+		ask := func() (Vitals, error) {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			return vitalsMethod.Call(ctx, c.node.Net, m.Addr, struct{}{})
+		}
 		asking.Go(func() {
-			switch v, err := vitalsMethod.Call(ctx, c.node.Net, m.Addr, struct{}{}); {
+			v, err := ask()
+			n.stalled = stalledShards(ctx, v, ask)
+			switch {
 			case err == nil && len(v.Problems) > 0:
 				n.State, n.Vitals = "degraded", &v
 			case err == nil && v.Ready:
@@ -118,6 +130,26 @@ func (c *Console) survey(ctx context.Context) []Node {
 	}
 	asking.Wait()
 	return nodes
+}
+
+// stalledShards returns the shards that a node leads, whose newest entry is old and is not soon followed by another.
+// That entry is also old in a working shard, if its disks are slow or it has only just woken.
+func stalledShards(ctx context.Context, last Vitals, ask func() (Vitals, error)) []string {
+	stalled := slices.DeleteFunc(slices.Clone(last.LeaderOf), func(name string) bool { return last.Values[tickAge+name] <= stalledAfter })
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	for len(stalled) > 0 && wait.Sleep(ctx, lookEvery) == nil {
+		next, err := ask()
+		if err != nil {
+			continue
+		}
+		stalled = slices.DeleteFunc(stalled, func(name string) bool {
+			age, known := next.Values[tickAge+name]
+			return known && age < last.Values[tickAge+name]
+		})
+		last = next
+	}
+	return stalled
 }
 
 func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Collection, v *view.View) Collection {
@@ -147,7 +179,7 @@ func (c *Console) describe(ctx context.Context, nodes []Node, def *catalog.Colle
 			if n.Vitals == nil || !slices.Contains(n.Vitals.LeaderOf, s.Name) || !s.Stalled {
 				continue
 			}
-			s.Leader, s.Stalled = n.Name, n.Vitals.Values["stream_tick_age_seconds:"+s.Name] > stalledAfter
+			s.Leader, s.Stalled = n.Name, slices.Contains(n.stalled, s.Name)
 			ask := protocol.AskBacklog{Shard: catalog.ShardID{Collection: def.ID, Index: i}, After: v.Frontier}
 			backlog, _ := protocol.BacklogMethod.Call(ctx, c.node.Net, n.Addr, ask) // none, if just sealed
 			s.Growing = backlog.Changes
