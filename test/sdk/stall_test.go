@@ -19,7 +19,7 @@ func TestBriefStallsUndoNoDeleteAndStopNoRelisting(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSeller(t, nodes.Gateways, name, drivers[name])
 			for _, longer := range []time.Duration{0, 30 * time.Millisecond, 90 * time.Millisecond} {
-				stalled.Signal(syscall.SIGSTOP)
+				stalled.Pause()
 				s.sendHeld("insert", 1)
 				s.relay.release(requests)
 				s.moderate("delete", `"filter": "id in [1]"`)

@@ -31,6 +31,9 @@ import (
 // goBackoff is the Go SDK's shortest sleep.
 const goBackoff = 180 * time.Millisecond
 
+// sendTimeRounding is the most by which the difference between two send times is wrong.
+const sendTimeRounding = time.Millisecond
+
 // errResend is sent as the gRPC status Unavailable, after which the Go and Node SDKs resend a call.
 var errResend = errors.New("outcome unknown: this write may have been delayed, and would undo a recent change; send it again")
 
@@ -114,7 +117,10 @@ func (c *writeCall) nextRecord() protocol.Challenge {
 		first := c.Earliest
 		next.FirstSent = 0
 		if c.SendTime != 0 {
-			next.FirstSent, first = c.SendTime.Time().UnixMilli(), c.Arrived
+			next.FirstSent = c.SendTime.Time().UnixMilli()
+			if !c.Stalled(time.Now()) {
+				first = c.Arrived
+			}
 		}
 		next.FirstHeld = time.Since(first)
 		next.Elapsed = next.FirstHeld
@@ -206,14 +212,28 @@ func (c *writeCall) followOverload(ctx context.Context) {
 // than a race lasts when it was first answered. The challenge has measured a round trip, so a slow link
 // is not taken for a slow clock, nor the reverse: this attempt was sent after the answer, and its
 // send time and the first one's are by the same clock.
+//
+// This attempt may have taken longer to arrive than its send time shows. So only the round trip can
+// date the call later than its first arrival, or than the start of a stall that it may have waited for.
 func (c *writeCall) firstSent() (sent time.Time, late bool) {
 	first := &c.challenge
 	arrived := c.Arrived.Add(-c.absence - first.Elapsed)
 	sent = arrived
 	if first.FirstSent != 0 && c.SendTime != 0 {
+		latest := c.Arrived.Add(-c.SendTime.Time().Sub(time.UnixMilli(first.FirstSent)))
+		if earliest := latest.Add(-max(c.absence-c.leastSleep(), 0) - sendTimeRounding); earliest.After(sent) {
+			sent = earliest
+		}
 		transit := min(c.Client.PossibleDelay, max(c.absence-first.Soonest, 0))
-		sent = c.Arrived.Add(-transit - c.SendTime.Time().Sub(time.UnixMilli(first.FirstSent)))
-		sent = earlier(sent, arrived.Add(first.FirstHeld))
+		sent = earlier(earlier(sent, latest.Add(-transit)), arrived.Add(first.FirstHeld))
 	}
 	return sent, arrived.Add(first.FirstHeld).Sub(sent) > protocol.RaceWindow
+}
+
+// leastSleep returns how long the SDK must have slept between the last answer and this attempt.
+func (c *writeCall) leastSleep() time.Duration {
+	if c.SDK.BacksOff() && !c.challenge.Shared && c.challenge.Answers > 1 {
+		return protocol.Backoff(c.challenge.Answers)
+	}
+	return c.challenge.Soonest
 }

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -196,6 +197,24 @@ func (n *Node) Signal(signal syscall.Signal) {
 	if n.Running() {
 		_ = syscall.Kill(n.PID, signal) // it can fail only if the process has just ended
 	}
+}
+
+// Pause stops the node's process until it gets SIGCONT, and waits until it has stopped.
+// On a busy machine its threads run on for some time after the signal was sent.
+func (n *Node) Pause() {
+	n.Signal(syscall.SIGSTOP)
+	for n.Running() && hasRunningThread(n.PID) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// hasRunningThread reports whether some thread of a process has not stopped. Only Linux says.
+func hasRunningThread(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(status, []byte("\nState:\tT"))
+	})
 }
 
 // Kill crashes the node's process and waits until it is gone.
