@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -31,6 +34,27 @@ func TestAPacedInsertRacesNoDelete(t *testing.T) {
 		last := call.verified()
 		if now := time.Now(); first.Stalled(now) != waits || last.Stalled(now) != waits {
 			t.Errorf("an insert that waited (%v) has the guards %+v and %+v", waits, first, last)
+		}
+	}
+}
+
+// Bug 855. The times are those of a run in which the insert undid a delete that was sent 4 ms after it.
+func TestAChallengeKeepsTheDateOfAStalledInsert(t *testing.T) {
+	const ms = time.Millisecond
+	for _, stalledBefore := range []time.Duration{15 * ms, time.Second} {
+		answered := time.Now().Truncate(ms)
+		sent := answered.Add(-383 * ms)
+		attempt := func(sent, arrived time.Time) *writeCall {
+			return &writeCall{Age: sdkretry.Age{SDK: sdkretry.Python, SendTime: hlc.At(sent), Arrived: arrived}, progress: &progress{}}
+		}
+		first := attempt(sent, sent.Add(163*ms))
+		first.Earliest, first.StallsAt = sent.Add(-stalledBefore), first.Arrived
+		second := attempt(answered.Add(14*ms), answered.Add(28*ms))
+		second.challenge, second.absence = first.nextRecord(), 28*ms
+		second.challenge.Soonest = protocol.FirstBackoff
+		// The client slept 4 ms longer than it had to. A date much earlier than that would stop relistings.
+		if early := sent.Sub(second.verified().Earliest); early < 0 || early > 5*ms {
+			t.Errorf("an insert that was sent %v into a stall is dated %v early", stalledBefore, early)
 		}
 	}
 }
