@@ -62,6 +62,12 @@ func Run(p Priority, job func() error) error {
 	return group.Wait()
 }
 
+// Stopwatch returns a function that says how much processor time the calling job of Run has used since. Any goroutine may call that.
+func Stopwatch() (used func() time.Duration) {
+	t := currentThread()
+	return func() time.Duration { return t.processorTime() - t.began }
+}
+
 // thread is a thread of the operating system.
 type thread struct {
 	id    int

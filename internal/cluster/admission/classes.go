@@ -83,8 +83,11 @@ func CheckInboxWait(waited time.Duration) error {
 }
 
 const (
-	// LongAfter is how long a slow read may run before it must move to a queue for long reads.
+	// LongAfter is how much processor time a slow read may use before it must move to a queue for long reads.
+	// Its waits for a core do not count, or on a busy node a small scan would queue behind the longest.
 	LongAfter = 200 * time.Millisecond
+	// MaxSlowWait is how much longer it may keep its slot, whatever it waits for. That may be a disk.
+	MaxSlowWait = 2 * time.Second
 	// Each of a query node's queues for slow reads has these bounds.
 	slowQueueReads   = 512
 	slowQueueBytes   = 128 << 20

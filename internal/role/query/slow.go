@@ -107,7 +107,10 @@ func (r *reads) attempt(ctx context.Context, t *task, held *slots) error {
 		defer time.AfterFunc(slowStoreAfter, func() { f.noteFailure(errSlowStore) }).Stop()
 		return held.waitForStore(ctx, fetch)
 	}
-	err := cpu.Run(cpu.LongRead, func() error { return w.answer(ctx, t, start) })
+	err := cpu.Run(cpu.LongRead, func() error {
+		held.used = cpu.Stopwatch()
+		return w.answer(ctx, t, start)
+	})
 	if err != nil {
 		return err
 	}
@@ -137,7 +140,8 @@ type slots struct {
 
 	class    *admission.Queue
 	hasClass bool
-	longAt   time.Time // when the read must move to the class for long reads
+	longAt   time.Time            // when the read may first have used admission.LongAfter
+	used     func() time.Duration // the processor time of this attempt
 
 	// keepsStore says that the read once found SlowStore full. It then holds a slot there to its end.
 	keepsStore, hasStore bool
@@ -169,6 +173,9 @@ func (s *slots) acquire(ctx context.Context) error {
 func (s *slots) moveIfLong() error {
 	long := s.queues.LongFor(s.class)
 	if !s.hasClass || s.class == long || time.Now().Before(s.longAt) {
+		return nil
+	}
+	if s.used() < admission.LongAfter && time.Since(s.longAt) < admission.MaxSlowWait {
 		return nil
 	}
 	moved := long.TryAcquire()
