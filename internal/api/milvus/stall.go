@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -19,6 +20,7 @@ import (
 //   - A stateless gateway holds none. So in a cluster that has one, the first rule covers any stall of
 //     protocol.MinStall, and the reply to a delete is held until a shorter stall would have ended.
 //   - A replica that is idle or has lost a lease holds up no delete either, so the first rule covers its stalls of protocol.MinStall too.
+//     It cannot be sure that it had no lease, so the shard leaves out the deletes that it has yet to acknowledge.
 //
 // journal/api/stalled-inserts.md has the alternatives.
 
@@ -27,9 +29,17 @@ const commitWait = protocol.MinStall + 10*time.Millisecond
 
 // watchForStall says when an attempt that has just arrived will count as stalled.
 func (c *writeCall) watchForStall(target *collection) {
-	if g := c.server.gateway; g.HasStatelessGateways() || g.LatelyUnleased(target.ID) {
-		received := earlier(c.Received, c.opened)
-		c.Earliest, c.StallsAt = earlier(c.Earliest, received), received.Add(protocol.MinStall)
+	g := c.server.gateway
+	stateless := g.HasStatelessGateways()
+	if !stateless && !g.LatelyUnleased(target.ID) {
+		return
+	}
+	received := earlier(c.Received, c.opened)
+	c.Earliest = earlier(c.Earliest, received)
+	if stateless || !g.Allows(compat.Fenced) {
+		c.StallsAt = received.Add(protocol.MinStall)
+	} else {
+		c.LapsesAt = received.Add(protocol.MinStall)
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
 	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
+	//   - A write's guard has the flag Lapsed.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.

@@ -58,6 +58,9 @@ type GuardFlags struct {
 	// Strict has deletes count however recent Since is. Without it, a write that has been
 	// under way only briefly is concurrent with the deletes that overtook it.
 	Strict bool
+	// Lapsed says that the write has stalled in a gateway whose lease may have lapsed. It is Strict, except that a
+	// delete which has yet to be acknowledged only races it. It needs compat.Fenced.
+	Lapsed bool
 	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
 	Late bool
 	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
@@ -93,8 +96,8 @@ type GuardFlags struct {
 	DryRun bool
 }
 
-func (f *GuardFlags) all() [9]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
+func (f *GuardFlags) all() [10]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed}
 }
 
 // Encode implements codec.Encoder.

@@ -284,9 +284,10 @@ func timeOf(highest hlc.Timestamp, err error) hlc.Timestamp {
 	return highest
 }
 
-// SetAges fills in the ages of a write, at an elapsed time that counts from origin, and makes it Strict if it has stalled.
+// SetAges fills in the ages of a write, at an elapsed time that counts from origin, and makes it Strict or Lapsed if it has stalled.
 func (w *Write) SetAges(origin time.Time, now time.Duration) {
-	w.Retry.Strict = w.Retry.Strict || w.Retry.Stalled(origin.Add(now))
+	w.Retry.Strict = w.Retry.Strict || hasCome(w.Retry.StallsAt, origin.Add(now))
+	w.Retry.Lapsed = w.Retry.Lapsed || hasCome(w.Retry.LapsesAt, origin.Add(now))
 	if !w.Retry.Earliest.IsZero() {
 		w.Age = now - w.Retry.Earliest.Sub(origin)
 		// Only the recheck of a delete by filter is guarded from a time that may be yet to come.

@@ -80,17 +80,22 @@ type Retry struct {
 	// Earliest and ResentSince, unless zero, are the moments on this process's monotonic clock
 	// that become a protocol.Guard's Since and ResentSince.
 	Earliest, ResentSince time.Time
-	// StallsAt, unless zero, is a moment on that clock. A write that is passed on any later is Strict.
-	StallsAt    time.Time
-	Fingerprint uint64
+	// StallsAt and LapsesAt, unless zero, are moments on that clock. A write that is passed on
+	// after the first is Strict, and after the second Lapsed.
+	StallsAt, LapsesAt time.Time
+	Fingerprint        uint64
 	protocol.GuardFlags
 	// CheckFirst is for a write that will be tried again if it is superseded. Every shard is asked before any
 	// applies its part, since a part that had applied might be changed before the next try, and so fail it.
 	CheckFirst bool
 }
 
-// Stalled reports whether StallsAt has come.
-func (r *Retry) Stalled(now time.Time) bool { return !r.StallsAt.IsZero() && !now.Before(r.StallsAt) }
+// Stalled reports whether StallsAt or LapsesAt has come.
+func (r *Retry) Stalled(now time.Time) bool {
+	return hasCome(r.StallsAt, now) || hasCome(r.LapsesAt, now)
+}
+
+func hasCome(moment, now time.Time) bool { return !moment.IsZero() && !now.Before(moment) }
 
 // life returns how long a shard must remember a write that has no Expiry.
 func (r *Retry) life() time.Duration {

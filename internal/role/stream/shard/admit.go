@@ -42,7 +42,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
-			late.past, late.needs = s.past, needs{}
+			late.past, late.missed, late.needs = s.past, s.gateway.missed, needs{}
 			var edit rebasedEdit
 			if s.Edit != nil {
 				edit, outcome.Verdict = late.judgeEdit(s.Attempt, p, t, overfull)

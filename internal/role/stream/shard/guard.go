@@ -26,6 +26,7 @@ type lateCheck struct {
 	autoIDs  bool
 	onlyOnce bool              // any repetition would do harm, even if its keys have not changed
 	past     *lastwrite.Answer // what the durable record says of it, or nil
+	missed   hlc.Timestamp     // gateway.missed, of its sender
 	needs    needs             // what else the record could have settled
 }
 
@@ -75,6 +76,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 		if g.Late && c.changed(inserted, deleted, g.Since) || c.repeats(g, inserted, deleted, g.Since, g.Since) {
 			return true
 		}
+		g.Strict = g.Strict || g.Lapsed && c.mayHaveAcknowledged(inserted, g.Since)
 		if len(inserted) > 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
 			if c.forgotten(deletedKeys, g.Since) || slices.ContainsFunc(inserted, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
 				return true
@@ -250,6 +252,15 @@ func (c *lateCheck) hasTwins(a *protocol.Attempt) bool {
 	last, _ := c.find(appliedCalls, a.Guard.Fingerprint, 0)
 	twin, found := c.find(appliedCalls, a.Guard.Fingerprint|twinBit, 0)
 	return found && twin.time == last.time && c.anyDeleted(inserted, twin.time, 0)
+}
+
+// mayHaveAcknowledged reports whether a delete of one of some keys, stamped after since, may have been acknowledged.
+// The tables have only a key's last delete, so any that was acknowledged without the attempt's gateway counts too.
+func (c *lateCheck) mayHaveAcknowledged(keys []schema.Key, since hlc.Timestamp) bool {
+	return max(c.missed, c.leader.elected) > since || c.forgotten(deletedKeys, since) || slices.ContainsFunc(keys, func(key schema.Key) bool {
+		times, found := c.leader.table(deletedKeys).find(key.Hash(), since)
+		return found && times.time <= c.leader.acknowledged
+	})
 }
 
 // overtaken reports whether a delete of key stops an insert that would apply at t.

@@ -63,6 +63,7 @@ type leader struct {
 	proposals     []proposal     // by rising index
 	reads         []confirmation // by rising token
 	takedowns     []takedown     // by rising time
+	acknowledged  hlc.Timestamp  // the time of the last to leave takedowns
 
 	// proposedDeletes is to the entries in proposals, and the one being built, what Segment.DeleteMemory is to the committed ones.
 	proposedDeletes int

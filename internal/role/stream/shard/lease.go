@@ -40,6 +40,8 @@ type gateway struct {
 	// owed is how far it must have applied the feed for its lease to be renewed.
 	// One that asks but does not listen would otherwise delay every delete.
 	owed hlc.Timestamp
+	// missed is the time up to which this leader may have acknowledged deletes that had not reached it.
+	missed hlc.Timestamp
 	feed
 
 	heldDeleteAt  time.Duration // when it last held up a delete for slowDelete; 0 if it never has
@@ -78,7 +80,7 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 		return
 	}
 	if i < 0 {
-		i, l.gateways = len(l.gateways), append(l.gateways, &gateway{id: req.Holder, owed: l.newest})
+		i, l.gateways = len(l.gateways), append(l.gateways, &gateway{id: req.Holder, owed: l.newest, missed: l.acknowledged})
 	}
 	g := l.gateways[i]
 	if g.addr == "" {
@@ -150,6 +152,12 @@ func (l *leader) release(now Now) {
 		if t.time > safe && now.Elapsed < t.applied+leaseWait {
 			l.noteHeldDelete(now, t)
 			return
+		}
+		l.acknowledged = t.time
+		for _, g := range l.gateways {
+			if g.have < t.time {
+				g.missed = t.time
+			}
 		}
 		for _, w := range t.waiters {
 			l.tell(w.gateway, w.outcome)
