@@ -37,7 +37,10 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 		t.Skip("it waits for three minutes")
 	}
 	t.Parallel()
-	s := start(t, local.Options{Query: 2, Index: 1, Env: []string{"TIDEWATER_ERASE_WITHIN=" + eraseWithin.String()}})
+	s := start(t, local.Options{Query: 2, Index: 1, Env: []string{"TIDEWATER_ERASE_WITHIN=" + eraseWithin.String(), "TIDEWATER_FAILPOINTS=1"}})
+	// A seal file is collected within seconds, which may be sooner than the first search reaches it.
+	coordinator := s.WithRole("meta")[0]
+	s.setFailpoint(coordinator, "collect", "fail")
 	c, err := client.Create[string](t.Context(), s.client, client.Spec{Name: "listings", Dim: 4})
 	s.check(err)
 	insert := func(rows ...client.Row[string]) {
@@ -71,6 +74,7 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 		}
 	}
 
+	s.setFailpoint(coordinator, "collect", "")
 	began := time.Now()
 	_, err = c.Delete(t.Context(), "the key of the old row", "the key of the new row")
 	s.check(err)

@@ -423,7 +423,15 @@ func TestARestoreSparesWritesToTheOpenedCopy(t *testing.T) {
 	s.run("backup", "a", place)
 	done := s.holdOpening(t.Context(), place, "sleep 1500ms")
 	s.delete("a", 1, 2)
-	_, err := s.open("b").Insert(t.Context(), row(1, 5))
+	// An insert that is sent any sooner may be overtaken by the replay of those deletes, and is then rightly refused.
+	opened := s.open("b")
+	s.until(patience, func() []string {
+		if _, err := opened.Get(t.Context(), []int64{1}, client.Options{}); err != nil {
+			return []string{err.Error()}
+		}
+		return nil
+	})
+	_, err := opened.Insert(t.Context(), row(1, 5))
 	s.check(err)
 	s.check(<-done)
 	s.delete("b", 2) // On a slow machine the restore may have ended before that delete.
