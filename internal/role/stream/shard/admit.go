@@ -116,7 +116,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	if l.dropping() {
 		return protocol.Dropped
 	}
-	if l.expired(a, t) {
+	if l.expired(a, t) || late.past != nil && late.past.Applied != 0 && l.onlyRecordKnowsID(a) {
 		return protocol.Expired
 	}
 	if before := a.Guard.BeforeEpoch; before != 0 && max(l.epoch, l.publishedEpoch) >= before {
@@ -150,6 +150,12 @@ func (l *leader) expired(a *protocol.Attempt, t hlc.Timestamp) bool {
 		_, forgotten = l.calls.find(hashID(a.ID), 0)
 	}
 	return wall > a.Expiry || forgotten || a.Expiry > latest
+}
+
+// onlyRecordKnowsID reports whether a client's ID is valid only because the clocks have gone back, and may have
+// been forgotten by the table of calls too. The durable record has the call's fingerprint, which depends on the ID.
+func (l *leader) onlyRecordKnowsID(a *protocol.Attempt) bool {
+	return a.ClientExpiry && a.Expiry < l.newest && l.calls.forgotten >= a.Expiry.Add(-maxRetryLife) && !l.expired(a, l.newest)
 }
 
 // canRemember reports whether there is room for an attempt's ID. None can be forgotten

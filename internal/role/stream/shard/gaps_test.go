@@ -88,6 +88,35 @@ func TestAForgottenIDDoesNotApplyAgainWhenTheClocksGoBack(t *testing.T) {
 	}
 }
 
+// Bug 493: by then the table of calls has forgotten the ID too.
+func TestTheRecordStopsAForgottenIDWhenTheClocksGoBack(t *testing.T) {
+	s := newRecordedShard(t, nil)
+	verdictOf := func(id byte, expiry time.Time) protocol.Verdict {
+		number := uint64(len(s.answered) + 1)
+		s.Request(s.now, "gateway", &protocol.Request{Holder: 1, Attempts: []protocol.Attempt{{
+			Number: number, ID: [16]byte{15: id}, ClientExpiry: true, Expiry: hlc.At(expiry), Write: wideRow(1, 1), Guard: protocol.Guard{Fingerprint: uint64(id)},
+		}}})
+		return s.await(number)
+	}
+	expiry := s.now.Wall.Add(time.Second)
+	verdictOf(1, expiry)
+	verdictOf(2, expiry.Add(20*time.Second))
+	s.seal(true)
+	s.wait(365 * 24 * time.Hour)
+	s.runFor(2 * time.Minute)
+	if _, found := s.calls.find(hashID([16]byte{15: 1}), 0); found {
+		t.Fatal("the table still has the ID")
+	}
+	s.now.Wall = expiry.Add(-maxRetryLife)
+	s.runFor(2 * tidyEvery)
+	if got := verdictOf(1, expiry); got != protocol.Expired {
+		t.Errorf("the verdict on the forgotten ID is %v", got)
+	}
+	if got := verdictOf(3, expiry); got != protocol.Applied {
+		t.Errorf("the verdict on a new ID is %v", got)
+	}
+}
+
 func TestGapsAreBoundedAndOutliveASnapshot(t *testing.T) {
 	start := hlc.At(time.Unix(1e9, 0))
 	m := memory{newest: start}

@@ -50,7 +50,7 @@ func (l *leader) firstEntry() hlc.Timestamp {
 // That saves it a round, and saves a large write from being staged twice.
 func (l *leader) lookUpFirst(s submission) bool {
 	forgetful := l.tombstones.forgotten != 0 || l.calls.forgotten != 0 || l.mayInherit()
-	return (s.Guard.ResentSince != 0 || s.Guard.Unique) && forgetful && l.timeOf(s.ID) == 0 && l.startLookup(s, needs{})
+	return (s.Guard.ResentSince != 0 || s.Guard.Unique || l.onlyRecordKnowsID(s.Attempt)) && forgetful && l.timeOf(s.ID) == 0 && l.startLookup(s, needs{})
 }
 
 // startLookup reports whether it has taken s, which is not in the queue.

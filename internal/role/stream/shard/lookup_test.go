@@ -67,6 +67,11 @@ func (s *recordedShard) attach() {
 func (s *recordedShard) try(w schema.Write, g protocol.Guard) protocol.Verdict {
 	number := uint64(len(s.answered) + 1)
 	s.submitAttempt(protocol.Attempt{Number: number, Write: w, Guard: g, Takedown: len(w.Deletes) > 0})
+	return s.await(number)
+}
+
+// await returns the verdict on the last attempt, which has that number.
+func (s *recordedShard) await(number uint64) protocol.Verdict {
 	s.until(func() bool {
 		if len(s.asked) > 0 && len(s.leader.proposals) == 0 { // A lookup waits for the commits that it needs.
 			asked := s.asked[0]
