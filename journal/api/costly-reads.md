@@ -41,7 +41,7 @@ on terms bounds the work, which depends on the length of the values.
 Scalar indexes are built under a lock and extended with each delta, where no meter runs. So an operand is now indexed
 only if it is small and has no pattern. Otherwise one search could have slowed the handoff for the next five seconds.
 
-**Slow reads have classes.** One that has run for 200 ms moves to the long class, and starts again there if it has to wait,
+**Slow reads have classes.** One that has used [200 ms of processor time](../bugs/bug-857-small-scan-counts-as-long.md) moves to the long class, and starts again there if it has to wait,
 so that a waiting read holds no memory. Filters with hundreds of terms begin there.
 
 We thought that this was enough, and it was not. On four cores with 100,000 rows, we timed a search with one `like` term,

@@ -639,6 +639,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [855](bug-855-challenge-redates-a-stalled-insert.md) |  | A stalled insert undoes a delete if its answer to the challenge is slow to arrive | fixed |
+| [856](bug-856-status-calls-a-slow-shard-stalled.md) |  | `tidewater status` calls a working shard stalled if its disk is slow | fixed |
+| [857](bug-857-small-scan-counts-as-long.md) |  | On a busy query node, a small scan queues behind the costliest reads and is refused | fixed |
+| [858](bug-858-racing-insert-refused-after-a-brief-stall.md) |  | An insert that only races a delete is refused after its gateway stalls for 40 ms | fixed |
 
 ### Known items with no number
 

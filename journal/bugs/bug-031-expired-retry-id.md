@@ -23,7 +23,7 @@ the attempt's expiry by the right one.
   time. An ID whose expiry the log has passed is looked up there.
 
 An ID can therefore apply twice only if most of the replicas' clocks have gone back by over five minutes, and that table has forgotten it too. A bounded memory cannot tell
-it from a new ID then, and refusing both would refuse takedowns for as long as the clocks went back.
+it from a new ID then, and refusing both would refuse takedowns for as long as the clocks went back. The durable record [now covers that](bug-493-held-rest-insert-undo-takedown.md#the-part-that-is-fixed).
 
 ## Tests
 

@@ -6,7 +6,7 @@ Found by: an independent reading of the project's records (K9).
 
 ## How it showed, and its likely cause
 
-A held REST insert undoes a takedown if its clock is fast or its link steadily slow. An SDK's restart for a changed schema does too. A retry ID applies twice if clocks go back five minutes.
+A held REST insert undoes a takedown if its clock is fast or its link steadily slow. An SDK's restart for a changed schema does too.
 
 ## Why no server can fix it
 
@@ -20,7 +20,13 @@ In each pair the cluster gets the same bytes at the same readings of its clocks.
 
 In the second pair a server could refuse both, but a client with a slow clock could then not list a key again promptly. A REST client answers no challenge that would measure its link.
 
-[A retry ID after the clocks go back](bug-031-expired-retry-id.md) is different: only a memory without bound could tell it from a new one. No change was tried. A ban holds in all four cases.
+A ban holds in all three cases.
+
+## The part that is fixed
+
+[A retry ID](bug-031-expired-retry-id.md) could apply twice if the clocks went back five minutes and the shard's tables had forgotten it. The durable record has the call's fingerprint, which depends on the ID.
+The leader now looks such an ID up there, and answers that it has expired. If the record cannot be read in time, the write goes ahead, so that new takedowns are not refused.
+`TestTheRecordStopsAForgottenIDWhenTheClocksGoBack` fails without this.
 
 ## Tests
 

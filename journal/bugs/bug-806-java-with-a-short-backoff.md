@@ -15,7 +15,15 @@ A challenge tells a retry from a new call by how long the client sleeps before i
 
 ## Fix
 
-None was tried. Refusing every exact repeat would stop it, and would also stop a Java client from listing a row again unchanged.
+No server can tell these two apart. In both, an insert applies, the row is taken down, and the same insert arrives with a new send time. Sent back, it returns after 3, 9 and 27 ms.
+
+| | `initialBackOffMs` | What happened |
+|---|--:|---|
+| Must apply | 3 | The first call returned, and the seller listed the row again |
+| Must not | 1 | The first reply was lost, and the SDK resent the call |
+
+Refusing whatever returns in under 10 ms would stop every relisting by such a client, and would not be enough. With a setting of 4 the retry returns after 12 ms, as a new call does by default on a link of 2 ms.
+We ran the case with 4, and the row came back.
 
 ## Tests
 

@@ -15,7 +15,12 @@ The client has seen no failure, so it answers the challenge as a new call does. 
 
 ## Fix
 
-None was tried. Refusing every exact repeat would stop it, and would also stop a client from listing a row again unchanged.
+None is in place. The proxy's copy has the first attempt's send time, so we tried naming each attempt by its client, send time and content. A shard applies one name once, whichever gateway sends it.
+That passed the case, and lost listings. A client's clock may tick only every 15.6 ms, as Python's did on Windows. If it lists a row, sees it taken down and lists it again within one tick, it sends the same bytes as the proxy does.
+With such a clock, 33 of 40 relistings were acknowledged and not stored. Without the change, none was.
+
+Refusing the copy would lose nothing, and would fail only those relistings. It was not built. The copy may reach another gateway, so the log would have to record each write's send time beside its fingerprint.
+A resend with no send time has the same bytes as a relisting at any speed.
 
 ## Tests
 

@@ -109,22 +109,27 @@ Each of these came once, while several suites shared the cores, at load averages
 | `TestFaults/every-workload` | No restore succeeded. Its only one ran for 18 s, until every node was killed | Syncs took up to 400 ms, as in bug 184. Playing the faults again until one succeeded was judged less strict, and undone |
 | `test_every_client_agrees_with_the_model[go]` | Our client's Session read lacked another client's writes | The test was wrong, since a session owes only what it has seen. It now makes a strong read first |
 | `TestForcingALaggingReplicaKeepsSealedAndUnsealedBans` | A banned write's outcome was unknown | By reading, it had been sent twice, and a lift could admit the first copy. Unchanged |
-| `TestARestoreSparesWritesToTheOpenedCopy` | An insert was refused as delayed | Not explained; 12 further runs passed |
-| `TestNoCallerStopsTheOthers/costly_filters_end_with_their_callers` | A count was refused as overloaded | Not explained; two further runs passed |
-| `TestBriefStallsUndoNoDeleteAndStopNoRelisting/pymilvus` | **A stalled insert undid a delete** | Not explained. The test does not wait for its SIGSTOP to act, and the fix of bug 490 allows an insert only 10 ms to reach its leader. Either would do it |
 | `test_idle_strangers_on_the_ports_between_nodes` | A restarted gateway took no row down in 20 s | Not explained; four further runs passed |
 | `TestFaults/slow-gateway` | A p99 of 88 ms, against 80 | Not explained; its seed passed twice |
 | `test_ordinary_work_with_threads_of_one_client[proxy]` | Two of 150 relistings "took too long to come back" | A build ran on its cores. A client that stalls during a challenge looks like a retry (bug 155), but no stall was measured |
-| `TestDeleteByFilterUnderUpserts/a_row_that_stops_matching_survives` | An insert that raced a delete in a new collection was refused | Probably the cost of the fixes of 642 and 751, which stop such an insert after a stall of 40 ms. 28 further runs passed |
 
-## Three failures of `make test` with no known cause
+## Six failures that were then reproduced
 
-They came in one run, with little else on the machine. The same product code had passed them in the run before.
+Each had failed once or twice. Rerunning them had shown nothing. Busy loops on their own three cores, or a delay at the suspected step, gave the same messages.
 
-    --- FAIL: TestDeletesDuringARestoreHold (47.22s)
-    restore_test.go:216: exit status 1
-    --- FAIL: TestADeletedRowLeavesEveryFileInTime (29.79s)
-    erasure_test.go:70: the search finds no .seal file even now, so it proves nothing: /nodes/query-1/query/aa284166eae2def4.image /nodes/query-1/query/aa284166eae2def4.originals /nodes/query-1/query/e835e3e9d18e7708.image /nodes/query-1/query/e835e3e9d18e7708.originals /nodes/query-2/query/5ae5b55f
-    --- FAIL: TestNoCallerStopsTheOthers (71.02s)
-    --- FAIL: TestNoCallerStopsTheOthers/costly_filters_end_with_their_callers (33.68s)
-    abuse_test.go:288: a scan beside them counted 0: tidewater: refused: overloaded: too many long reads are already waiting on this query node
+| Test | How it was reproduced | Cause |
+|---|---|---|
+| `TestBriefStallsUndoNoDeleteAndStopNoRelisting/pymilvus` | 9 to 12 busy loops | **A challenge dated a stalled insert after the delete** ([bug 855](../bugs/bug-855-challenge-redates-a-stalled-insert.md)). We had wrongly blamed the 10 ms that an insert has to reach its leader |
+| `TestDeletesDuringARestoreHold` | Syncs of 0.6 s, in a test of `status` alone | The command took a slow shard for a stalled one ([bug 856](../bugs/bug-856-status-calls-a-slow-shard-stalled.md)) |
+| `TestNoCallerStopsTheOthers/costly_filters_end_with_their_callers` | 90 busy loops; 24 were too few | A scan's wait for a core made it count as long ([bug 857](../bugs/bug-857-small-scan-counts-as-long.md)) |
+| `TestDeleteByFilterUnderUpserts/a_row_that_stops_matching_survives` | 30 busy loops | A delete that was still under way stopped a briefly stalled insert ([bug 858](../bugs/bug-858-racing-insert-refused-after-a-brief-stall.md)) |
+| `TestADeletedRowLeavesEveryFileInTime` | A pause of 15 s before its first search | The test's set-up needed a seal file, and those are collected after about 5 s |
+| `TestARestoreSparesWritesToTheOpenedCopy` | Its deletes were made before the last replay that precedes the opening | The insert was sent while the copy was closed. It waited, and a replayed delete overtook it. No stall of 40 ms was needed |
+
+Three tests were wrong in their set-up, and keep their assertions.
+
+- The erasure test holds off collection until its first search has ended. Its limit counts from the delete, as before.
+- The restore's test waits for the copy to open before it inserts. The late replay must still spare that row.
+- The test of brief stalls waits for its gateway to stop. In one traced failure of four, the gateway had read the insert after SIGSTOP was sent, and the two calls merely raced.
+
+Two can still fail on a starved machine, where the product does as documented. An insert is refused if it stalls until a delete has been acknowledged, and a gateway that lacks processor time sheds calls.
