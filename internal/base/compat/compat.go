@@ -35,6 +35,8 @@ const (
 	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - A write's guard has the flag Lapsed.
+	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
+	//   - A large record of the catalog is compressed.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
