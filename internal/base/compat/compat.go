@@ -34,6 +34,7 @@ const (
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
 	//     and the notes "redefined:FIELD". An index has Nested.
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
+	//   - A write's guard has the flag Lapsed.
 	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
 	//   - A large record of the catalog is compressed.
 	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
