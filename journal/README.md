@@ -170,6 +170,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [What independent testers found](testing/testers.md)
 - [The differences that Milvus's own tests find](testing/milvus-differences.md)
 - [Runs of the promise check](testing/promise-checks.md)
+- [The promises, checked on 0f898bb2](testing/promises-checked-on-0f898bb2.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)
 - [An independent review of masks, ports and callers](reviews/review-of-masks-and-callers.md)
