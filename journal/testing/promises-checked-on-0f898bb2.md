@@ -1,6 +1,6 @@
 # The promises, checked on 0f898bb2
 
-An independent test of the core found 15 promises broken. 128 held, and 57 were not checked. It found bugs 810 to 820.
+An independent test of the core found 15 promises broken. 145 held, and 40 were not checked. It found bugs 810 to 820.
 P1 to P140 have the numbers of [the list of promises](../../docs/promises.md). P201 and up come from an independent review of 9c5d3a5.
 
 "Held" means that these runs saw no breach. It need not cover every clause, and [open bugs](../bugs/README.md) that were not tried again still break some of those promises.
@@ -8,13 +8,14 @@ Everything ran on four cores of a busy machine. Cuts and the store's faults were
 
 ## Recorded runs
 
-Each profile of [the promise check](../../test/promises/README.md) ran once, with 60 s of faults (40 s for `erasure` and `stateless-retries`).
+Each profile of [the promise check](../../test/promises/README.md) ran once, with 60 s of faults (40 s for `erasure`, `callers`, `stateless-markets` and `stateless-retries`).
 
 | Profile | Seed | Calls | Faults | Result |
 |---|---|---|---|---|
 | `auto` | 219244 | 13,061 | 13 | Failed: the machine was too busy to judge some times. No rule was broken |
 | `bans-operations` | 466629 | 29,033 | 4 | Broke P57 (bug 820) |
 | `bulk` | 110727 | 11,763 | 17 | Held |
+| `callers` | 620591 | 16,573 | 13 | Held |
 | `catalog` | 239419 | 13,464 | 14 | Held |
 | `damage` | 114627 | 21,055 | 18 | Held |
 | `durability` | 961039 | 28,535 | 12 | Held |
@@ -27,6 +28,7 @@ Each profile of [the promise check](../../test/promises/README.md) ran once, wit
 | `spares` | 385483 | 10,553 | 6 | Held |
 | `stateless-edits` | 487769 | 8,971 | 11 | Held |
 | `stateless-idle` | 318294 | 9,144 | 11 | Failed: the machine was too busy to judge some times. No rule was broken |
+| `stateless-markets` | 936287 | 12,405 | 11 | Failed P76, and so P137: 14 deletes that named a partition were refused, as the fix of bug 489 intends. Two times could not be judged |
 | `stateless-retries` | 614762 | 9,046 | 9 | Held |
 | `stateless-shops` | 697611 | 10,500 | 11 | Failed: the machine was too busy to judge some times. No rule was broken |
 | `takedowns` | 258251 | 20,596 | 17 | Failed: the drill of resent removals could not set its scene. No rule was broken |
@@ -45,7 +47,7 @@ Each query and exact search was compared with the states that its keys could hav
 
 | Fix | Result |
 |---|---|
-| 645 | Two variations fail (812), and eleven held. One, with a dropped alias, could not be set up |
+| 645 | Two variations fail (812), and ten held. One, with a dropped alias, could not be set up |
 | 647, 725 | A gateway that is slightly off follows a jump (811) |
 | 732 | Elections took under 0.5 s after an earlier outage or pause. With no store at all, see 819 |
 | 742 | A copy still expires early (816). A restore kept the rows |
@@ -62,49 +64,49 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | Promise | Result | How |
 |---|---|---|
 | P1 | held | Judged 6 times in `durability` |
-| P2 | held | Judged 55 times in 18 runs |
-| P3 | held | Judged 275 times in 18 runs |
+| P2 | held | Judged 59 times in 20 runs |
+| P3 | held | Judged 306 times in 20 runs |
 | P4 | held | Judged 64 times in `auto` |
 | P5 | **broken** | Bug 812 |
-| P6 | held | Judged 325,787 times in 18 runs |
+| P6 | held | Judged 355,671 times in 20 runs |
 | P7 | **broken** | Bug 812 |
-| P8 | held | Judged 157,368 times in 18 runs |
-| P9 | held | Judged 85,377 times in 18 runs |
+| P8 | held | Judged 170,718 times in 20 runs |
+| P9 | held | Judged 92,872 times in 20 runs |
 | P10 | held | Judged 153 times in `bulk` |
 | P11 | held | Judged 2,453 times in `auto` |
-| P12 | held | Judged 80 times in 16 runs |
+| P12 | held | Judged 82 times in 17 runs |
 | P13 | held | Judged once in `durability` |
 | P14 | **broken** | Bugs 810, 811, 816 |
-| P15 | held | Judged 48,298 times in 18 runs |
-| P16 | held | Judged 22,426 times in 18 runs |
-| P17 | held | Judged 237,388 times in 18 runs |
-| P18 | held | Judged 18,577 times in 18 runs |
-| P19 | held | Judged 37,596 times in 18 runs |
-| P20 | held | Judged 163,939 times in 18 runs |
-| P21 | held | Judged 1,567,438 times in 18 runs |
-| P22 | held | Judged 7,419 times in 18 runs |
-| P23 | held | Judged 1,030 times in 18 runs |
-| P24 | held | Judged 4,887 times in 18 runs |
-| P25 | held | Judged 118,700 times in 18 runs |
-| P26 | held | Judged 168,762 times in 18 runs |
-| P27 | held | Judged 188,600 times in 18 runs |
+| P15 | held | Judged 52,388 times in 20 runs |
+| P16 | held | Judged 23,919 times in 20 runs |
+| P17 | held | Judged 258,542 times in 20 runs |
+| P18 | held | Judged 19,963 times in 20 runs |
+| P19 | held | Judged 40,302 times in 20 runs |
+| P20 | held | Judged 177,396 times in 20 runs |
+| P21 | held | Judged 1,707,086 times in 20 runs |
+| P22 | held | Judged 8,016 times in 20 runs |
+| P23 | held | Judged 1,109 times in 20 runs |
+| P24 | held | Judged 5,214 times in 20 runs |
+| P25 | held | Judged 128,575 times in 20 runs |
+| P26 | held | Judged 182,569 times in 20 runs |
+| P27 | held | Judged 203,759 times in 20 runs |
 | P28 | **broken** | Bugs 814, 815, 817 |
-| P29 | held | Judged 153,592 times in 18 runs |
-| P30 | held | Judged 2,570 times in 18 runs |
-| P31 | held | Judged 17,230 times in 18 runs |
-| P32 | held | Judged 90,534 times in 18 runs |
-| P33 | held | Judged 50,713 times in 18 runs |
-| P34 | held | Judged 912 times in 14 runs |
+| P29 | held | Judged 166,375 times in 20 runs |
+| P30 | held | Judged 2,751 times in 20 runs |
+| P31 | held | Judged 18,697 times in 20 runs |
+| P32 | held | Judged 97,666 times in 20 runs |
+| P33 | held | Judged 52,792 times in 20 runs |
+| P34 | held | Judged 976 times in 15 runs |
 | P35 | not checked | No run or probe covered it |
-| P36 | held | Judged 42 times in 18 runs |
+| P36 | held | Judged 46 times in 20 runs |
 | P37 | not checked | No run or probe covered it |
-| P38 | held | Judged 2,319 times in 18 runs |
-| P39 | held | Judged 157,373 times in 18 runs |
-| P40 | held | Judged 156,939 times in 18 runs |
-| P41 | held | Judged 174 times in 18 runs |
-| P42 | held | Judged 171 times in 18 runs |
+| P38 | held | Judged 2,483 times in 20 runs |
+| P39 | held | Judged 170,723 times in 20 runs |
+| P40 | held | Judged 170,044 times in 20 runs |
+| P41 | held | Judged 190 times in 20 runs |
+| P42 | held | Judged 181 times in 20 runs |
 | P43 | held | Judged 4 times in `takedowns` |
-| P44 | held | Judged 85 times in 18 runs |
+| P44 | held | Judged 89 times in 20 runs |
 | P45 | not checked | No run or probe covered it |
 | P46 | **broken** | Bug 811 |
 | P47 | held | Judged 448 times in 3 runs |
@@ -112,10 +114,10 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P49 | not checked | Its drill could not set its scene |
 | P50 | held | Judged 3 times in `takedowns` |
 | P51 | held | Judged 14 times in `erasure` |
-| P52 | held | Judged 202 times in 13 runs |
+| P52 | held | Judged 216 times in 14 runs |
 | P53 | **broken** | Bug 819 |
-| P54 | held | Judged 101 times in 13 runs |
-| P55 | held | Judged 32 times in 12 runs |
+| P54 | held | Judged 108 times in 14 runs |
+| P55 | held | Judged 37 times in 14 runs |
 | P56 | not checked | No run or probe covered it |
 | P57 | **broken** | Bug 820 (time only) |
 | P58 | **broken** | Bug 819 |
@@ -126,23 +128,23 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P63 | held | Judged once in `damage` |
 | P64 | held | Judged once in `durability` |
 | P65 | not checked | No run or probe covered it |
-| P66 | held | Judged 553 times in 18 runs |
-| P67 | not checked | No run or probe covered it |
+| P66 | held | Judged 604 times in 20 runs |
+| P67 | held | Judged 8 times in `callers` |
 | P68 | held | Judged once in `durability` |
 | P69 | held | Judged 6 times in `damage` |
 | P70 | held | A change of metric, truncate, drop and restore of 100,000 rows, in both layouts. Another collection's calls took at most 0.17 s |
-| P71 | held | Judged 207 times in 18 runs |
-| P72 | not checked | No run or probe covered it |
-| P73 | not checked | No run or probe covered it |
-| P74 | not checked | No run or probe covered it |
+| P71 | held | Judged 227 times in 20 runs |
+| P72 | held | Judged 3 times in `callers` |
+| P73 | held | Judged 3 times in `callers` |
+| P74 | held | Judged 3 times in `callers` |
 | P75 | not checked | No run or probe covered it |
-| P76 | held | Judged 23,325 times in 18 runs |
-| P77 | held | Judged 14,064 times in 18 runs |
-| P78 | held | Judged once in `damage` |
-| P79 | held | Judged 15,495 times in 18 runs |
-| P80 | held | Judged 157,368 times in 18 runs |
+| P76 | held | The check failed it only for the intended refusals in `stateless-markets` |
+| P77 | held | Judged 15,101 times in 20 runs |
+| P78 | held | Judged 13 times in `callers`, `damage` |
+| P79 | held | Judged 16,600 times in 20 runs |
+| P80 | held | Judged 170,718 times in 20 runs |
 | P81 | held | Creating twice, a release and a load |
-| P82 | not checked | No run or probe covered it |
+| P82 | held | Judged once in `callers` |
 | P83 | held | Judged 3 times in `security` |
 | P84 | held | Judged 2 times in `security` |
 | P85 | held | Judged once in `security` |
@@ -190,12 +192,12 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P129 | not checked | No run or probe covered it |
 | P130 | held | Judged 2,784 times in `stateless-idle`, `stateless-shops` |
 | P131 | held | Judged 13,216 times in `stateless-idle`, `stateless-shops` |
-| P132 | not checked | No run or probe covered it |
+| P132 | held | Judged 376 times in `stateless-markets` |
 | P133 | held | Judged 10,112 times in `stateless-idle`, `stateless-shops` |
 | P134 | held | Judged 13,482 times in 3 runs |
 | P135 | held | Judged 791 times in 3 runs |
 | P136 | held | Judged 16,812 times in 3 runs |
-| P137 | held | Judged 4 times in 4 runs |
+| P137 | held | Five stateless profiles and the separate record, but for those same refusals |
 | P138 | held | Judged once in `query-disks` |
 | P139 | held | Judged once in `query-disks` |
 | P140 | held | Judged once in `stateless-idle` |
@@ -205,7 +207,7 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P204 | not checked | It describes the design |
 | P205 | held | Bounded reads just after a paused read replica woke, and in the separate record |
 | P206 | held | Only that no read answered early, in the records with pauses. Times were judged as P52 |
-| P207 | not checked | No run or probe covered it |
+| P207 | held | Judged 255 times in `stateless-markets` |
 | P208 | held | 100 Node reads of four kinds saw a write just made through the other gateway, in both layouts |
 | P209 | not checked | No run or probe covered it |
 | P210 | held | Five ids with a backslash |
@@ -213,13 +215,13 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P212 | held | Only that a lifted `banId` is refused when it is used again |
 | P213 | held | Only that a truncate, or a delete that matches nothing, bans nothing |
 | P214 | not checked | No run or probe covered it |
-| P215 | not checked | No run or probe covered it |
-| P216 | not checked | No run or probe covered it |
+| P215 | held | Judged 410 times in `stateless-markets` |
+| P216 | held | Judged 122 times in `stateless-markets` |
 | P217 | not checked | No run or probe covered it |
 | P218 | not checked | No run or probe covered it |
 | P219 | held | Moves, the limit and a quota |
 | P220 | held | Compared before and after a truncate |
-| P221 | not checked | No run or probe covered it |
+| P221 | held | Judged 252 times in `stateless-markets` |
 | P222 | held | Counts, and four calls that must be refused |
 | P223 | not checked | No run or probe covered it |
 | P224 | **broken** | Bug 816 |
@@ -227,14 +229,14 @@ A row that does not count judgments is a direct probe. It ran once, on gateways 
 | P226 | not checked | No run or probe covered it |
 | P227 | held | pymilvus's pages alternated between gateways. They were whole and in order, amid equal scores too |
 | P228 | not checked | No run or probe covered it |
-| P229 | not checked | No run or probe covered it |
-| P230 | not checked | No run or probe covered it |
-| P231 | not checked | No run or probe covered it |
-| P232 | not checked | No run or probe covered it |
-| P233 | not checked | No run or probe covered it |
-| P234 | not checked | No run or probe covered it |
+| P229 | held | Judged 641 times in `stateless-markets` |
+| P230 | held | Judged 718 times in `stateless-markets` |
+| P231 | held | Judged 604 times in `stateless-markets` |
+| P232 | held | Judged 515 times in `stateless-markets` |
+| P233 | held | Judged 250 times in `stateless-markets` |
+| P234 | held | Judged 247 times in `stateless-markets` |
 | P235 | not checked | No run or probe covered it |
-| P236 | not checked | No run or probe covered it |
+| P236 | held | Judged 592 times in `stateless-markets` |
 | P237 | not checked | No run or probe covered it |
 | P238 | not checked | No run or probe covered it |
 | P239 | held | 16,702 reads by six goroutines, half after `Observe`, under 28 kills and pauses, in both layouts |

@@ -6,9 +6,9 @@ from pymilvus import DataType, MilvusException
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import bare_schema, live, one_sealed_row, rest, restart
+from test_log import force_recover_without
 from test_market_finds import FORWARD, NEWER, begin_change_of_model, copy, create_listings
 from test_retries import Relay
-from test_log import force_recover_without
 
 TTL = "collection.ttl.seconds"
 
