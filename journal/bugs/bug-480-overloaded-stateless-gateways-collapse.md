@@ -35,3 +35,8 @@ The benchmark still reports deletes of about 4 s in this run. It counts from whe
 ## Cost
 
 While searches are being refused, a stateless gateway now refuses some inserts too, as other gateways do. The limit acts only after the first refusal, a second into an overload.
+
+## Deletes beside that overload
+
+One caller deleted by filter throughout the case's load, three times in each layout. No call failed. The slowest took 1.2 to 2.5 s with stateless gateways, and 2.6 to 4.0 s with ordinary ones.
+In the last run of each, the slowest delete by key took 0.8 and 1.8 s. So the layout is not the cause: every role and the load shared four saturated cores.
