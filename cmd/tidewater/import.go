@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/backup"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -27,6 +28,7 @@ func importCommand() *cobra.Command {
 	var creation backup.Creation
 	flags := cmd.Flags()
 	flags.Var(&x.Skip, "skip", "the number that an earlier attempt printed, or a count of rows to leave out unchecked")
+	flags.BoolVar(&x.New, "new", false, "write even the rows that were deleted since an unfinished import of these files began")
 	flags.Var(&x.TimeUnit, "time-unit", "the unit of integers that are converted to or from times: days, s, ms, us or ns")
 	flags.BoolVar(&x.DryRun, "dry-run", false, "read and check every row, and change nothing")
 	flags.StringVar(&reading.Format, "format", "", "parquet, json, jsonl, csv, tsv, npy or npz, if the files' names do not say")
@@ -66,6 +68,9 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 		banned++
 		say(cmd, "Left out the row with the banned key %v.", key)
 	}
+	x.Unchecked = func(why string) {
+		say(cmd, "WARNING: if this import repeats one that did not finish, it may bring back rows that were deleted since. The object store cannot say: %s", why)
+	}
 	x.Created = func(def *catalog.Collection) {
 		verb := "Created"
 		if x.DryRun {
@@ -75,9 +80,11 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 	}
 	done, err := x.Run(cmd.Context())
 	switch {
+	case errors.Is(err, admin.ErrCleared):
+		return fmt.Errorf("%w, so nothing was written; add --new to write them again, or --skip %v to leave them out", err, &done)
 	case done.Start != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
-		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began "+
-			"(a delete in a collection with a TTL does not count)", err, &backup.ResumePoint{Start: done.Start})
+		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began",
+			err, &backup.ResumePoint{Start: done.Start})
 	case err != nil && done.Rows > 0 && !x.DryRun && !errors.Is(err, backup.ErrFileChanged):
 		return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
 	case err != nil && done.Start != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.

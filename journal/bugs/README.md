@@ -487,7 +487,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | fixed |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
-| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
@@ -546,14 +546,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | fixed |
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | fixed |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | fixed |
-| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | open |
+| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | fixed |
 | [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | fixed |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
 | [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | fixed |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
 | [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
-| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
+| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | fixed |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 | [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
@@ -639,6 +639,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
 
 ### Known items with no number
 

@@ -1,6 +1,6 @@
 # Bug 498: A restarted import revives rows that were deleted since its first run
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K20).
 
@@ -16,13 +16,17 @@ Runs were matched by a checksum of their first batch. Names would match tomorrow
 An independent test found that this lost listings in ordinary work, which is worse than the bug. A job that truncates and imports again had 17,758 of 100,000 rows (621).
 Rows that had only expired were left out (626), and an import came to need the store (630). It also missed deletes made during the second run (620), or under a name that had moved (627).
 
-## What remains
+## Fix
 
-The `--skip` that a stopped import prints now carries its start, and a run that is given it revives nothing (bug 686).
-A run without it still writes every row, and an import that is killed prints none.
-
-To the cluster, "import, take rows down, import again" and "import, clear rows, load them again" are the same calls, and their right outcomes are opposite. So no guess can serve both.
+The store again has an object for each unfinished run, and each of those faults has its own answer. See [the design](../handoff/restarted-imports.md).
+Bug 860 is what an outage of the store leaves.
 
 ## Tests
 
-The case `restarted` of `test_second_run_of_an_unfinished_import_revives_no_row`, expected to fail.
+The cases of bug 498 in `test_imports.py`, `test_reruns_and_restores_finds.py` and `test_restarted_imports.py`.
+
+## Cost
+
+An import lists, writes and deletes one small object. If the store is down, it waits up to 9 s in all.
+After a run that did not finish, files that begin with the same 1,000 rows cannot list a deleted key again in their next run, unless it has `--new`.
+A job that clears its collection by a filter, and not by a truncate, is refused after such a run until it is given `--new`.

@@ -1,6 +1,6 @@
 # Bug 620: An import's second run undoes a delete that is made while it runs
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -11,17 +11,20 @@ A row of the failed first run was deleted during the second run, before its batc
 
 ## Cause
 
-A batch was guarded only against the deletes made after it was first sent.
+A batch was guarded only against the deletes made after it was first sent. The fix of bug 686 left two holes.
+In a collection with a TTL every row was written, since the record did not tell a purge from a takedown. And a delete that came within 200 ms of a batch counted as concurrent with it.
 
 ## Fix
 
-Every run leaves out the keys that have been deleted since it began (bug 686).
+A purge marks its deletes. The mark passes through the log and the feeds into the record of takedowns, and an import ignores only the marked ones. A delete whose mark is lost, as in a forced recovery, counts as a takedown.
 
-## What remains
-
-In a collection with a TTL every row is still written. The record does not tell a purge from a takedown, and leaving out expired rows loses listings (bug 626).
-Telling them apart needs a mark in the log's entries and in the record. That was not attempted.
+A batch is refused if any of its keys has been deleted since the command last looked. The command looks again, and sends the other rows in halves, so that steady deletes cannot stop it.
+A batch that was held up for over 200 ms still stops the import.
 
 ## Tests
 
-`test_second_run_of_an_import_undoes_no_delete_made_while_it_runs`. Its case `during` passes, and `during_with_ttl` is expected to fail.
+`test_second_run_of_an_import_undoes_no_delete_made_while_it_runs` and `test_import_undoes_no_delete_that_races_a_batch`. The case of bug 626 shows that expired rows are written.
+
+## Cost
+
+A file of the record with any marked delete has version 3, and a byte more for each entry. The marks need cluster version 34.

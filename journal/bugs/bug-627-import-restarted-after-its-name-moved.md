@@ -1,6 +1,6 @@
 # Bug 627: An import that is restarted after a switch or a restore revives deleted rows
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and restores.
 
@@ -13,10 +13,14 @@ An import by a name failed, and a row was deleted under that name. The alias was
 
 Nothing tells a second run from a new import (bug 498).
 
-## What remains
+## Fix
 
-A run that is given the `--skip` which the last one printed now leaves out the deletes of the name's earlier holders (bug 686). One without it still writes every row.
+The record of an unfinished run has its name and its collection, and a later run matches either. That run leaves out the deletes of the name's earlier holders, as one with `--skip` does.
 
 ## Tests
 
-The cases of bug 627 in `test_reruns_and_restores_finds.py`, expected to fail.
+The cases of bug 627 in `test_reruns_and_restores_finds.py`.
+
+## Cost
+
+That of bug 498.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -11,8 +12,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/importrun"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
+
+// clearedRatio is how many deleted rows for each other one suggest that a collection was emptied. Banned keys had no rows to delete.
+const clearedRatio = 9
+
+// maxRaces is far more than it takes to halve a batch down to one row.
+const maxRaces = 100
 
 // Importer sends the batches of one import, one at a time. A batch applies only while the name is its collection's,
 // and the definition is the one that its rows were built for. It otherwise fails with failure.Invalid.
@@ -21,9 +29,18 @@ type Importer struct {
 	Name   string
 	// Deleted is told the key of each row that is left out because it has been deleted since the import's start.
 	Deleted func(schema.Key)
+	// New ends the unfinished runs with the same files, in place of continuing them.
+	New bool
+	// Unchecked is told why, if such a run may have been overlooked.
+	Unchecked func(why string)
+
+	runs []importrun.Run // this one, and those that it continues
+	// mayBeCleared is set until the first batch of a run that was found to continue another.
+	mayBeCleared bool
 
 	deleted map[takedown.Digest]bool
 	through hlc.Timestamp // up to which deleted is complete, or zero if it is not kept up
+	races   int           // how many writes in a row a delete has stopped
 	// began is when the rows that are not yet acknowledged were first sent, in whatever form.
 	began time.Time
 }
@@ -34,9 +51,15 @@ func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *sch
 		x.began = time.Now()
 	}
 	rows, deleted, err := x.withoutDeleted(ctx, def.ID, rows)
-	if err == nil && rows.Len() > 0 {
-		request := writeRequest{Collection: def.ID, SkipBanned: true, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
-		err = x.Client.write(ctx, request, x.began, &banned)
+	if err != nil {
+		return nil, err
+	}
+	if x.mayBeCleared && len(deleted) > clearedRatio*rows.Len() {
+		return nil, ErrCleared
+	}
+	x.mayBeCleared = false
+	if rows.Len() > 0 {
+		banned, err = x.send(ctx, def, rows)
 	}
 	if err != nil {
 		return nil, err
@@ -44,6 +67,31 @@ func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *sch
 	x.began = time.Time{}
 	for _, key := range deleted {
 		x.Deleted(key)
+	}
+	return banned, nil
+}
+
+// send writes rows unless a delete has come since the last look. If one has, and the batch was not held up, it looks again.
+// It then sends the rows in halves, so that steady deletes cannot stop the import.
+func (x *Importer) send(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
+	request := writeRequest{Collection: def.ID, SkipBanned: true, Strict: x.through != 0, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
+	err = x.Client.write(ctx, request, x.began, &banned)
+	if err == nil || !strings.Contains(err.Error(), errBatchRaced.Error()) || x.races == maxRaces {
+		x.races = 0
+		return banned, err
+	}
+	x.races++
+	var halves [2]schema.Rows
+	for i := range rows.Len() {
+		halves[2*i/rows.Len()].Append(rows.Row(i))
+	}
+	for i := range halves {
+		x.began = time.Time{}
+		more, err := x.Write(ctx, def, &halves[i])
+		if err != nil {
+			return nil, err
+		}
+		banned = append(banned, more...)
 	}
 	return banned, nil
 }

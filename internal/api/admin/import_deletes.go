@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -24,45 +26,52 @@ type importDeletesRequest struct {
 	After      hlc.Timestamp
 	// EarlierHoldersOf, unless empty, also asks for the deletes that other collections took under this name.
 	EarlierHoldersOf string
+	// WithoutTruncates is for the time before a run began. Whoever empties a collection and then imports wants the rows back.
+	WithoutTruncates bool
 }
 
-// Begin precedes the first Write. It takes the start of the run that this one continues, or zero, and returns the
-// import's start. That is zero if its deletes cannot be told, and every row is then written.
-func (x *Importer) Begin(ctx context.Context, id catalog.ID, start hlc.Timestamp) (hlc.Timestamp, error) {
+// ignores reports whether the import may write a key in spite of a delete.
+func (r importDeletesRequest) ignores(e takedown.Entry) bool {
+	return e.Cause == schema.Expiry || e.Cause == schema.Truncate && r.WithoutTruncates
+}
+
+// followDeletes reads the deletes since a start, or from now on if that is zero. It returns what Begin does.
+func (x *Importer) followDeletes(ctx context.Context, id catalog.ID, start hlc.Timestamp) (_ hlc.Timestamp, err error) {
 	x.deleted = map[takedown.Digest]bool{}
+	r := importDeletesRequest{Collection: id, After: hlc.Max}
 	if start != 0 {
-		return start, x.readDeletes(ctx, importDeletesRequest{id, start, x.Name})
+		r.After, r.EarlierHoldersOf = start, x.Name
 	}
-	err := x.readDeletes(ctx, importDeletesRequest{Collection: id, After: hlc.Max})
-	return x.through, err
+	x.through, err = x.readDeletes(ctx, r)
+	return cmp.Or(start, x.through), err
 }
 
-func (x *Importer) readDeletes(ctx context.Context, r importDeletesRequest) error {
-	var through hlc.Timestamp
-	err := persist(ctx, func(ctx context.Context) error {
+// readDeletes adds to x.deleted, and returns how far it has read. That is x.through if it has read nothing.
+func (x *Importer) readDeletes(ctx context.Context, r importDeletesRequest) (through hlc.Timestamp, err error) {
+	err = persist(ctx, func(ctx context.Context) error {
 		return x.Client.call(ctx, "import-deletes", r, &through, decodeEntries(func(entries []takedown.Entry) error {
 			for _, e := range entries {
 				x.deleted[e.Key] = true
 			}
 			if len(x.deleted) > maxDeletedSince {
-				return fmt.Errorf("over %d keys have been deleted since the import began; import newer files", maxDeletedSince)
+				return fmt.Errorf("over %d keys have been deleted since the import began; import newer files, with --new", maxDeletedSince)
 			}
 			return nil
 		}))
 	})
 	if errors.Is(err, errNoRoute) {
-		return nil // The gateway has yet to be upgraded.
+		return x.through, nil // The gateway has yet to be upgraded.
 	}
-	if err == nil {
-		x.through = through
+	if err != nil {
+		return x.through, err
 	}
-	return err
+	return through, nil
 }
 
 // withoutDeleted returns the rows that may be written, and the others' keys.
 func (x *Importer) withoutDeleted(ctx context.Context, id catalog.ID, rows *schema.Rows) (kept *schema.Rows, deleted []schema.Key, err error) {
 	if x.through != 0 {
-		err = x.readDeletes(ctx, importDeletesRequest{Collection: id, After: x.through})
+		x.through, err = x.readDeletes(ctx, importDeletesRequest{Collection: id, After: x.through})
 	}
 	if err != nil || len(x.deleted) == 0 {
 		return rows, nil, err
@@ -78,7 +87,7 @@ func (x *Importer) withoutDeleted(ctx context.Context, id catalog.ID, rows *sche
 	return kept, deleted, nil
 }
 
-// importDeletes answers with the time up to which it has sent the deletes, or with zero if the collection expiresRows.
+// importDeletes answers with the time up to which it has sent the deletes, or with zero if the collection hasUnmarkedPurges.
 // It then sends only those of earlier holders.
 // It needs the object store only for deletes that have been sealed, so an import goes on through an outage.
 func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out reply) error {
@@ -90,7 +99,9 @@ func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out 
 	case err != nil:
 		return failure.Unavailable.Errorf("cannot read what has been deleted since the import began: %v", err)
 	}
-	send := func(entries []takedown.Entry) error { return out.data(takedown.Marshal(entries), 0) }
+	send := func(entries []takedown.Entry) error {
+		return out.data(takedown.Marshal(slices.DeleteFunc(entries, r.ignores)), 0)
+	}
 	after := clientsAfter(def, r.After)
 	named := after
 	if r.EarlierHoldersOf != "" {
@@ -99,7 +110,7 @@ func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out 
 			return err
 		}
 	}
-	if expiresRows(def) {
+	if s.hasUnmarkedPurges(def) {
 		return out.answer(0)
 	}
 	reading, err := s.readLive(ctx, def, after, recent, only(named, hlc.Max, send))
@@ -132,7 +143,7 @@ func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Coll
 		if def.HasName(r.EarlierHoldersOf) && def.DroppedAt() > r.After {
 			until = hlc.Max
 		}
-		if until == 0 || def.ID == holder.ID || def.Restoring() || expiresRows(def) {
+		if until == 0 || def.ID == holder.ID || def.Restoring() || s.hasUnmarkedPurges(def) {
 			continue
 		}
 		named := s.State.Catalog().ServedSince(def, r.EarlierHoldersOf, r.After)
@@ -147,10 +158,11 @@ func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Coll
 	return nil
 }
 
-// expiresRows reports whether some of a collection's deletes may be purges. The record does not tell
-// those from takedowns, and an import must write the rows that have only expired.
-func expiresRows(def *catalog.Collection) bool {
-	return def.Properties.TTL != catalog.TTL{} || def.EndingTTL != catalog.TTL{} || len(def.Expired) > 0
+// hasUnmarkedPurges reports whether some of a collection's deletes may be purges that the record
+// does not tell from takedowns. An import must write the rows that have only expired.
+func (s *Server) hasUnmarkedPurges(def *catalog.Collection) bool {
+	expires := def.Properties.TTL != catalog.TTL{} || def.EndingTTL != catalog.TTL{} || len(def.Expired) > 0
+	return expires && !s.State.Catalog().Allows(compat.Fenced)
 }
 
 // clientsAfter moves a time past the deletes that a collection's restore replayed.
@@ -173,5 +185,5 @@ func checkWhole(def *catalog.Collection, reading Reading) error {
 		return nil
 	}
 	return failure.Unavailable.Errorf("the record of the deletes in %q since the import began has expired or cannot be read; "+
-		"to do without it, remove the deleted rows from the file and give --skip a plain count", def.Name)
+		"to do without it, remove the deleted rows from the file, add --new, and give --skip a plain count or none", def.Name)
 }

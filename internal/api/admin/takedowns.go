@@ -267,7 +267,7 @@ func (s *Server) readLive(ctx context.Context, def *catalog.Collection, after hl
 	for _, change := range recent.Changes {
 		entries := make([]takedown.Entry, len(change.Deletes))
 		for i, key := range change.Deletes {
-			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time}
+			entries[i] = takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time, Cause: change.Cause}
 		}
 		if err := send(entries); err != nil {
 			return Reading{}, err

@@ -81,6 +81,8 @@ type writeRequest struct {
 	Retry      shardclient.Retry
 	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
 	Began *clockReading
+	// Strict has any delete since Began stop the rows, however recent that is.
+	Strict bool
 	importedAs
 }
 
@@ -174,11 +176,16 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 		retry.Sent = retry.Expiry.Add(-writePatience) // by the command's own clock
 		err = write(retry)
 	} else if retry.Earliest, err = r.Began.moment(); err == nil {
+		heldUp := time.Since(retry.Earliest) > protocol.RaceWindow
+		retry.Strict = r.Strict
 		late := retry
 		late.Late = true
 		err = write(late)
 		if errors.Is(err, shardclient.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
 			err = write(retry)
+		}
+		if errors.Is(err, shardclient.ErrSuperseded) && r.Strict && !heldUp {
+			return errBatchRaced
 		}
 	}
 	if errors.Is(err, shardclient.ErrSuperseded) {
@@ -189,4 +196,7 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 
 // errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
 var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
-	"it may have been written; a new import brings back such a row, as does a resumed one if the collection has a TTL")
+	"it may have been written; a new import brings back such a row")
+
+// errBatchRaced tells the command to read the newest deletes, and send the other rows again. The command matches its text.
+var errBatchRaced = failure.Invalid.Errorf("one of a batch's keys was deleted as it was being written")

@@ -30,6 +30,9 @@ type Import struct {
 	Create *Creation
 	// DryRun reads every row, and changes nothing.
 	DryRun bool
+	// New and Unchecked are those of admin.Importer.
+	New       bool
+	Unchecked func(why string)
 
 	// Created is told of a collection that was created, or in a dry run would be.
 	Created func(*catalog.Collection)
@@ -58,10 +61,10 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 	if err != nil {
 		return x.Skip, err
 	}
-	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection, Deleted: x.Deleted}
+	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection, Deleted: x.Deleted, New: x.New, Unchecked: x.Unchecked}
 	begin := func() (err error) {
 		if !x.DryRun && !options.WithoutKeys {
-			x.Skip.Start, err = importer.Begin(ctx, def.ID, x.Skip.Start)
+			x.Skip.Start, err = importer.Begin(ctx, def.ID, x.Data.Fingerprint(), x.Skip.Start)
 		}
 		return err
 	}
@@ -95,6 +98,9 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 		}
 		def = changed
 		done, err = x.resumeUnder(ctx, importer, def, options, done)
+	}
+	if err == nil {
+		err = importer.End(ctx)
 	}
 	return done, err
 }

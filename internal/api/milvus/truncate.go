@@ -7,6 +7,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
 
 // truncateCollection is a delete by filter of every row. Each key is therefore on record as
@@ -20,7 +21,7 @@ func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCol
 		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
 			return nil, invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty)
 		}
-		return s.deleteRows(ctx, c, call, deleteOfEveryRow(c), deleteOptions{})
+		return s.deleteRows(gateway.WithCause(ctx, schema.Truncate), c, call, deleteOfEveryRow(c), deleteOptions{})
 	})
 	return &milvuspb.TruncateCollectionResponse{Status: success}, err
 }

@@ -42,6 +42,7 @@ func (m *Feed) Encode(w *codec.Writer) {
 		c.Encode(w)
 		ban.Encode(w, c.Bans)
 	}
+	growing.EncodeCauses(w, m.Changes)
 }
 
 // Decode implements codec.Decoder.
@@ -63,6 +64,7 @@ func (m *Feed) Decode(r *codec.Reader) {
 		}
 		m.Changes[i], last = c, c.Time
 	}
+	growing.DecodeCauses(r, m.Changes)
 	if last > m.Through {
 		r.Fail("a feed overruns its interval")
 	}

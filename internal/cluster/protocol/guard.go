@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -91,7 +92,12 @@ type GuardFlags struct {
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
+	// Cause is only recorded, with the write's deletes.
+	Cause schema.DeleteCause
 }
+
+// causeShift puts GuardFlags.Cause above the bits of the flags.
+const causeShift = 32
 
 func (f *GuardFlags) all() [9]*bool {
 	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
@@ -103,7 +109,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.ResentSince))
 	w.Uint(uint64(g.Watched))
 	w.Uint(g.Fingerprint)
-	var bits uint64
+	bits := uint64(g.Cause) << causeShift
 	for i, flag := range g.all() {
 		if *flag {
 			bits |= 1 << i
@@ -120,6 +126,7 @@ func (g *Guard) Encode(w *codec.Writer) {
 func (g *Guard) Decode(r *codec.Reader) {
 	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
 	bits := r.Uint()
+	g.Cause = schema.DeleteCause(bits >> causeShift)
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}

@@ -78,6 +78,7 @@ func (m *Changes) Encode(w *codec.Writer) {
 		schema.EncodeKeys(w, c.Rows.Keys)
 		ban.Encode(w, c.Bans)
 	}
+	growing.EncodeCauses(w, m.Changes)
 }
 
 // Decode implements codec.Decoder.
@@ -88,6 +89,7 @@ func (m *Changes) Decode(r *codec.Reader) {
 		c.Deletes, c.Rows.Keys, c.Bans = schema.DecodeKeys(r), schema.DecodeKeys(r), ban.Decode(r)
 		m.Changes = append(m.Changes, c)
 	}
+	growing.DecodeCauses(r, m.Changes)
 }
 
 // UnsealedRows counts the rows that were written and deleted above the frontier.

@@ -12,6 +12,17 @@ type Write struct {
 	Tags []Tag
 }
 
+// DeleteCause says why keys were deleted. Logs and the record of takedowns store it, from compat.Fenced on.
+// Only imports treat the causes differently.
+type DeleteCause uint8
+
+// The causes of a delete.
+const (
+	Takedown DeleteCause = iota // or a cause that was not recorded
+	Expiry                      // the purge of rows that a TTL had hidden
+	Truncate
+)
+
 // Tag names a cell of the sealed side.
 type Tag struct {
 	Region uint32

@@ -76,6 +76,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	}
 	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
 	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
+	ctx = WithCause(ctx, schema.Expiry)
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err

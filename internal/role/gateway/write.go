@@ -69,6 +69,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	if len(m.Deletes) > 0 {
+		m.Retry.Cause = g.causeOf(ctx)
+	}
 	bans, banMode := m.bans(parts, c.Def(), g.Net.Cluster())
 	if banMode == protocol.RefuseBanned && m.Rows.Len() > 0 {
 		err = c.Logs.CheckBans(ctx, parts, m.Retry)

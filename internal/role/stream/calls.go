@@ -157,7 +157,7 @@ func takedowns(changes []*growing.Change) (entries []takedown.Entry) {
 	entries = slices.Grow(entries, deletes)
 	for _, c := range changes {
 		for _, key := range c.Deletes {
-			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time})
+			entries = append(entries, takedown.Entry{Key: takedown.DigestOf(key), Time: c.Time, Cause: c.Cause})
 		}
 	}
 	return entries

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -96,6 +98,22 @@ func (d *Dataset) Keys(visit func(schema.Key)) error {
 }
 
 var errEnough = errors.New("no more records are wanted")
+
+// Fingerprint returns a checksum of the first rows, whatever the files are called. It covers less than an import's first
+// batch, so it stays the same if a row is mended that stopped an import which had written anything.
+func (d *Dataset) Fingerprint() uint64 {
+	const maxRows, maxText = 1000, 512 << 10
+	hash, rows, text := xxhash.New(), 0, 0
+	_ = d.Records(func(r record.Record, _ float64) error { // A row that cannot be read is reported when it is imported.
+		n, _ := fmt.Fprintln(hash, r.Names, r.Values)
+		rows, text = rows+1, text+n
+		if rows == maxRows || text >= maxText {
+			return errEnough
+		}
+		return nil
+	})
+	return hash.Sum64()
+}
 
 // Columns returns the names in the first record, or nil if there is none.
 func (d *Dataset) Columns() (names []string, err error) {

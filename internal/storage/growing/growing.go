@@ -26,6 +26,8 @@ type Change struct {
 	Call uint64
 	// Bans are the bans and lifts that the change records. Log entries and feeds encode them apart from the rest.
 	Bans []ban.Record
+	// Cause is that of the deletes. It too is encoded apart.
+	Cause schema.DeleteCause
 }
 
 // Encode implements codec.Encoder.

@@ -68,7 +68,7 @@ func (s *sealer) run(d time.Duration) {
 	for range d / (2 * time.Second) {
 		seal := Interval{s.sealed.Through, s.sealed.Through.Add(2 * time.Second)}
 		for i := range byte(10) {
-			s.entries = append(s.entries, Entry{Digest{i}, seal.Through})
+			s.entries = append(s.entries, Entry{Key: Digest{i}, Time: seal.Through})
 		}
 		check(s.t, NewRecord(s.store, 1).AddSealed(s.t.Context(), 0, seal, s.entries[len(s.entries)-10:]))
 		s.sealed.Through = seal.Through

@@ -124,7 +124,7 @@ func (r Record) add(ctx context.Context, f file, entries []Entry) error {
 
 // put stores a file, and returns it with the fields that its entries decide.
 func (r Record) put(ctx context.Context, f file, entries []Entry) (file, error) {
-	data := Marshal(entries)
+	data := marshalWithCauses(entries)
 	f.count = len(entries)
 	f.checksum = f.sum(data)
 	f.object = r.hourFolder(hourOf(f.Through)) + f.name()

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -22,6 +23,8 @@ const (
 	version = 1
 	// positionsVersion is no longer written. Its entries may have positions: see SkipPositions.
 	positionsVersion = 2
+	// causesVersion gives each entry its cause. It is written only for a file that needs it, and so from compat.Fenced on.
+	causesVersion = 3
 )
 
 // Digest stands for a key.
@@ -36,18 +39,31 @@ func DigestOf(key schema.Key) Digest {
 
 // Entry says that a key was deleted or, in a record of writes, written.
 type Entry struct {
-	Key  Digest
-	Time hlc.Timestamp
+	Key   Digest
+	Time  hlc.Timestamp
+	Cause schema.DeleteCause
 }
 
-// Marshal returns the entries as a file: a version, the entries, and a checksum.
-func Marshal(entries []Entry) []byte {
-	w, last := codec.Writer{Buf: append(make([]byte, 0, 16+18*len(entries)), version)}, hlc.Timestamp(0)
+// Marshal returns the entries as a file: a version, the entries, and a checksum. It leaves out their causes, which only the record keeps.
+func Marshal(entries []Entry) []byte { return marshal(entries, version) }
+
+func marshalWithCauses(entries []Entry) []byte {
+	if slices.ContainsFunc(entries, func(e Entry) bool { return e.Cause != schema.Takedown }) {
+		return marshal(entries, causesVersion)
+	}
+	return Marshal(entries)
+}
+
+func marshal(entries []Entry, v byte) []byte {
+	w, last := codec.Writer{Buf: append(make([]byte, 0, 16+18*len(entries)), v)}, hlc.Timestamp(0)
 	w.Count(len(entries))
 	for _, e := range entries {
 		w.Buf = append(w.Buf, e.Key[:]...)
 		w.Int(int64(e.Time - last))
 		last = e.Time
+		if v == causesVersion {
+			w.Byte(byte(e.Cause))
+		}
 	}
 	w.Uint32(crc32.ChecksumIEEE(w.Buf))
 	return w.Buf
@@ -57,8 +73,8 @@ func Marshal(entries []Entry) []byte {
 func Unmarshal(data []byte) ([]Entry, error) {
 	r, last := codec.NewReader(data), hlc.Timestamp(0)
 	v := r.Byte()
-	if r.Err() == nil && v != version && v != positionsVersion {
-		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only up to %d", v, positionsVersion)
+	if r.Err() == nil && (v < version || v > causesVersion) {
+		return nil, fmt.Errorf("the record of takedowns has version %d, and this program reads only up to %d", v, causesVersion)
 	}
 	entries := make([]Entry, r.Count(len(Digest{})+1))
 	for i := range entries {
@@ -68,6 +84,9 @@ func Unmarshal(data []byte) ([]Entry, error) {
 			SkipPositions(r)
 		}
 		entries[i].Time = last
+		if v == causesVersion {
+			entries[i].Cause = schema.DeleteCause(r.Byte())
+		}
 	}
 	if sum := crc32.ChecksumIEEE(data[:len(data)-r.Len()]); r.Uint32() != sum {
 		r.Fail("the record of takedowns fails its checksum")

@@ -63,7 +63,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Skipped = append(covered, edit.skipped...)
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
-				w := write{Change: growing.Change{Time: t, Write: s.Write}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				condition := s.Condition
 				if !isFilterStep(s.Attempt) {
 					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)

@@ -36,6 +36,7 @@ const (
 const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
+	writeCause     = codec.Tag(4)
 )
 
 // The extensions of a snapshot.
@@ -175,6 +176,9 @@ func (x *write) encode(w *codec.Writer) {
 	if len(x.Bans) > 0 {
 		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
 	}
+	if x.Cause != schema.Takedown {
+		w.Extension(writeCause, func() { w.Byte(byte(x.Cause)) })
+	}
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
@@ -198,6 +202,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		switch tag {
 		case writeBans:
 			x.Bans = ban.Decode(r)
+		case writeCause:
+			x.Cause = schema.DeleteCause(r.Byte())
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)

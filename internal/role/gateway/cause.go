@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+)
+
+type causeKey struct{}
+
+// WithCause returns a context whose deletes are recorded with a cause.
+func WithCause(ctx context.Context, cause schema.DeleteCause) context.Context {
+	return context.WithValue(ctx, causeKey{}, cause)
+}
+
+func (g *Gateway) causeOf(ctx context.Context) schema.DeleteCause {
+	if cause, set := ctx.Value(causeKey{}).(schema.DeleteCause); set && g.State.Catalog().Allows(compat.Fenced) {
+		return cause
+	}
+	return schema.Takedown
+}

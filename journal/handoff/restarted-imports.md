@@ -1,0 +1,25 @@
+# Telling a restarted import from a new one
+
+## The problem
+
+A restarted import must leave out the rows that were deleted since its first run, and a new import must write them. A run that is killed prints nothing to carry to the next ([bug 498](../bugs/bug-498-restarted-import-revives-rows-were.md)).
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Only the printed `--skip` | Built for bug 686. It fails after a kill, and whenever a job just runs again |
+| A file beside the input, or in the user's home | A restarted container has neither |
+| A note in the collection's folder, matched by the first batch | Built in c1d95eb7, and undone. It lost listings (bugs 621, 626 and 630) |
+| **A note for the cluster, and deletes that say why they were made** | Chosen |
+
+## The design
+
+A run is an object under `imports/` until a run of the same import finishes, or the horizon passes. Two runs are of one import if their first 1,000 rows are equal, and so is the name or the collection.
+The rows are hashed as they are read, so a new path or an added field does not matter. A file in which one of those rows has changed is a new import.
+
+- A purge and a truncate mark their deletes. An import ignores expiries, and truncates from before its run.
+- A delete by filter may be a mass takedown or a way to empty the collection. If it has removed over nine tenths of the first batch, the run writes nothing and asks which.
+- A gateway waits 2 s for the store, and then keeps the note until it can be stored. [Bug 860](../bugs/bug-860-import-restarted-in-an-outage.md) is what that leaves.
+
+A run that leaves rows out names them and exits with 0. With another status, a loop that repeats a failed command would run a third time, and write them.

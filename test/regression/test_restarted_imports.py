@@ -1,0 +1,97 @@
+"""Imports that are started again with no --skip, and deletes that race an import."""
+import json
+import re
+import signal
+import subprocess
+
+import pytest
+
+from conftest import BINARY, bug, create, eventually, ids, row
+from scenarios import s3  # noqa: F401
+from test_reruns_and_restores_finds import import_and_mend, total
+
+ROWS = 60_000  # more than one batch
+
+
+@bug(498)
+def test_killed_import_is_restarted_from_a_copy_of_its_file_at_another_gateway(up, tmp_path):
+    """The bad last row keeps the first run from finishing if the signal is late."""
+    k, file, rows = up(), tmp_path / "rows.jsonl", 400_000
+    create(client := k.client(1))
+    client.alter_collection_properties("c", {"collection.ttl.seconds": 9999})
+    file.write_text("".join(json.dumps(row(key)) + "\n" for key in range(rows)) + "{}\n")
+    command = k.spawn([BINARY, "import", "c", file, "--node", k.dir])
+    assert eventually(lambda: ids(client, among=[1]), 60, every=0.005), "set-up"
+    command.send_signal(signal.SIGKILL)
+    command.wait()
+    client.delete("c", [1, rows - 1])
+    client.flush("c", timeout=60)
+    client.rename_collection("c", "d")
+    k.kill("gateway-1")
+    (copy := tmp_path / "copy.jsonl").write_text(file.read_text().removesuffix("{}\n"))
+    k.cli("import", "d", copy, node="gateway-2")
+    assert ids(client, "d", [0, 1, rows - 2, rows - 1]) == [0, rows - 2], "the second run brought back a deleted row"
+
+
+@bug(498)
+def test_what_ends_an_unfinished_import(up, tmp_path):
+    k, file, newer = up(), tmp_path / "rows.jsonl", tmp_path / "newer.jsonl"
+    create(client := k.client())
+    import_and_mend(k, file, ROWS)
+    client.delete("c", [1, 2])
+    newer.write_text(json.dumps(row(2)))
+    k.cli("import", "c", newer)
+    assert ids(client, among=[1, 2]) == [2], "another file could not list a row again"
+    client.truncate_collection("c", timeout=60)
+    client.flush("c", timeout=60)
+    k.cli("import", "c", file)
+    assert total(client) == ROWS - 2 and not ids(client, among=[1]), "after a truncate, just the rows that were taken down must be left out"
+
+    import_and_mend(k, file, ROWS)
+    client.delete("c", filter="id >= 0", timeout=60)
+    refused = k.cli("import", "c", file, check=False)
+    assert refused.returncode and "--new" in refused.stdout and not total(client), f"the import guessed why its rows were deleted: {refused.stdout[-500:]}"
+    k.cli("import", "c", file, "--new")
+    assert total(client) == ROWS, "a new import left rows out"
+    assert eventually(lambda: not list(k.dir.glob("store/imports/*"))), "a run is still on record after its import has finished"
+
+
+@pytest.mark.parametrize("case", ["gateway_lost", "control"])
+@bug(860)
+def test_import_is_restarted_while_the_store_takes_no_writes(up, s3, tmp_path, case):  # noqa: F811
+    def hang_up(_name, _data):
+        raise ConnectionError
+
+    k, file = up(store=s3.url), tmp_path / "rows.jsonl"
+    create(client := k.client(1))
+    client.insert("c", [row(0)])
+    s3.on_the_way = hang_up
+    import_and_mend(k, file, ROWS)
+    client.delete("c", [1])
+    if case == "gateway_lost":
+        k.kill("gateway-1")
+    k.cli("import", "c", file, node="gateway-2")
+    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+
+
+@bug(620)
+def test_import_undoes_no_delete_that_races_a_batch(up, tmp_path):
+    """Each delete has a key in every batch. An import that is held up stops, and is resumed as it says."""
+    k, file, rows, spacing = up(), tmp_path / "rows.jsonl", 400_000, 20_000
+    create(client := k.client(1))
+    file.write_text("".join(json.dumps(row(key)) + "\n" for key in range(rows)))
+    with open(printed := tmp_path / "printed", "w") as out:
+        command = k.spawn([BINARY, "import", "c", file, "--node", k.dir], stdout=out, stderr=subprocess.STDOUT)
+    assert eventually(lambda: ids(client, among=[0]), 60, every=0.005), "set-up"
+    deleted = []
+    for first in range(1, 500):
+        client.delete("c", keys := list(range(first, rows, spacing)))
+        deleted += keys
+        if command.poll() is not None:
+            break
+    if command.wait(120):
+        assert "held up" in printed.read_text(), f"deletes stopped the import: {printed.read_text()[-500:]}"
+        k.cli("import", "c", file, *re.search(r"--skip \d+", printed.read_text())[0].split())
+    back = ids(client, among=deleted)
+    assert not back, f"{len(back)} of the {len(deleted)} rows that were deleted during the import are listed"
+    assert total(client) == rows - len(deleted), "the import left out rows that nobody had deleted"
