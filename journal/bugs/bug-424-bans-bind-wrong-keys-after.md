@@ -16,15 +16,17 @@ A ban keeps only its key's digest, which has no type.
 
 Bans of integers, other than 0, now bind their decimal strings too, since the digest of an integer can be reversed.
 
-Still open, and not attempted: a string's digest cannot be reversed, so a ban of "7" does not bind 7. Every write of an integer would have to look up its text too, in the bans of another shard.
-And 0 and "" have one digest, which stored ledgers fix.
-Two other ways were weighed, and not built. Banning 7 along with "7" would double the bans of every collection whose strings are numbers, and would miss those already stored.
-Refusing integer keys under a name with bans of strings would stop every such change, since digests do not show whether any string was a number.
+A ban of "7" now binds 7 too, as do those already stored. The digest has the string's XXH64, which can be undone for up to 11 characters by guessing the last three.
+
+Still open: each further character would take ten times as many guesses, so a ban of a longer number's text does not bind the integer. And 0 and "" have one digest, which stored ledgers fix.
+Three other ways were weighed, and not built. Every write of an integer could look up its text in the bans of another shard, at a round trip each.
+Banning 7 along with "7" would double the bans of every collection whose strings are numbers, and would miss those already stored.
+Refusing integer keys under a name with bans of strings would stop every such change.
 
 ## Tests
 
-`test_K10_bans_across_a_change_of_the_keys_type`. Its cases `text_to_integer` and `zero_and_empty` are expected to fail.
+`TestABanOfDecimalTextBindsItsIntegerUntilItIsLifted`, and `test_K10_bans_across_a_change_of_the_keys_type`. Its cases `long_text_to_integer` and `zero_and_empty` are expected to fail.
 
 ## Cost
 
-Each such ban is listed twice.
+Each such ban is listed twice. A collection with integer keys takes about 10 µs for each ban of a string that it inherits, and its creation reads its name's bans again.

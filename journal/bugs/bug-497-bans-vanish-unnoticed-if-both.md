@@ -1,6 +1,6 @@
 # Bug 497: Bans vanish unnoticed if both copies of an older file of their ledger are lost
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K11).
 
@@ -19,15 +19,15 @@ A list of the files would not do: an older program merges them, and a sync bring
 
 A move of a name, its next holder, a backup and a sync check the count too (bugs 688, 763 and 770).
 
-Still open: above 65,536 bans in a shard, the count lags by up to one in 64. An exact one would read the whole ledger at every seal with a ban, or be kept by the replica. Neither was built.
-A seal that comes during a count starts no other, so its bans may stay uncounted until the next ban.
-That is the likely reason why a wait for the count of 70,000 bans timed out in 2 of 8 runs on a loaded machine. The open case therefore does not wait for one.
-A count also cannot tell the lost bans from as many that were made or imported since. A rollback or a forced recovery can still lose bans, and an export carries none.
+The count was first taken from the ledger, in the background. Above 65,536 bans it lagged by up to one in 64, it missed a seal that came during it, and it took new bans for lost ones.
+It now comes from the replica's memory, and is stored before the seal succeeds. Only a replica that is still loading its bans counts the ledger.
+
+A rollback of the whole cluster or a forced recovery can still lose bans, and an export carries none.
 
 ## Tests
 
-`TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack` shows the fixed part. `test_loss_of_a_few_bans_among_many_is_noticed` is expected to fail.
+`TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack`, `test_loss_of_a_few_bans_among_many_is_noticed` and `test_new_bans_do_not_hide_the_loss_of_older_ones`.
 
 ## Cost
 
-A seal with bans reads up to about 2 MB of the ledger again, in the background.
+A seal with bans waits for one more small write. A count that an operator deletes comes back at the next ban, unless the replicas that knew the lost bans have been restarted.

@@ -37,3 +37,21 @@ def test_loss_of_a_few_bans_among_many_is_noticed(up, tmp_path):
     for file in set(ledger.glob("*.[ab]")) - earlier:
         file.unlink(missing_ok=True)
     assert "lost a file" in k.cli("backup", "c", tmp_path / "backups", check=False).stdout, "a backup lacks the newest ban, and does not say so"
+
+
+@bug(497)
+def test_new_bans_do_not_hide_the_loss_of_older_ones(up, tmp_path):
+    k = up()
+    client, ledger = k.client(), k.dir / "store/bans/c"
+    create(client, shards=1)
+    k.cli("ban", "c", "1", "--reason", "counterfeit")
+    client.flush("c")
+    k.cli("bans", "sync", tmp_path / "place", "c")
+    for file in list(ledger.glob("*.[ab]")):
+        file.unlink()
+    k.cli("ban", "c", "2", "3", "--reason", "counterfeit")
+    client.flush("c")
+    assert "lost a file" in k.cli("backup", "c", tmp_path / "backups", check=False).stdout, "a backup lacks a ban, and does not say so"
+    k.cli("bans", "sync", tmp_path / "place", "c")
+    client.flush("c")
+    assert "lost a file" not in k.cli("backup", "c", tmp_path / "backups").stdout, "a loss is reported after a sync has mended it"

@@ -630,9 +630,10 @@ def test_K10_deletes_are_still_bans_after_a_restore(up, tmp_path, case):
     assert 7 not in ids(client), f"an edit undid a takedown; the restore printed {printed!r}"
 
 
-@pytest.mark.parametrize("banned, written, refused", [(7, "7", True), ("7", 7, True), (0, "", False), (7, 7, True)],
-                         ids=["integer_to_text", "text_to_integer", "zero_and_empty", "control"])
-@bug(424)
+@pytest.mark.parametrize("banned, written, refused", [(7, "7", True), ("7", 7, True), (str(10**15), 10**15, True), (0, "", False), (7, 7, True)],
+                         ids=["integer_to_text", "text_to_integer", "long_text_to_integer", "zero_and_empty", "control"])
+@bug(424, case="long_text_to_integer")
+@bug(424, case="zero_and_empty")
 def test_K10_bans_across_a_change_of_the_keys_type(up, banned, written, refused):
     k = up()
     client = k.client()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -245,9 +244,9 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 			_ = clearLinks() // leaveBans replaces any that are left.
 		}
 	}
-	if err == nil && def.Schema.Key.Type == schema.String {
+	if err == nil {
 		ledger := ban.NewLedger(g.Store, cmp.Or(naming.Records, name))
-		_, err = ledger.Save(ctx, ledger.Source().WithDecimals())
+		_, err = ledger.Save(ctx, ledger.Source().ForKeyType(def.Schema.Key.Type))
 	}
 	if err != nil {
 		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/cpu"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
@@ -111,23 +112,52 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 	if err := r.bans.ledger.Add(blob.UsingReserve(ctx), records); err != nil {
 		return fmt.Errorf("storing bans: %w", err)
 	}
+	recount := r.report().loadingBans
+	if err := r.tallyBans(blob.UsingReserve(ctx), changes[len(changes)-1].Time); err != nil {
+		return fmt.Errorf("counting bans: %w", err)
+	}
 	if r.bans.compacting.CompareAndSwap(false, true) {
 		go func() { // It may outlive the replica, since the ledger does.
 			defer r.bans.compacting.Store(false)
-			if err := r.compactBans(context.WithoutCancel(ctx)); err != nil {
-				r.log.Warn("cannot merge or count the files of bans; the next seal of a ban will try again", "error", err)
+			if err := r.compactBans(context.WithoutCancel(ctx), recount); err != nil {
+				r.log.Warn("cannot merge the files of bans; the next seal of a ban will try again", "error", err)
 			}
 		}()
 	}
 	return nil
 }
 
-func (r *runner) compactBans(ctx context.Context) (err error) {
+// tallyBans stores the replica's count of the records up to a time, all of which the ledger has been given.
+// A count of the ledger's own would take new records for the ones that it has lost.
+func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp) error {
+	last := r.report() // First, so that each later record that it counts is in the segment, unless it has been sealed.
+	records := last.banRecords - len(growing.Bans(last.segment.Since(through)))
+	if records <= 0 {
+		return nil
+	}
+	return r.bans.ledger.Tally(ctx, r.bans.keys, records)
+}
+
+// recountBans stands in for tallyBans while the replica has yet to read the sealed records.
+func (r *runner) recountBans(ctx context.Context) error {
+	set, err := r.bans.ledger.LoadWhole(ctx, r.bans.keys)
+	if err != nil {
+		return err
+	}
+	return r.bans.ledger.Tally(ctx, r.bans.keys, set.Len())
+}
+
+func (r *runner) compactBans(ctx context.Context, recount bool) (err error) {
 	defer r.server.Panics.Recover(r.collection, "a merge of bans", &err)
 	ctx, cancel := context.WithTimeout(ctx, banTimeout)
 	defer cancel()
 	return cpu.Run(cpu.Compaction, func() error {
-		return errors.Join(r.bans.ledger.Compact(blob.Gently(ctx), r.bans.keys), r.bans.ledger.Tally(blob.Gently(ctx), r.bans.keys))
+		ctx := blob.Gently(ctx)
+		err := r.bans.ledger.Compact(ctx, r.bans.keys)
+		if recount {
+			err = errors.Join(err, r.recountBans(ctx))
+		}
+		return errors.Join(err, r.bans.ledger.PruneTallies(ctx, r.bans.keys))
 	})
 }
 

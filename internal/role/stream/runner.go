@@ -113,7 +113,7 @@ type report struct {
 	slowGateways            []transport.Addr
 	suspectGateways         []transport.Addr
 	holders, logBytes       int
-	bannedKeys              int
+	bannedKeys, banRecords  int
 	loadingBans, quiet      bool
 }
 
@@ -352,7 +352,7 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
 		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(), openError: replica.Log.Unreadable(),
-		bannedKeys: bannedKeys, loadingBans: !knowsBans, quiet: replica.Quiet(),
+		bannedKeys: bannedKeys, banRecords: replica.BanRecords(), loadingBans: !knowsBans, quiet: replica.Quiet(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -8,24 +8,38 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// WithDecimals returns records for a collection whose keys are strings: with each one of the integer 7 comes one of "7".
-// It passes over 0, whose digest is also that of the empty string.
-func WithDecimals(records []Record) []Record {
+// ForKeyType returns records for a collection with one type of key. For strings, each record of the integer 7
+// comes with one of "7". For integers it is the other way round, within the limit of decimalKey.
+func ForKeyType(t schema.Type, records []Record) []Record {
 	all := slices.Grow([]Record(nil), len(records))
 	for _, r := range records {
-		if key, ok := r.Key.IntKey(); ok && key.Int != 0 {
-			decimal := r
-			decimal.Key = DigestOf(schema.Key{Str: strconv.FormatInt(key.Int, 10)})
-			all = append(all, decimal)
+		if key, ok := r.Key.convertedTo(t); ok {
+			converted := r
+			converted.Key = DigestOf(key)
+			all = append(all, converted)
 		}
 		all = append(all, r)
 	}
 	return all
 }
 
-// WithDecimals applies the function of that name to a source.
-func (s Source) WithDecimals() Source {
+// convertedTo passes over the integer 0, whose digest is also that of the empty string.
+func (d Digest) convertedTo(t schema.Type) (schema.Key, bool) {
+	key, isInteger := d.IntKey()
+	switch {
+	case t == schema.String && isInteger:
+		return decimalOf(key.Int), key.Int != 0
+	case t != schema.String && !isInteger:
+		return d.decimalKey()
+	}
+	return schema.Key{}, false
+}
+
+func decimalOf(n int64) schema.Key { return schema.Key{Str: strconv.FormatInt(n, 10)} }
+
+// ForKeyType applies the function of that name to a source.
+func (s Source) ForKeyType(t schema.Type) Source {
 	return func(ctx context.Context, visit func([]Record) error) error {
-		return s(ctx, func(records []Record) error { return visit(WithDecimals(records)) })
+		return s(ctx, func(records []Record) error { return visit(ForKeyType(t, records)) })
 	}
 }

@@ -14,6 +14,8 @@ type Set struct {
 	first map[uint64]slot
 	// more has every other ban, and every lift.
 	more map[Digest]*history
+	// records counts the different bans and lifts in both.
+	records int
 }
 
 type slot struct {
@@ -41,7 +43,7 @@ func (s *Set) Empty() bool { return len(s.first)+len(s.more) == 0 }
 func (s *Set) Keys() int { return len(s.first) }
 
 // Len returns how many different bans and lifts the set has.
-func (s *Set) Len() int { return s.lenIn(All) }
+func (s *Set) Len() int { return s.records }
 
 func (s *Set) lenIn(r Range) (n int) {
 	for hash := range s.first {
@@ -69,10 +71,12 @@ func (s *Set) Add(records ...Record) {
 		}
 		added := slot{r.Key.Check, r.ID}
 		switch held, taken := s.first[r.Key.Hash]; {
-		case s.first == nil:
-			s.first = map[uint64]slot{r.Key.Hash: added}
 		case !taken:
+			if s.first == nil {
+				s.first = map[uint64]slot{}
+			}
 			s.first[r.Key.Hash] = added
+			s.records++
 		case held != added:
 			s.addToHistory(r, made)
 		}
@@ -107,6 +111,9 @@ func (s *Set) addToHistory(r Record, flag flags) {
 	}
 	if h.ids[r.ID] == made {
 		h.inForce--
+	}
+	if h.ids[r.ID]&flag == 0 {
+		s.records++
 	}
 	h.ids[r.ID] |= flag
 	if h.ids[r.ID] == made {

@@ -16,9 +16,6 @@ import (
 const (
 	tallyFolder = "tallies/"
 	tallyFormat = "%016x-%016x-%d"
-	// A range is counted after every change while its files have up to alwaysTallied records,
-	// and then each time that they grow by one part in tallyStep. Counting reads them all.
-	alwaysTallied, tallyStep = 1 << 16, 64
 )
 
 // ErrLost is matched by the error for a ledger that has fewer records than it once had.
@@ -33,7 +30,7 @@ type Loss struct {
 
 func (l *Loss) Error() string {
 	return fmt.Sprintf("%v under %s, which has %d of %d bans and lifts; put the file back, or run tidewater bans sync "+
-		"with a place that has a copy; failing both, delete %s and repeat the bans", ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
+		"with a place that has a copy; failing both, restart the stream nodes, delete %s and repeat the bans", ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
 }
 
 // Unwrap returns ErrLost.
@@ -110,34 +107,26 @@ func (l Ledger) CheckWithin(ctx context.Context, source Source) error {
 	return &Loss{l.folder, set.Len(), set.Len() + lost}
 }
 
-// Tally notes how many records a range has, if it has grown by enough.
-func (l Ledger) Tally(ctx context.Context, within Range) error {
+// Tally notes that a range has at least so many records, all of which have been stored.
+func (l Ledger) Tally(ctx context.Context, within Range, records int) error {
+	err := l.store.Put(ctx, l.folder+tallyFolder+fmt.Sprintf(tallyFormat, within.First, within.Last, records), []byte{fileVersion})
+	if errors.Is(err, blob.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// PruneTallies deletes all of a range's tallies but the highest.
+func (l Ledger) PruneTallies(ctx context.Context, within Range) error {
 	tallies, err := l.tallies(ctx, within)
-	if err != nil {
+	tallies = slices.DeleteFunc(tallies, func(t tally) bool { return t.Range != within })
+	if err != nil || len(tallies) == 0 {
 		return err
 	}
-	var earlier []blob.Object
-	counted, listed := 0, 0
-	for _, t := range tallies {
-		if t.Range == within {
-			earlier, counted = append(earlier, t.object), max(counted, t.records)
-		}
+	slices.SortFunc(tallies, func(a, b tally) int { return b.records - a.records })
+	var lower []blob.Object
+	for _, t := range tallies[1:] {
+		lower = append(lower, t.object)
 	}
-	files, err := l.listOnce(ctx, within)
-	for _, f := range files { // Keys are spread evenly, so this is about how many of the file's are in the range.
-		share := (float64(min(f.Last, within.Last)-max(f.First, within.First)) + 1) / (float64(f.Last-f.First) + 1)
-		listed += int(share * float64(f.records))
-	}
-	if err != nil || listed > alwaysTallied && listed < counted+counted/tallyStep {
-		return err
-	}
-	set, err := l.LoadWhole(ctx, within)
-	if err != nil || set.Len() <= counted {
-		return err
-	}
-	err = l.store.Put(ctx, l.folder+tallyFolder+fmt.Sprintf(tallyFormat, within.First, within.Last, set.Len()), []byte{fileVersion})
-	if err != nil && !errors.Is(err, blob.ErrExists) {
-		return err
-	}
-	return blob.DeleteAll(ctx, l.store, earlier)
+	return blob.DeleteAll(ctx, l.store, lower)
 }

@@ -22,8 +22,14 @@ func TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack(t *testing.T) {
 	older, err := store.List(ctx, Folder)
 	check(err)
 	check(l.Add(ctx, order.Records([]schema.Key{{Int: 2}})))
-	check(l.Tally(ctx, ShardRange(0, 2)))
-	check(l.Tally(ctx, ShardRange(1, 2)))
+	for shard := range 2 {
+		within := ShardRange(shard, 2)
+		set, err := l.Load(ctx, within)
+		check(err)
+		check(l.Tally(ctx, within, set.Len()))
+		check(l.Tally(ctx, within, 0)) // as a replica may that has yet to load the ledger
+		check(l.PruneTallies(ctx, within))
+	}
 	check(blob.DeleteAll(ctx, store, older))
 	if _, err := l.LoadWhole(ctx, All); err == nil {
 		t.Fatal("a ledger that has lost a ban was taken for whole")

@@ -144,3 +144,6 @@ func (r *Replica) requestBans() {
 // Bans returns how many keys the replica knows to have ever been banned, and whether it knows of all.
 // Until it does, it takes no inserts as a leader.
 func (r *Replica) Bans() (keys int, complete bool) { return r.bans.set.Keys(), !r.bans.incomplete }
+
+// BanRecords returns how many different bans and lifts the replica knows of, sealed or not.
+func (r *Replica) BanRecords() int { return r.bans.set.Len() }
