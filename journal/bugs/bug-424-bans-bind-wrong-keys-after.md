@@ -29,4 +29,4 @@ Refusing integer keys under a name with bans of strings would stop every such ch
 
 ## Cost
 
-Each such ban is listed twice. A collection with integer keys takes about 10 µs for each ban of a string that it inherits, and its creation reads its name's bans again.
+Each such ban is listed twice. A collection with integer keys takes about 15 µs for each ban of a string that it inherits, and its creation reads its name's bans again.

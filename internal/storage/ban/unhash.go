@@ -10,7 +10,7 @@ import (
 
 // A ledger has no keys, so a ban of "7" can bind 7 only if its text is recovered from its digest. XXH64 takes a string of
 // up to 11 bytes as a head of 1, 4 or 8, and then up to three single bytes. Each step can be undone if its input is
-// known, and the state after the head gives the head. So only the last three digits are guessed, in about 10 µs.
+// known, and the state after the head gives the head. So only the last three digits are guessed, in about 15 µs.
 
 const maxGuessedDigits = 3
 

@@ -184,7 +184,7 @@ func TestDiscardAfterFindsTheSealsOfALogThatIsAheadOfTheClock(t *testing.T) {
 func TestAFileWithPositionsIsRead(t *testing.T) {
 	file, _ := hex.DecodeString("0203010000000000000000000000000000000a01010e010f100000000000000001020000000000000000000000000000000000030000000000000000000000000000000801007385aca5")
 	entries, err := Unmarshal(file)
-	if err != nil || !slices.Equal(entries, []Entry{{Key: Digest{1}, Time: 5}, {Digest{2}, 5}, {Digest{3}, 9}}) {
+	if err != nil || !slices.Equal(entries, []Entry{{Key: Digest{1}, Time: 5}, {Key: Digest{2}, Time: 5}, {Key: Digest{3}, Time: 9}}) {
 		t.Fatalf("the entries are %v: %v", entries, err)
 	}
 }
