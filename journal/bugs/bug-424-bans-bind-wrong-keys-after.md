@@ -19,6 +19,7 @@ Bans of integers, other than 0, now bind their decimal strings too, since the di
 A ban of "7" now binds 7 too, as do those already stored. The digest has the string's XXH64, which can be undone for up to 11 characters by guessing the last three.
 
 Still open: each further character would take ten times as many guesses, so a ban of a longer number's text does not bind the integer. And 0 and "" have one digest, which stored ledgers fix.
+If a file of the ledger is damaged when a collection with integer keys is created, bans of strings may not be converted. Refusing that creation was tried, and stopped the shards whose bans were whole.
 Three other ways were weighed, and not built. Every write of an integer could look up its text in the bans of another shard, at a round trip each.
 Banning 7 along with "7" would double the bans of every collection whose strings are numbers, and would miss those already stored.
 Refusing integer keys under a name with bans of strings would stop every such change.
@@ -29,4 +30,4 @@ Refusing integer keys under a name with bans of strings would stop every such ch
 
 ## Cost
 
-Each such ban is listed twice. A collection with integer keys takes about 15 µs for each ban of a string that it inherits, and its creation reads its name's bans again.
+Each such ban is listed twice. A collection with integer keys takes 15 to 30 µs for each ban of a string that it inherits, and its creation reads its name's bans again.

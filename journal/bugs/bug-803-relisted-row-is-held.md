@@ -17,6 +17,9 @@ Under [the restore rule](../handoff/restore-rule.md), no write overrules another
 
 None was tried since that rule. The design before it ordered such writes and deletes, and undid takedowns after rollbacks (bugs 246 and 247).
 
+A narrower rule was weighed, and not built: a backup could mark a delete as applied if the cluster's own record has a later write of its key.
+But an edit of the copy's old row looks the same as a relisting, and `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease` requires such a row to be held.
+
 ## Tests
 
 `test_restore_keeps_a_relisted_row_without_a_release` is expected to fail. It has the requirement that the tests of bugs 149, 218 and 264 gave up (K64), for one cluster with no fault.

@@ -33,9 +33,11 @@ def test_killed_import_is_restarted_from_a_copy_of_its_file_at_another_gateway(u
     assert ids(client, "d", [0, 1, rows - 2, rows - 1]) == [0, rows - 2], "the second run brought back a deleted row"
 
 
+@pytest.mark.parametrize("record", ["sealed", "unsealed"])
 @bug(498)
-def test_what_ends_an_unfinished_import(up, tmp_path):
-    k, file, newer = up(), tmp_path / "rows.jsonl", tmp_path / "newer.jsonl"
+def test_what_ends_an_unfinished_import(up, tmp_path, record):
+    """The gateways are stateless, so a delete's cause passes through every kind of message."""
+    k, file, newer = up(**{"read-replica": "remote"}), tmp_path / "rows.jsonl", tmp_path / "newer.jsonl"
     create(client := k.client())
     import_and_mend(k, file, ROWS)
     client.delete("c", [1, 2])
@@ -43,7 +45,8 @@ def test_what_ends_an_unfinished_import(up, tmp_path):
     k.cli("import", "c", newer)
     assert ids(client, among=[1, 2]) == [2], "another file could not list a row again"
     client.truncate_collection("c", timeout=60)
-    client.flush("c", timeout=60)
+    if record == "sealed":
+        client.flush("c", timeout=60)
     k.cli("import", "c", file)
     assert total(client) == ROWS - 2 and not ids(client, among=[1]), "after a truncate, just the rows that were taken down must be left out"
 

@@ -115,7 +115,7 @@ func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Reco
 	if err != nil {
 		return err
 	}
-	records = ban.ForKeyType(c.Def().Schema.Key.Type, records)
+	records = append(ban.Converted(c.Def().Schema.Key.Type, records), records...)
 	shards, added := len(c.Def().Shards), 0
 	for some := range slices.Chunk(records, bansPerWrite) {
 		w := shardclient.Write{Parts: make([]schema.Write, shards), Bans: make([][]ban.Record, shards), BanMode: protocol.DeleteBanned}

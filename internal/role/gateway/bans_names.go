@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -246,7 +247,10 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 	}
 	if err == nil {
 		ledger := ban.NewLedger(g.Store, cmp.Or(naming.Records, name))
-		_, err = ledger.Save(ctx, ledger.Source().ForKeyType(def.Schema.Key.Type))
+		_, err = ledger.Save(ctx, ledger.Source().Converted(def.Schema.Key.Type))
+		if def.Schema.Key.Type != schema.String && errors.Is(err, blob.ErrDamaged) {
+			err = nil // The shards that can read their bans still serve, and the others report the damage.
+		}
 	}
 	if err != nil {
 		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)

@@ -2,25 +2,21 @@ package ban
 
 import (
 	"context"
-	"slices"
 	"strconv"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// ForKeyType returns records for a collection with one type of key. For strings, each record of the integer 7
-// comes with one of "7". For integers it is the other way round, within the limit of decimalKey.
-func ForKeyType(t schema.Type, records []Record) []Record {
-	all := slices.Grow([]Record(nil), len(records))
+// Converted returns what a collection with one type of key needs beside some records. For strings, a record of the
+// integer 7 gives one of "7". For integers it is the other way round, within the limit of decimalKey.
+func Converted(t schema.Type, records []Record) (converted []Record) {
 	for _, r := range records {
 		if key, ok := r.Key.convertedTo(t); ok {
-			converted := r
-			converted.Key = DigestOf(key)
-			all = append(all, converted)
+			r.Key = DigestOf(key)
+			converted = append(converted, r)
 		}
-		all = append(all, r)
 	}
-	return all
+	return converted
 }
 
 // convertedTo passes over the integer 0, whose digest is also that of the empty string.
@@ -37,9 +33,9 @@ func (d Digest) convertedTo(t schema.Type) (schema.Key, bool) {
 
 func decimalOf(n int64) schema.Key { return schema.Key{Str: strconv.FormatInt(n, 10)} }
 
-// ForKeyType applies the function of that name to a source.
-func (s Source) ForKeyType(t schema.Type) Source {
+// Converted applies the function of that name to a source.
+func (s Source) Converted(t schema.Type) Source {
 	return func(ctx context.Context, visit func([]Record) error) error {
-		return s(ctx, func(records []Record) error { return visit(ForKeyType(t, records)) })
+		return s(ctx, func(records []Record) error { return visit(Converted(t, records)) })
 	}
 }

@@ -17,7 +17,7 @@ func TestABanOfDecimalTextBindsItsIntegerUntilItIsLifted(t *testing.T) {
 				records := order.Records([]schema.Key{decimalOf(number)})
 				for _, lifted := range []bool{false, true} {
 					records[0].Lifted = lifted
-					set.Add(ForKeyType(schema.Int64, records)...)
+					set.Add(Converted(schema.Int64, records)...)
 					if (Union{&set}).Banned(schema.Key{Int: number}) == lifted {
 						t.Fatalf("%d does not follow the ban of its text (lifted: %t)", number, lifted)
 					}
@@ -26,7 +26,7 @@ func TestABanOfDecimalTextBindsItsIntegerUntilItIsLifted(t *testing.T) {
 		}
 	}
 	for _, text := range []string{"007", "+7", "7.0", " 7", "-0", "sku-7"} {
-		if len(ForKeyType(schema.Int64, order.Records([]schema.Key{{Str: text}}))) != 1 {
+		if len(Converted(schema.Int64, order.Records([]schema.Key{{Str: text}}))) != 0 {
 			t.Errorf("a ban of %q binds an integer", text)
 		}
 	}

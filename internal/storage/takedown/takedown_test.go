@@ -139,8 +139,8 @@ func TestLostIntervalsAreMergedAndNeverExpire(t *testing.T) {
 
 func TestAnUnknownVersionIsRefused(t *testing.T) {
 	data := Marshal(nil)
-	data[0] = positionsVersion + 1
-	if _, err := Unmarshal(data); err == nil || !strings.Contains(err.Error(), "version 3") {
+	data[0] = causesVersion + 1
+	if _, err := Unmarshal(data); err == nil || !strings.Contains(err.Error(), "version 4") {
 		t.Fatal(err)
 	}
 }
