@@ -20,6 +20,7 @@ A purge marks its deletes. The mark passes through the log and the feeds into th
 
 A batch is refused if any of its keys has been deleted since the command last looked. The command looks again, and sends the other rows in halves, so that steady deletes cannot stop it.
 A batch that was held up for over 200 ms still stops the import.
+The first version dated that look by the gateway's estimate of the log's time. Under load, one run in eight still undid 1 of 5,500 deletes, the first after the look. The guard now has the snapshot's own timestamp.
 
 ## Tests
 

@@ -74,7 +74,7 @@ func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *sch
 // send writes rows unless a delete has come since the last look. If one has, and the batch was not held up, it looks again.
 // It then sends the rows in halves, so that steady deletes cannot stop the import.
 func (x *Importer) send(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	request := writeRequest{Collection: def.ID, SkipBanned: true, Strict: x.through != 0, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
+	request := writeRequest{Collection: def.ID, SkipBanned: true, Seen: x.through, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
 	err = x.Client.write(ctx, request, x.began, &banned)
 	if err == nil || !strings.Contains(err.Error(), errBatchRaced.Error()) || x.races == maxRaces {
 		x.races = 0

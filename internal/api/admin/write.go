@@ -81,8 +81,8 @@ type writeRequest struct {
 	Retry      shardclient.Retry
 	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
 	Began *clockReading
-	// Strict has any delete since Began stop the rows, however recent that is.
-	Strict bool
+	// Seen, unless zero, is how far the command has read the deletes. Any later one stops the rows, however recent Began is.
+	Seen hlc.Timestamp
 	importedAs
 }
 
@@ -165,6 +165,9 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.
 		return write(r.Retry)
 	}
+	if s.State.Catalog().Allows(compat.Fenced) {
+		r.Retry.Seen = r.Seen
+	}
 	return r.writeImported(ctx, write)
 }
 
@@ -177,14 +180,14 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 		err = write(retry)
 	} else if retry.Earliest, err = r.Began.moment(); err == nil {
 		heldUp := time.Since(retry.Earliest) > protocol.RaceWindow
-		retry.Strict = r.Strict
+		retry.Strict = r.Seen != 0
 		late := retry
 		late.Late = true
 		err = write(late)
 		if errors.Is(err, shardclient.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
 			err = write(retry)
 		}
-		if errors.Is(err, shardclient.ErrSuperseded) && r.Strict && !heldUp {
+		if errors.Is(err, shardclient.ErrSuperseded) && retry.Strict && !heldUp {
 			return errBatchRaced
 		}
 	}

@@ -92,12 +92,15 @@ type GuardFlags struct {
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
+	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
+	// from passing it. It needs compat.Fenced.
+	Seen hlc.Timestamp
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
 }
 
-// causeShift puts GuardFlags.Cause above the bits of the flags.
-const causeShift = 32
+// Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
+const seenBit, causeShift = 1 << 31, 32
 
 func (f *GuardFlags) all() [9]*bool {
 	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
@@ -115,7 +118,12 @@ func (g *Guard) Encode(w *codec.Writer) {
 			bits |= 1 << i
 		}
 	}
-	w.Uint(bits)
+	if g.Seen == 0 {
+		w.Uint(bits)
+	} else {
+		w.Uint(bits | seenBit)
+		w.Uint(uint64(g.Seen))
+	}
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
@@ -127,6 +135,9 @@ func (g *Guard) Decode(r *codec.Reader) {
 	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
 	bits := r.Uint()
 	g.Cause = schema.DeleteCause(bits >> causeShift)
+	if bits&seenBit != 0 {
+		g.Seen = hlc.Timestamp(r.Uint())
+	}
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}

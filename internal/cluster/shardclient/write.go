@@ -289,7 +289,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			p.Expiry = l.clock.Add(now - l.clockAt + p.life)
 		}
 		if p.call.guarded && p.attempts == 0 {
-			p.Guard.Since = l.logTimeAt(p.call.earliest)
+			p.Guard.Since = min(l.logTimeAt(p.call.earliest), cmp.Or(p.Guard.Seen, hlc.Max))
 		}
 		if p.call.resentAge != 0 && p.attempts == 0 {
 			p.Guard.ResentSince = l.logTimeAt(p.call.started - p.call.resentAge)
