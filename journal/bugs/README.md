@@ -681,6 +681,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [871](bug-871-repeat-with-a-new-deadline.md) |  | An application's repeat of a write passes for the Go SDK's restart | fixed |
 | [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
 | [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
+| [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | open |
+| [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
+| [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | open |
 
 ### Known items with no number
 
