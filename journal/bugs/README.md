@@ -689,6 +689,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [925](bug-925-nightly-job-that-clears-by-filter.md) |  | A job that clears by a filter loses most of its rows on the night after a failed import | open |
 | [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | open |
 | [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | open |
+| [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | open |
 
 ### Known items with no number
 

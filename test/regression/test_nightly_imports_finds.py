@@ -54,3 +54,21 @@ def test_job_that_truncates_keeps_a_row_that_was_listed_again(up, tmp_path, bad_
     client.truncate_collection("c", timeout=60)
     done = k.cli("import", "c", tomorrow)
     assert ids(client, among=[key]), f"a listing that was live before the job, and is in its feed, is gone: {done.stdout.splitlines()[-1]}"
+
+
+@bug(928)
+@pytest.mark.parametrize("retried", [True, False], ids=["retried", "control"])
+def test_skip_of_a_retried_import_keeps_the_first_runs_start(up, tmp_path, retried):
+    """The file is made anew, with a change in its first row. The operator does as each error says."""
+    k, file = up(), tmp_path / "rows.jsonl"
+    create(client := k.client())
+    stopped = import_and_mend(k, file, ROWS)
+    client.delete("c", [1])
+    if retried:
+        stopped = import_and_mend(k, file, ROWS)
+    assert ids(client, among=[0, 1]) == [0], "set-up: the row is not down"
+    file.write_text(file.read_text().replace("feed", "mended", 1))
+    changed = k.cli("import", "c", file, *printed_skip(stopped), check=False)
+    assert "starts at the first row" in changed.stdout, "set-up: the change was not noticed"
+    k.cli("import", "c", file, *printed_skip(changed))
+    assert ids(client, among=[0, 1]) == [0], "an import that was resumed with the printed --skip brought back a deleted row"
