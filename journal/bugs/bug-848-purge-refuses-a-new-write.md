@@ -13,6 +13,11 @@ With 48 such writers on three cores, about one upsert in 50 was, in bursts at th
 
 The purge sends ordinary deletes. If one lands while a strictly guarded upsert is on its way to the leader, `lateCheck.overtaken` takes it for a takedown.
 
+## What was tried
+
+`overtaken` ignored a key's last delete if its cause was expiry. The case still failed five runs of six, with 1 to 10 refusals, so that change was not kept.
+Some other rule of the guard must stop these calls too, perhaps that for a second attempt which comes late. The tables do not record a delete's cause.
+
 ## Tests
 
 `test_purge_refuses_no_new_write_of_an_expired_key`. It depends on timing.
