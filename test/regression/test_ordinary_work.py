@@ -11,6 +11,8 @@ from scenarios import metric
 from test_retries import CallProxy, orm
 
 
+pytestmark = pytest.mark.cores(3)
+
 class RoundRobin(CallProxy):
     """Sends each call to the next gateway."""
     turns = itertools.count()
