@@ -195,20 +195,32 @@ def test_relisting_outlasts_a_polite_stop_of_another_gateway(up, node):
 
 
 @bug(679)
-@pytest.mark.parametrize("name", ["r", "c"], ids=["restored", "control"])
-def test_delete_by_filter_leaves_no_value_beyond_compactions_reach(up, tmp_path, name):
-    """The shortest limit of erasure is 5 minutes, so this only looks outside files/, the folder that compaction clears."""
-    k = up()
-    client = k.client()
-    create(client)
-    client.insert("c", [row(1)])
-    restore_holding_key_1(k, client, tmp_path / "backups")
-    client.insert(name, [row(2, email="forget-me@example.org")])
-    assert client.delete(name, filter='email == "forget-me@example.org"')["delete_count"] == 1, "set-up: nothing was deleted"
-    client.compact(name)
-    others = [file for file in (k.dir / "store").rglob("*") if file.parent.name != "files"]
-    left = [file.parent.name for file in others if b"forget-me" in (attempt(file.read_bytes) or b"")]
-    assert not left, f"the deleted row's address is kept under {left}, for a day more than the horizon"
+@pytest.mark.parametrize("then", ["release", "restore"])
+def test_filter_of_a_delete_is_erased_and_its_held_rows_stay_out(up, tmp_path, then):
+    up.__self__.env["TIDEWATER_ERASE_WITHIN"] = "12s"
+    k, place = up(), tmp_path / "backups"
+    create(client := k.client())
+    client.create_partition("c", "p")
+    client.insert("c", [row(0), row(1, born=19840229), row(2)]), client.insert("c", [row(3)], partition_name="p")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    client.delete("staging", ids=[1, 2, 3]), client.drop_collection("c")
+    assert "3 are held" in k.cli("restore", "c", place, check=False).stdout, "set-up: no row is held"
+    client.insert("c", [row(4, email="forget-me@example.org", forget_me=1)])
+    attempt(client.release_partitions, "c", ["p"]), client.drop_partition("c", "p")
+    client.delete("c", filter='email == "forget-me@example.org" or forget_me > 0 or born >= 19840229')
+    if then == "restore":
+        client.drop_collection("c")
+
+    def quoting():
+        return [file for file in (k.dir / "store").rglob("*") if b"forget" in (attempt(file.read_bytes) or b"")]
+    assert eventually(lambda: not quoting(), 60), f"long after the limit of erasure, the deleted row is quoted in {quoting()}"
+    command = "restore", "c", place, "--release-deleted-in" if then == "release" else "--ignore-deletes-in", "staging"
+    refused = k.cli(*command, check=False)
+    assert refused.returncode == 1 and "erased" in refused.stdout, f"nothing warned that a takedown may be undone: {refused}"
+    assert ids(client) == [0] if then == "release" else not client.has_collection("c"), "a refused command wrote rows"
+    k.cli(*command, "--accept-missing-takedowns")
+    assert ids(client) == [0, 1, 2], "consent covers the erased filter, and not the drop of a partition"
 
 
 @bug(680)

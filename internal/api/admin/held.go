@@ -67,17 +67,28 @@ func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
 	return out.answer(damaged)
 }
 
-// Filters returns the deletes by filter of a restored collection, which may have been dropped, oldest first. It reports whether they are all there.
-func (c Client) Filters(ctx context.Context, id catalog.ID) (calls []gateway.DeleteByFilter, whole bool, err error) {
-	err = c.call(ctx, "filters", id, &whole, func(next chunk) error {
+// KeptFilters is what a restored collection still knows of its deletes by filter.
+type KeptFilters struct {
+	Calls []gateway.DeleteByFilter `json:"-"` // oldest first
+	// Erased covers the calls whose filters have been erased, or is zero.
+	Erased takedown.Interval
+	// Whole says that there were no others.
+	Whole bool
+}
+
+// Filters returns the deletes by filter of a restored collection, which may have been dropped.
+func (c Client) Filters(ctx context.Context, id catalog.ID) (kept KeptFilters, err error) {
+	var calls []gateway.DeleteByFilter
+	err = c.call(ctx, "filters", id, &kept, func(next chunk) error {
 		calls = append(calls, gateway.DeleteByFilter{})
 		return codec.Unmarshal(next.Data, &calls[len(calls)-1])
 	})
 	if errors.Is(err, errNoRoute) {
-		return nil, true, nil // Such a gateway stores none.
+		return KeptFilters{Whole: true}, nil // Such a gateway stores none.
 	}
 	slices.SortFunc(calls, func(a, b gateway.DeleteByFilter) int { return cmp.Compare(a.Time, b.Time) })
-	return calls, whole, err
+	kept.Calls = calls
+	return kept, err
 }
 
 func (s *Server) filters(ctx context.Context, id catalog.ID, out reply) error {
@@ -87,14 +98,14 @@ func (s *Server) filters(ctx context.Context, id catalog.ID, out reply) error {
 	}
 	i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == id && def.Origin != nil })
 	if i < 0 {
-		return out.answer(false)
+		return out.answer(KeptFilters{})
 	}
 	var unsent error
-	err = s.Gateway.EachDeleteByFilter(ctx, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
+	erased, err := s.Gateway.EachDeleteByFilter(ctx, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
 	if err != nil && !errors.Is(err, failure.Invalid) {
 		return err
 	}
-	return cmp.Or(unsent, out.answer(err == nil))
+	return cmp.Or(unsent, out.answer(KeptFilters{Erased: erased, Whole: err == nil}))
 }
 
 // Changes passes to visit every key that was written or deleted in a restored collection after some time.
@@ -141,12 +152,14 @@ type releaseRequest struct {
 	Collection     catalog.ID
 	Rows           []byte
 	UnchangedSince hlc.Timestamp
+	AcceptErased   bool `json:",omitempty"`
 }
 
 // Release writes held rows to a restored collection, unless their keys have changed after a time that Changes returned.
 // It returns the keys that have, or may have, and those of the rows that would have been removed had they been there. It fails if a key is banned.
-func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp) (skipped, removed []schema.Key, err error) {
-	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince}, &skipped, func(next chunk) error {
+// Unless acceptErased is set, it also fails if the filter of one of the collection's deletes has been erased.
+func (c Client) Release(ctx context.Context, id catalog.ID, rows *schema.Rows, unchangedSince hlc.Timestamp, acceptErased bool) (skipped, removed []schema.Key, err error) {
+	err = c.call(ctx, "release", releaseRequest{id, codec.Marshal(rows), unchangedSince, acceptErased}, &skipped, func(next chunk) error {
 		r := codec.NewReader(next.Data)
 		removed = schema.DecodeKeys(r)
 		return r.Finish()
@@ -166,7 +179,7 @@ func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error
 	if err := codec.Unmarshal(r.Rows, &m.Rows); err != nil || m.Rows.Dim() != def.Schema.Dim || r.UnchangedSince == 0 {
 		return failure.Invalid.Errorf("this is not a release of rows of collection %q", def.Name)
 	}
-	removed, err := s.dropRemoved(ctx, def, &m.Rows)
+	removed, err := s.dropRemoved(ctx, def, &m.Rows, r.AcceptErased)
 	if err != nil {
 		return err
 	}
@@ -185,7 +198,7 @@ func (s *Server) release(ctx context.Context, r releaseRequest, out reply) error
 }
 
 // dropRemoved takes out the held rows that a delete by filter, a drop of a partition or their expiry would have removed, and returns their keys.
-func (s *Server) dropRemoved(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (removed []schema.Key, err error) {
+func (s *Server) dropRemoved(ctx context.Context, def *catalog.Collection, rows *schema.Rows, acceptErased bool) (removed []schema.Key, err error) {
 	gone := make([]bool, rows.Len())
 	mark := func(which *filter.Expr) {
 		for i := range gone {
@@ -200,8 +213,13 @@ func (s *Server) dropRemoved(ctx context.Context, def *catalog.Collection, rows 
 	if visible != nil {
 		mark(visible.Not())
 	}
-	if err := s.Gateway.EachDeleteByFilter(ctx, def, func(call gateway.DeleteByFilter) { mark(call.Filter) }); err != nil {
+	erased, err := s.Gateway.EachDeleteByFilter(ctx, def, func(call gateway.DeleteByFilter) { mark(call.Filter) })
+	if err != nil {
 		return nil, err
+	}
+	if erased.Through != 0 && !acceptErased {
+		return nil, failure.Invalid.Errorf("the filter of a delete in %q has been erased, so a release could undo that delete; "+
+			"give --accept-missing-takedowns to a program as new as the cluster's, and then repeat the delete", def.Name)
 	}
 	var kept schema.Rows
 	for i := range gone {

@@ -12,7 +12,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -169,8 +168,8 @@ func (c *fakeCluster) Takedowns(_ context.Context, id catalog.ID, after hlc.Time
 	return reading, visit(slices.DeleteFunc(slices.Clone(x.deletes), func(e takedown.Entry) bool { return e.Time <= after }))
 }
 
-func (c *fakeCluster) Filters(context.Context, catalog.ID) ([]gateway.DeleteByFilter, bool, error) {
-	return nil, true, nil
+func (c *fakeCluster) Filters(context.Context, catalog.ID) (admin.KeptFilters, error) {
+	return admin.KeptFilters{Whole: true}, nil
 }
 
 func (c *fakeCluster) Settled(_ context.Context, id catalog.ID, visit func([]byte) error) (int, error) {

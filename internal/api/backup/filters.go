@@ -29,16 +29,23 @@ func (p *Plan) readFilters(ctx context.Context) error {
 }
 
 func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
-	lacked, found, err := p.heldAt(s.Since)
+	lacked, found, loadsSome, err := p.heldAt(s.Since)
 	if err != nil || !found {
 		return err
 	}
-	var filters []gateway.DeleteByFilter
-	whole := false
+	var kept admin.KeptFilters
 	if s.local {
-		filters, whole, err = p.records.Filters(ctx, s.ID)
+		kept, err = p.records.Filters(ctx, s.ID)
 	}
-	if !whole {
+	filters := kept.Calls
+	if kept.Erased.Through != 0 {
+		gap := erasedGap(s.Relative, kept.Erased)
+		p.erasedFilters = append(p.erasedFilters, gap)
+		if loadsSome && gap.After < p.Until && !p.ignores(collectionOf(s.Relative)) {
+			p.erasedOverLoaded = append(p.erasedOverLoaded, gap)
+		}
+	}
+	if !kept.Whole {
 		reason := "its restore may have held some of these rows, and the filters of its deletes have expired, are damaged or are in another cluster"
 		p.unreadFilters = append(p.unreadFilters, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{After: s.Since, Through: hlc.Max}, Reason: reason})
 	}
@@ -65,17 +72,39 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 	})
 }
 
+func erasedGap(in admin.Relative, erased takedown.Interval) admin.Gap {
+	return admin.Gap{Relative: in, Interval: erased, Reason: "deletes by filter could not find the rows that its restore held, and their filters have since been erased"}
+}
+
+// erasedGaps returns the erased filters that could have stopped a release of the chosen rows. It reports whether some are the target's.
+func (l *HeldList) erasedGaps(ctx context.Context, choice Choice) (gaps []admin.Gap, inTarget bool, err error) {
+	for _, gap := range l.plan.erasedFilters {
+		stops := len(choice.DeletedIn) > 0 || gap.Through > l.Target.Origin.Opened // No earlier delete stops a release by key.
+		disregarded := slices.Contains(choice.DeletedIn, gap.Name) && !l.plan.hasOwnName(collectionOf(gap.Relative))
+		if stops && !disregarded {
+			gaps = append(gaps, gap)
+		}
+	}
+	own, err := l.gateway.Filters(ctx, l.Target.ID)
+	if err != nil || own.Erased.Through == 0 {
+		return gaps, false, err
+	}
+	own.Erased.Through = hlc.Max // More may be erased during the release.
+	return append(gaps, erasedGap(admin.Relative{Cluster: l.plan.cluster, ID: l.Target.ID}.Named(l.Target), own.Erased)), true, nil
+}
+
 // heldAt returns the rows that a restore which opened at some time may have held, less those that this one has as taken down anyway.
-func (p *Plan) heldAt(opened hlc.Timestamp) (rows rowSet, found bool, err error) {
+// It reports whether there are any, and whether this restore would load some.
+func (p *Plan) heldAt(opened hlc.Timestamp) (rows rowSet, found, loadsSome bool, err error) {
 	rows = newRowSet(p.keys.rows)
 	earlier := func(x deletion) bool { return x.time <= opened && !x.flags.has(known|banned) }
 	takenDown := func(x deletion) bool { return p.holds(x) && p.isTakedownSince(x) }
 	err = p.deletes.each(func(r row, deletions []deletion) error {
 		if slices.ContainsFunc(deletions, earlier) && !slices.ContainsFunc(deletions, takenDown) {
 			rows.add(r.number)
-			found = true
+			found, loadsSome = true, loadsSome || !slices.ContainsFunc(deletions, p.holds)
 		}
 		return nil
 	})
-	return rows, found, err
+	return rows, found, loadsSome, err
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -21,7 +20,7 @@ type records interface {
 	Relatives(ctx context.Context, of admin.Snapshot) (cluster string, relatives []admin.Relative, err error)
 	Forgotten(ctx context.Context) (hlc.Timestamp, error)
 	Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (admin.Reading, error)
-	Filters(ctx context.Context, id catalog.ID) (calls []gateway.DeleteByFilter, whole bool, err error)
+	Filters(ctx context.Context, id catalog.ID) (admin.KeptFilters, error)
 	Settled(ctx context.Context, id catalog.ID, visit func(file []byte) error) (damaged int, err error)
 }
 
@@ -66,6 +65,9 @@ type Plan struct {
 	refused []schema.Key // by the target, as banned, during the load
 	// unreadFilters has a gap for each collection whose deletes by filter may cover held rows, and are not all known.
 	unreadFilters []admin.Gap
+	// erasedFilters is the same for those that are known to have had such deletes.
+	// Those of erasedOverLoaded may cover rows that a restore would load.
+	erasedFilters, erasedOverLoaded []admin.Gap
 	// replacesOriginal says that the backup is of a copy, and the target has the name under which its rows were first written.
 	replacesOriginal bool
 }
@@ -98,6 +100,7 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	p := newPlan(j.Gateway, store, backup, keys, j.Collection, options)
 	err = p.readDeletes(ctx)
 	if err == nil {
+		p.Gaps = append(p.Gaps, p.erasedOverLoaded...)
 		err = j.checkLedgers(ctx, p)
 	}
 	if err == nil {

@@ -141,13 +141,17 @@ func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error)
 			l.plan.Gaps = append(l.plan.Gaps, gap)
 		}
 	}
-	var needsConsent bool
-	r.Gaps, needsConsent = l.gapsSinceRestore()
-	if needsConsent && !choice.AcceptGaps {
+	erased, erasedInTarget, err := l.erasedGaps(ctx, choice)
+	if err != nil {
+		return Released{}, err
+	}
+	gaps, needsConsent := l.gapsSinceRestore()
+	r.Gaps, r.acceptErased = append(gaps, erased...), erasedInTarget
+	if (needsConsent || len(erased) > 0) && !choice.AcceptGaps {
 		return r.Released, ErrNewGaps
 	}
 	bannedRows := newRowSet(l.plan.Rows)
-	err := Job{Gateway: l.gateway}.eachBanned(ctx, l.plan, func(row row, _ bool) error {
+	err = Job{Gateway: l.gateway}.eachBanned(ctx, l.plan, func(row row, _ bool) error {
 		bannedRows.add(row.number)
 		return nil
 	})
@@ -190,6 +194,8 @@ type release struct {
 	pending, written rowSet
 	// No pending row's key has changed in the target between its opening and checked.
 	checked hlc.Timestamp
+	// acceptErased says that the operator does without the target's erased filters.
+	acceptErased bool
 }
 
 func (r *release) choose(choice Choice, bannedRows rowSet) error {
@@ -291,7 +297,7 @@ func (r *release) writeBatch(ctx context.Context, batch *schema.Rows, numbers []
 		if rows.Len() == 0 {
 			break
 		}
-		skipped, removed, err := r.gateway.Release(ctx, r.Target.ID, &rows, r.checked)
+		skipped, removed, err := r.gateway.Release(ctx, r.Target.ID, &rows, r.checked, r.acceptErased)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@
 package filter
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -78,8 +79,6 @@ const (
 	// These are only ever the operands of a Sieve's tests.
 	opElements   // each of an Array field's
 	opCoordinate // of a point: 0 for x, and 1 for y
-	// This is only in a redacted filter. Its values are another operator, and the digests of that one's set or pattern.
-	opDigested
 )
 
 // wellFormed reports whether n has what its operator reads.
@@ -89,8 +88,6 @@ func (n *node) wellFormed() bool {
 		return false
 	case n.op == opElement || n.op == opBucket:
 		return len(n.args) == 1 && len(n.values) == 1
-	case n.op == opDigested:
-		return len(n.args) == 1 && len(n.values) >= 1
 	case n.op == opShiftTime:
 		return len(n.args) == 1 && len(n.values) == 2
 	case n.op == opSpatial:
@@ -123,6 +120,16 @@ func (e *Expr) Keys() (keys []schema.Key, limited, sufficient bool) {
 		return nil, false, false
 	}
 	return e.keys.list, e.keys.limited, e.keys.sufficient
+}
+
+// ReadsOnly reports whether e reads nothing of a row but one attribute, which may be -1 for none.
+func (e *Expr) ReadsOnly(attr int) bool { return e == nil || !e.root.readsOther(attr) }
+
+func (n *node) readsOther(attr int) bool {
+	if n.op == opIntKey || n.op == opStringKey || n.op == opPath || n.op == opAttr && n.attr != attr {
+		return true
+	}
+	return slices.ContainsFunc(n.args, func(arg node) bool { return arg.readsOther(attr) })
 }
 
 // Encode writes e, nil too, so that it can be decoded without the schema.

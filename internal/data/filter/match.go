@@ -71,7 +71,7 @@ func (r *row) test(n *node) truth {
 	case opIsNull:
 		v := r.value(&n.args[0])
 		return truthOf(v.Null() || v.Type == schema.JSON && v.Bytes == nil)
-	case opIn, opLike, opContainsAny, opContainsAll, opSpatial, opDigested:
+	case opIn, opLike, opContainsAny, opContainsAll, opSpatial:
 		if v := r.value(&n.args[0]); !v.Null() {
 			return truthOf(r.fits(v, n))
 		}
@@ -98,8 +98,6 @@ func (r *row) fits(v schema.Value, n *node) bool {
 		return r.containsAny(v, n.values)
 	case opSpatial:
 		return r.relates(v, n.spatial)
-	case opDigested:
-		return r.fitsDigests(v, n)
 	}
 	return r.containsAll(v, n.values)
 }

@@ -558,7 +558,6 @@ func TestRandomFiltersAgreeWithExactArithmetic(t *testing.T) {
 				continue
 			}
 			passed += checkAgainstModel(t, roundTrip(t, e), where, rows, models)
-			checkRedacted(t, e, where.text, rows)
 		}
 		if refused > filters/10 || passed < filters*rowCount/10 {
 			t.Errorf("%d of %d filters were refused, and %d rows passed", refused, filters, passed)

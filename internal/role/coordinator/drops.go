@@ -43,6 +43,7 @@ func (s *Server) Problems() []protocol.Problem {
 		problems = append(problems, protocol.Problem{Kind: "drop_stuck", Detail: detail.(string)})
 	}
 	problems = append(problems, s.unswept.Load().problems("a dropped collection", time.Now())...)
+	problems = append(problems, s.unerased.Load().problems("a restored collection", time.Now())...)
 	s.mu.Lock()
 	for _, d := range s.drivers {
 		problems = append(problems, d.erasureProblems(time.Now())...)

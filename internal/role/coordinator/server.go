@@ -48,7 +48,8 @@ type Server struct {
 
 	stuckDrops sync.Map // from catalog.ID to a sentence on why its drop has not finished
 
-	unswept atomic.Pointer[undeleted] // nil unless the last sweep left some file of a dropped collection behind
+	unswept  atomic.Pointer[undeleted] // nil unless the last sweep left some file of a dropped collection behind
+	unerased atomic.Pointer[undeleted] // likewise for a delete's filter
 
 	mu      sync.Mutex // guards the rest
 	drivers map[catalog.ID]*driver
@@ -118,6 +119,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 		"the spreading of leaders":    s.spreadLeaders,
 		"the coordinator's self-test": func(ctx context.Context) { s.watchFitness(ctx, resign) },
 		"the sweep of dropped files":  func(ctx context.Context) { s.sweepDropped(ctx, sweep) },
+		"the erasure of filters":      func(ctx context.Context) { s.eraseFilters(ctx, policy.EraseWithin) },
 		"the expiry of records":       s.expireRecords,
 		"the merging of takedowns":    s.mergeTakedowns,
 	} {

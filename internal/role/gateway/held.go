@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -12,13 +10,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // The rows that a restore holds are only in its backup, where no delete by filter can find them.
-// So the collection keeps the filters of such deletes for as long as those rows may be released.
-// That is beyond the limit of erasure, so they are redacted.
+// So the collection keeps the filters of such deletes for releases of those rows.
+// The coordinator erases those that may quote a row within the limit of erasure. A release then needs consent.
 
 const (
 	// filterPatience is the longest that a takedown waits for its filter to be stored.
@@ -32,7 +32,7 @@ const (
 // SettledFolder has the files in which a collection's restore lists the deletes that it settled, and so the rows that it held.
 func SettledFolder(id catalog.ID) string { return id.Folder() + "restore/" }
 
-// DeleteByFilter is a delete, a ban or a truncate. Its time is that of the first call with that filter.
+// DeleteByFilter is a delete, a ban or a truncate.
 type DeleteByFilter struct {
 	Time   hlc.Timestamp
 	Filter *filter.Expr
@@ -49,10 +49,6 @@ func (d *DeleteByFilter) Decode(r *codec.Reader) {
 	*d = DeleteByFilter{hlc.Timestamp(r.Uint64()), filter.Decode(r)}
 }
 
-func (d *DeleteByFilter) objectIn(def *catalog.Collection) string {
-	return fmt.Sprintf("%s%x", def.FilterFolder(), sha256.Sum256(codec.Marshal(d.Filter)))
-}
-
 // keepsFilters reports whether a collection was restored so lately that its rows may yet be released.
 func (g *Gateway) keepsFilters(def *catalog.Collection) bool {
 	return def.Origin != nil && time.Since(def.Origin.Opened.Time()) < g.State.Catalog().FilterLife()
@@ -64,8 +60,9 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 	if !def.Restoring() && !g.keepsFilters(def) {
 		return
 	}
-	call, done := &DeleteByFilter{g.Clock(def), which.Redacted()}, make(chan struct{})
-	size := int64(len(codec.Marshal(call)) + filterOverhead)
+	call := takedown.Filter{Time: g.Clock(def), Encoded: codec.Marshal(which), Lasting: which.ReadsOnly(def.Schema.Attr(schema.PartitionField))}
+	done := make(chan struct{})
+	size := int64(len(call.Encoded) + filterOverhead)
 	crowded := g.unstoredFilterBytes.Add(size) > maxUnstoredFilterBytes
 	go func() { // It outlives the call if need be, and ends with the outage or the collection.
 		defer close(done)
@@ -96,7 +93,7 @@ func (g *Gateway) NoteForwardedFilter(ctx context.Context, def *catalog.Collecti
 	}
 }
 
-func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call *DeleteByFilter) error {
+func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call takedown.Filter) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if settled, err := g.Store.List(ctx, SettledFolder(id)); err != nil || len(settled) == 0 {
@@ -106,33 +103,29 @@ func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call *DeleteBy
 	if def == nil || def.Restoring() { // The name of the folder is not known until it opens.
 		return errors.New("the collection is not open")
 	}
-	if err := g.Store.Put(ctx, call.objectIn(def), codec.Marshal(call)); !errors.Is(err, blob.ErrExists) {
-		return err
-	}
-	return nil
+	return g.filtersOf(def).Add(ctx, call)
+}
+
+func (g *Gateway) filtersOf(def *catalog.Collection) takedown.Filters {
+	return takedown.Filters{Store: g.Store, Folder: def.FilterFolder()}
 }
 
 // EachDeleteByFilter visits the filters of the deletes, bans and truncates that a collection has had since its restore.
-func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collection, visit func(DeleteByFilter)) error {
-	objects, err := g.Store.List(ctx, def.FilterFolder())
-	if err != nil {
-		return err
-	}
-	if !g.keepsFilters(def) {
-		return ReleaseUnsafeError(def)
-	}
-	for _, object := range objects {
-		encoded, err := g.Store.Get(ctx, object.Name)
-		if err != nil {
-			return err
+// It returns the interval of those that have been erased, or zero.
+func (g *Gateway) EachDeleteByFilter(ctx context.Context, def *catalog.Collection, visit func(DeleteByFilter)) (erased takedown.Interval, err error) {
+	erased, err = g.filtersOf(def).Each(ctx, func(f takedown.Filter) error {
+		r := codec.NewReader(f.Encoded)
+		which := filter.Decode(r)
+		if r.Finish() != nil {
+			return takedown.ErrDamagedFilter
 		}
-		var call DeleteByFilter
-		if codec.Unmarshal(encoded, &call) != nil || call.Filter == nil || call.objectIn(def) != object.Name {
-			return ReleaseUnsafeError(def)
-		}
-		visit(call)
+		visit(DeleteByFilter{f.Time, which})
+		return nil
+	})
+	if errors.Is(err, takedown.ErrDamagedFilter) || !g.keepsFilters(def) {
+		return erased, ReleaseUnsafeError(def)
 	}
-	return nil
+	return erased, err
 }
 
 // ReleaseUnsafeError refuses a release that cannot know all that has happened in a collection.
@@ -141,7 +134,7 @@ func ReleaseUnsafeError(def *catalog.Collection) error {
 		"undo one of them; restore the backup under another name, release the rows there, and copy those that you want", def.Name)
 }
 
-// eraseOldFilters deletes the filters that no release can need, since they confirm a guess at a row. It notes in erased the collections that are done.
+// eraseOldFilters deletes the filters and marks that no release can need. It notes in erased the collections that are done.
 func (g *Gateway) eraseOldFilters(ctx context.Context, erased map[catalog.ID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, purgeInterval)
 	defer cancel()

@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 const (
@@ -111,7 +112,8 @@ func (g *Gateway) purgeAndForget(ctx context.Context, def *catalog.Collection) e
 		return err
 	}
 	if g.keepsFilters(def) { // The purge has not found the rows that a restore held.
-		if err := g.storeFilter(ctx, def.ID, &DeleteByFilter{purged, final.Visible(purged.Time()).Not()}); err != nil {
+		hidden := takedown.Filter{Time: purged, Encoded: codec.Marshal(final.Visible(purged.Time()).Not()), Lasting: true}
+		if err := g.storeFilter(ctx, def.ID, hidden); err != nil {
 			return err
 		}
 	}
