@@ -46,6 +46,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A panic in one collection](handoff/panics.md)
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
 - [One rule for restores, which never orders two histories](handoff/restore-rule.md)
+- [Erasing the filters that a restored collection keeps](handoff/erasing-kept-filters.md)
 - [Merging the small files of the record of takedowns](handoff/merging-takedowns.md)
 - [The region image](handoff/region-image.md), a design for warm restarts and checkpoints (superseded)
 - [Checkpoints with deletion vectors](handoff/checkpoints.md), and halving the store's reads

@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
+	"github.com/parcelbright/tidewater/internal/cluster/wallclock"
 	"github.com/parcelbright/tidewater/internal/role/coordinator"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/role/indexer"
@@ -43,6 +44,7 @@ func (n *node) keepStreamRole() {
 }
 
 func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
+	wallclock.Serve(env.Net)
 	for _, name := range AllRoles {
 		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		if !n.has(name) {

@@ -31,5 +31,5 @@ The purge also waits for the logs' time and the gateway's uncorrected clock. A T
 - Up to five small calls a second from each gateway. After a step of its clock, calls on collections with a TTL wait for one vote, at most 250 ms.
 - The call needs cluster version 34. Before that, and after a step while most voters are silent, a gateway uses its own clock, but stamps no row earlier than the logs' time.
 - A gateway follows stream nodes that are mostly wrong, unless it saw them agree with it before they jumped. A jump that undoes one of its own is followed too (bug 647).
-- If every clock has been slow since a gateway started, and only the stream nodes' are mended, that looks like their jump. The gateway stays slow until it is mended or restarted, and its rows expire early (bug 802).
+- If every clock has been slow since a gateway started, and only the stream nodes' are mended, that looks like their jump. The gateway stays slow until it is mended or restarted, but stamps rows by their time once another gateway, or half of the other nodes, share it (bug 802).
 - A slow gateway purges its collections late. Their rows are hidden on time.

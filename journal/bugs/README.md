@@ -604,7 +604,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [725](bug-725-restart-hides-a-clocks-jump.md) |  | A gateway follows stream nodes whose clocks jumped, once they restart | fixed |
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
 | [720](bug-720-forwarding-has-no-record.md) |  | a change of where takedowns are forwarded had no record of its own | fixed |
-| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
+| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | fixed |
 | [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | fixed |
 | [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | fixed |
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
@@ -630,7 +630,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 | [800](bug-800-contains-all-outruns-the-limit.md) |  | `json_contains_all` takes far more processor time than a filter is allowed | fixed |
 | [801](bug-801-described-before-a-repeat.md) |  | The Go SDK's struct loses an added field if the application describes the collection after a lost reply | open |
-| [802](bug-802-slow-since-the-start.md) |  | A gateway that started while every clock was slow, and is mended last, writes rows that expire early | open |
+| [802](bug-802-slow-since-the-start.md) |  | A gateway that started while every clock was slow, and is mended last, writes rows that expire early | fixed |
 | [803](bug-803-relisted-row-is-held.md) |  | A restore holds a row that was listed again in a related collection | open |
 | [804](bug-804-rollback-before-any-backup.md) |  | A restore does not warn of a takedown that a rollback lost before any backup recorded it | open |
 | [805](bug-805-last-moments-of-a-restore.md) |  | A restore misses the takedowns of its last few milliseconds | open |
@@ -639,6 +639,9 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [875](bug-875-replicas-cut-off-from-the-cluster.md) |  | Replicas that are cut off from the store and the other stream nodes go on after force-recover | fixed |
+| [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
+| [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
 
 ### Known items with no number
 
@@ -698,7 +701,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 - 775 and 776 have had no attempt. Refusing 775's deletes would break a documented rule, and refuse some takedowns.
 - 620 needs a mark that tells expiry's deletes from takedowns. 498 and 627 remain for a run without `--skip`, and a killed import prints none.
-- 572 and 730: a returning replica's inserts are lost, and its takedown of a row that was edited since.
+- 572 and 877: a returning replica's inserts are lost, and so is its takedown if the record of written keys has a gap.
 - 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
 - 488 needs a choice, since its case contradicts P128.
 - 489 and 752 need one too. Their fix fails a delete in a named partition if one of its keys is in `_default`. The promise check counts that as a valid call that failed, so **its market profiles now fail**, and its short form was taken out of CI again. Either the fix or the check must change.
@@ -709,9 +712,9 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 **Limits of bugs that are marked fixed**
 
-- 679: stored filters are redacted, but keep bounds, shapes and member names. That is a new exception to P51, so the promise is weaker than in 9c5d3a5.
-- 427 and 760: a delete's filter is lost if its gateway stops before the store has it.
-- 603: if the store fails while a TTL is being raised, rows expire by the old one until it returns.
+- 679: filters are erased within the limit, so a later release needs consent.
+- 427 and 760: a delete's filter is lost if neither the store nor any stream node takes it, and its gateway stops.
+- 603: if the store fails while a TTL is being raised, and every gateway that knew of that stops, rows expire by the old one until it returns.
 - 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
 - 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges.
 
@@ -719,7 +722,6 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 - **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
-- A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
 - `checkSpelling` counts expired rows. An iterator that begins during a partition's drop may show a dropped version.

@@ -14,21 +14,16 @@ The fix of bug 427 stored each filter as it was, for a day more than the horizon
 
 ## Fix
 
-A filter is redacted before it is stored. The values of `==`, `in`, `like` and the tests of arrays become digests, which pass exactly the same rows.
-Like the digests of keys, they confirm a guess, and numbers and short words are easy to guess.
+The coordinator [erases](../../internal/role/coordinator/filters.go) each filter at three quarters of the limit, and leaves a mark that has only times. A release that such a filter could have stopped then needs consent, as for any other gap.
+So does a restore that would load rows which the filter may have covered. A truncate's filter and a dropped partition's tell nothing of a row, and stay.
 
-An exact test of order gives its bound away to a binary search, however it is stored. So a bound on text is cut to four bytes, and a position is rounded to a hundredth of a degree.
-Both are rounded so that the filter covers more rows, never fewer. Bounds on numbers and dates, lines and areas, constants of arithmetic and the names of JSON members stay, and the manual now lists them among the exceptions.
-Rounding those too would stop rows from being released after ordinary deletes, such as those by age.
-
-Two other ways were weighed, and not built. Erasing the filters at the limit would end all releases a day after the first delete by filter.
-Testing the held rows at the time of the delete would need them in the cluster, which keeps deleted rows' bytes instead.
+The first fix, c4556c57, redacted the filters instead. It kept bounds, shapes, the names of JSON members and digests of values, and so added an exception to P51. [The decision](../handoff/erasing-kept-filters.md) has the other options.
 
 ## Tests
 
-`test_delete_by_filter_leaves_no_value_beyond_compactions_reach`, `TestARedactedFilterTellsRowsApartWithoutQuotingThem` and `TestRedactedFiltersPassTheSameRows`.
-`TestRandomFiltersAgreeWithExactArithmetic` redacts each of its filters too.
+`test_filter_of_a_delete_is_erased_and_its_held_rows_stay_out`. It replaces a case that looked for the value at once, which the promise does not ask for. It waits for the limit, and searches the whole store.
 
 ## Cost
 
-A release skips a held row that is close to such a bound or position, as if the delete had covered it. A negated test of an exact position, or of a distance under 800 m, covers every row.
+By default, 18 hours after the first delete by filter in a restored collection, its releases need `--accept-missing-takedowns`. The operator must then repeat those deletes.
+The coordinator lists the collections' files once more every ten minutes, or sixteen times in a shorter limit.

@@ -16,7 +16,7 @@ A drop of a partition stored no filter, in its own collection or in a successor.
 ## Fix
 
 It stores one as a delete by filter does: for the partition, and for a restored successor's partition of the same name.
-The purge stores the collection's own again before the catalog forgets the partition, in case the gateway stopped in between. A successor's is lost in that case, as in an outage (bug 427).
+Both are stored before the catalog has the drop, since that finishes even if the gateway stops. No test stops it there. The purge stores the collection's own again, for a drop that an older gateway began.
 
 ## Tests
 
@@ -25,3 +25,4 @@ The purge stores the collection's own again before the catalog forgets the parti
 ## Cost
 
 Such a drop waits for the store, for up to a second for each lately restored end.
+A drop whose write of the catalog fails still keeps the partition's held rows from being released.

@@ -1,6 +1,6 @@
 # Bug 802: A gateway that started while every clock was slow, and is mended last, writes rows that expire early
 
-State: open
+State: fixed
 
 Found by: a reading of the fix of bug 647.
 
@@ -15,9 +15,14 @@ If all are put forward together, the row lives.
 
 ## Fix
 
-None was built. Following the voters, or stamping no earlier than the logs' time, would keep rows too long after such a jump, which was bug 450. A vote among gateways would help only where there are several.
+A gateway that discounts a step ahead now asks the other gateways and up to five other nodes. If any gateway or half of them all share the step, it stamps rows by the later time.
+It still hides rows by its own clock, so neither story loses a row. Stamping late after every step would keep rows too long whenever the stream nodes alone jump, which was bug 450.
 See [one clock for expiry](../api/one-clock-for-expiry.md).
 
 ## Tests
 
-`test_every_clock_has_been_slow_since_the_gateway_started` is expected to fail.
+`test_every_clock_has_been_slow_since_the_gateway_started` and `TestAStepAheadThatOthersShareIsDoubted`.
+
+## Cost
+
+If the others have all jumped wrongly, the right gateway's rows live too long by the size of the jump, as theirs do. If they were mended, the slow gateway goes on showing rows for too long, as it did before.

@@ -122,6 +122,7 @@ def test_row_written_under_a_longer_ttl_outlives_the_old_one(s3, up, case):  # n
     found = rows_within(client, 15)
     assert found is not None, "set-up: reads did not resume"
     assert found == [1] or not raised, "a row that was written once the TTL was described as a day was gone within seconds"
+    assert found == [1], "rows went on expiring by the old TTL while the store was away"
 
 
 @pytest.mark.parametrize("case", ["collection", "control"])

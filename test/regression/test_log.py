@@ -572,8 +572,18 @@ def test_force_recover_beside_a_majority_that_keeps_etcd(up):
     assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
 
 
-def force_recover_without(k, replicas):
-    """Cuts off a shard's replicas with the second gateway, and forces the shard to go on. Returns a function that heals the cut."""
+def force_recover_without(k, replicas, new_spares=True):
+    """Cuts off a shard's replicas with the second gateway, and forces the shard to go on. Returns a function that heals the cut.
+    New spares start only after the cut, so the replicas miss no stream node, and go on."""
+    spares = [node for node in k.streams if node not in replicas and new_spares]
+    for node in spares:
+        k.kill(node)
+    if spares:
+        def are_dead():
+            status = k.cli("status", check=False).stdout
+            return all(re.search(rf"^{node} .*\b(?i:dead|down)\b", status, re.M) for node in spares)
+        assert eventually(are_dead), f"set-up: the spares did not leave: {k.cli('status', check=False).stdout}"
+        time.sleep(10)  # for which a dead stream node is still missed
     far = [*replicas, "gateway-2"]
     near = k.nodes.keys() - far
     meta = k.nodes["meta-1"]["argv"]
@@ -585,19 +595,24 @@ def force_recover_without(k, replicas):
             k.failpoint(far, name, action)
 
     cut("fail")
+    for node in spares:
+        k.start(node)
     time.sleep(5)
+    assert eventually(lambda: all(k.status(node) for node in spares)), "set-up: the spares did not start"
     forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False)
     assert forced.returncode == 0, f"set-up: {forced.stdout}"
     return lambda: cut("")
 
 
-@bug(572)
-def test_force_recover_beside_every_replica(up):
-    """As above, but all three replicas are cut off, so to them only the store and etcd seem to be down."""
+@pytest.mark.parametrize("case", ["running_spares", "new_spares"])
+@bug(875, case="running_spares")
+@bug(572, case="new_spares")
+def test_force_recover_beside_every_replica(up, case):
+    """As above, but all three replicas are cut off. If the spares are new, only the store and etcd seem to them to be down."""
     k = up(stream=6)
     client, replicas = one_sealed_row(k)
     assert live(k, gateway=1) == [1], "set-up: the row is not there"
-    force_recover_without(k, replicas)
+    force_recover_without(k, replicas, new_spares=case == "new_spares")
     deleted = (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
     assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery still shows"
 

@@ -194,6 +194,24 @@ def test_relisting_outlasts_a_polite_stop_of_another_gateway(up, node):
     assert not failures, f"{len(failures)} new calls to gateway-1 failed when {node} was stopped: {failures[0]}"
 
 
+@bug(427)
+def test_release_undoes_no_delete_by_filter_whose_gateway_died_in_an_outage(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    client, doomed = k.client(0), k.client(1)
+    create(client)
+    client.insert("c", [row(1, seller=9), row(2, seller=9), row(3, seller=5)])
+    restore_holding_key_1(k, client, place)
+    assert eventually(lambda: ids(doomed, "r") == [2, 3]), "set-up: the second gateway lacks the collection"
+    k.failpoint(k.nodes, "blob/write", "fail")
+    doomed.delete("r", filter="seller == 9", timeout=30)
+    k.kill("gateway-2")
+    assert not list(k.dir.glob("store/collections/*/filters/*/*/*")), "set-up: the store took the filter"
+    k.failpoint(k.nodes.keys() - {"gateway-2"}, "blob/write", "")
+    printed = release_key_1(k, place)
+    assert ids(client, "r") == [3], "a release brought back a row of a seller who was taken down"
+    assert "1 rows were not released" in printed, f"the release did not skip the row: {printed}"
+
+
 @bug(679)
 @pytest.mark.parametrize("then", ["release", "restore"])
 def test_filter_of_a_delete_is_erased_and_its_held_rows_stay_out(up, tmp_path, then):

@@ -72,8 +72,8 @@ type KeptFilters struct {
 	Calls []gateway.DeleteByFilter `json:"-"` // oldest first
 	// Erased covers the calls whose filters have been erased, or is zero.
 	Erased takedown.Interval
-	// Whole says that there were no others.
-	Whole bool
+	// Whole says that there were no others. Stalled says that some may be on stream nodes which did not answer.
+	Whole, Stalled bool
 }
 
 // Filters returns the deletes by filter of a restored collection, which may have been dropped.
@@ -100,12 +100,13 @@ func (s *Server) filters(ctx context.Context, id catalog.ID, out reply) error {
 	if i < 0 {
 		return out.answer(KeptFilters{})
 	}
+	collected := s.Gateway.CollectFilters(ctx, id)
 	var unsent error
 	erased, err := s.Gateway.EachDeleteByFilter(ctx, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
 	if err != nil && !errors.Is(err, failure.Invalid) {
 		return err
 	}
-	return cmp.Or(unsent, out.answer(KeptFilters{Erased: erased, Whole: err == nil}))
+	return cmp.Or(unsent, out.answer(KeptFilters{Erased: erased, Whole: collected && err == nil, Stalled: !collected}))
 }
 
 // Changes passes to visit every key that was written or deleted in a restored collection after some time.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
@@ -46,7 +47,7 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 		}
 	}
 	if !kept.Whole {
-		reason := "its restore may have held some of these rows, and the filters of its deletes have expired, are damaged or are in another cluster"
+		reason := "its restore may have held some of these rows, and the filters of its deletes have expired, cannot be read or are in another cluster"
 		p.unreadFilters = append(p.unreadFilters, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{After: s.Since, Through: hlc.Max}, Reason: reason})
 	}
 	if err != nil || len(filters) == 0 {
@@ -86,6 +87,9 @@ func (l *HeldList) erasedGaps(ctx context.Context, choice Choice) (gaps []admin.
 		}
 	}
 	own, err := l.gateway.Filters(ctx, l.Target.ID)
+	if own.Stalled {
+		return nil, false, errors.New("nothing was released, because stream nodes that do not answer may hold the filters of deletes; try again")
+	}
 	if err != nil || own.Erased.Through == 0 {
 		return gaps, false, err
 	}

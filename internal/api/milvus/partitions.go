@@ -106,23 +106,22 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 	request := fmt.Sprintf("drop partition %q %q", r.CollectionName, r.PartitionName)
 	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
 		var id catalog.ID
-		var def *catalog.Collection
-		var p catalog.Partition
 		err := s.alter(ctx, r.CollectionName, func(c *collection) error {
-			id, def = c.ID, c.Collection
-			p, _ = c.Partition(r.PartitionName)
+			id = c.ID
+			p, _ := c.Partition(r.PartitionName)
 			found, err := c.DropPartition(r.PartitionName)
 			if !found {
 				return err
 			}
 			c.RecordPartitionDrop(r.PartitionName)
-			return attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn)
+			if err := attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn); err != nil {
+				return err
+			}
+			s.noteDroppedPartition(ctx, c.Collection, p) // Once the catalog has the drop, it finishes without this gateway.
+			return nil
 		})
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.
 			return err
-		}
-		if err == nil && p.Name != "" {
-			s.noteDroppedPartition(ctx, def, p)
 		}
 		if err := s.gateway.Purge(ctx, id); err != nil {
 			return failure.Unknown.Errorf("the drop has begun and will finish by itself, but some rows are not yet deleted: %v", err)

@@ -34,8 +34,10 @@ const (
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
 	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
-	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
+	//   - Gateways ask other nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
+	//     For those, log entries and the record of last writes tell edits from other writes, and a guard may be Returned.
+	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
 

@@ -72,4 +72,6 @@ type MirroredWrite struct {
 	Rows    int
 	Deletes []schema.Key
 	Bans    []ban.Record
+	// Written has the rows' keys, but only in SupersededWrites.
+	Written []schema.Key `json:",omitempty"`
 }

@@ -91,10 +91,13 @@ type GuardFlags struct {
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
+	// Returned says that the write is a delete from a log that a forced recovery replaced. Its condition
+	// then counts no edit as a change, and reaches as far back as the durable record. It needs compat.Fenced.
+	Returned bool
 }
 
-func (f *GuardFlags) all() [9]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly}
+func (f *GuardFlags) all() [10]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Returned}
 }
 
 // Encode implements codec.Encoder.

@@ -11,7 +11,7 @@ const KindSuperseded transport.Kind = 86
 // SupersededMethod has a gateway apply the takedowns that a forced recovery gave up. It is safe to repeat. It needs compat.Fenced.
 var SupersededMethod = Control[SupersededWrites, struct{}](KindSuperseded)
 
-// SupersededWrites is some writes of a log that a forced recovery has replaced, oldest first.
+// SupersededWrites is some writes of a log that a forced recovery has replaced. Lifts come first, and then the oldest.
 type SupersededWrites struct {
 	Shard  catalog.ShardID
 	Writes []MirroredWrite

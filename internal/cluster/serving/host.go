@@ -85,7 +85,7 @@ func NewHost(node cluster.Node) *Host {
 	}
 	h.fanout = fanout.NewClient(node.Net, node.Metrics)
 	h.readers = reader.NewHost(h.fanout, node.Log, node.Metrics, h.metrics.keyedToQuery)
-	h.wall = wallclock.Clock{Own: wallclock.Read, Voters: h.clockVoters, Ask: h.askClock}
+	h.wall = wallclock.Clock{Own: wallclock.Read, Voters: h.clockVoters, Witnesses: h.clockWitnesses, Ask: h.askClock}
 	h.wall.Start()
 	h.adoptions = make(chan struct{}, adoptionsAtOnce)
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)

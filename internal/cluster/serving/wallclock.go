@@ -29,12 +29,12 @@ func (h *Host) ExpiryTime(def *catalog.Collection) time.Time {
 	return now
 }
 
-// StampTime returns the time from which a new row's TTL counts. It is ExpiryTime, but while no vote has checked
+// StampTime returns the time from which a new row's TTL counts. It is ExpiryTime plus the clock's doubt. While no vote has checked
 // that, it is no earlier than the logs' time: a row that is stamped by a slow clock is lost.
 func (h *Host) StampTime(def *catalog.Collection) time.Time {
 	now, checked := h.wall.Now()
 	if checked {
-		return now
+		return now.Add(h.wall.Doubt())
 	}
 	return slices.MaxFunc([]time.Time{now, h.logTime(def).Time()}, time.Time.Compare)
 }
@@ -68,6 +68,19 @@ func (h *Host) clockVoters() (voters []transport.Addr) {
 	}
 	slices.Sort(voters)
 	return voters[:min(len(voters), maxClockVoters)]
+}
+
+func (h *Host) clockWitnesses() (gateways, others []transport.Addr) {
+	for _, m := range h.Meta.Members() {
+		switch {
+		case !m.Alive || m.Addr == h.Net.Self():
+		case m.Has(meta.GatewayRole):
+			gateways = append(gateways, m.Addr)
+		case !m.Has(meta.StreamRole) && len(others) < maxClockVoters:
+			others = append(others, m.Addr)
+		}
+	}
+	return gateways, others
 }
 
 func (h *Host) askClock(ctx context.Context, voter transport.Addr) (protocol.ClockReading, error) {

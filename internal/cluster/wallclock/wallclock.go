@@ -22,6 +22,8 @@ const (
 	voteTimeout = 250 * time.Millisecond
 	// maxOrigins bounds how many steps of its own clock a gateway remembers.
 	maxOrigins = 16
+	// maxAskers bounds the calls that a node answers at once.
+	maxAskers = 4096
 )
 
 var started = time.Now()
@@ -29,6 +31,11 @@ var started = time.Now()
 // Read returns what this process's clocks show.
 func Read() protocol.ClockReading {
 	return protocol.ClockReading{Wall: time.Duration(failpoint.Wall().UnixNano()), Uptime: time.Since(started)}
+}
+
+// Serve has a node answer those who ask for its time.
+func Serve(net *transport.Network) {
+	protocol.ClockMethod.Serve(net, maxAskers, func(context.Context, struct{}) (protocol.ClockReading, error) { return Read(), nil })
 }
 
 // origin changes only when the wall clock is stepped, and then by the size of the step.
@@ -39,6 +46,8 @@ type Clock struct {
 	Own    func() protocol.ClockReading
 	Voters func() []transport.Addr
 	Ask    func(context.Context, transport.Addr) (protocol.ClockReading, error)
+	// Witnesses returns some other gateways, and some nodes of other roles than the voters'. It is optional.
+	Witnesses func() (gateways, others []transport.Addr)
 
 	last atomic.Pointer[correction]
 
@@ -55,6 +64,8 @@ type agreement struct{ origin, stepped time.Duration }
 type correction struct {
 	origin, add time.Duration
 	checked     bool // most voters answered
+	// doubt is how far the voters have stepped ahead, if that is discounted but may have mended them.
+	doubt time.Duration
 }
 
 // Start notes the gateway's clock, so that its steps before the first vote are known too.
@@ -80,6 +91,14 @@ func (c *Clock) Now() (now time.Time, checked bool) {
 	}
 }
 
+// Doubt returns by how much Now may be slow. Rows are stamped that much later, since one that is stamped too early is lost.
+func (c *Clock) Doubt() time.Duration {
+	if _, by := c.corrected(); by != nil {
+		return by.doubt
+	}
+	return 0
+}
+
 // corrected returns the time and its correction, which is nil if a vote is needed.
 func (c *Clock) corrected() (now time.Time, by *correction) {
 	own, last := c.Own(), c.last.Load()
@@ -99,22 +118,60 @@ func (c *Clock) Vote() {
 func (c *Clock) voteLocked() {
 	voters, next := c.Voters(), correction{origin: origin(c.Own())}
 	c.noteOrigin(next.origin)
-	votes := c.collect(voters, next.origin)
+	leads := c.collect(voters, next.origin)
+	var votes, undiscounted []time.Duration
+	for _, l := range leads {
+		votes, undiscounted = append(votes, c.voteOf(l.node, l.origin, l.by)), append(undiscounted, l.by)
+	}
 	next.checked = 2*len(votes) > len(voters)
 	if next.checked {
-		if len(votes)%2 == 0 {
-			votes = append(votes, 0) // The gateway breaks a tie.
+		next.add = median(votes)
+		if ahead := median(undiscounted); ahead-next.add > tolerance && c.isShared(ahead, next.origin) {
+			next.doubt = ahead - next.add
 		}
-		slices.Sort(votes)
-		next.add = votes[len(votes)/2]
 	} else if last := c.last.Load(); last != nil && (next.origin-last.origin).Abs() <= tolerance {
 		return
 	}
 	c.last.Store(&next)
 }
 
-// collect returns what each voter that answers would add to a wall clock with some origin.
-func (c *Clock) collect(voters []transport.Addr, ownOrigin time.Duration) (votes []time.Duration) {
+// median sorts the votes. The gateway breaks a tie.
+func median(votes []time.Duration) time.Duration {
+	if len(votes)%2 == 0 {
+		votes = append(votes, 0)
+	}
+	slices.Sort(votes)
+	return votes[len(votes)/2]
+}
+
+// isShared reports whether the voters' lead is also that of half the witnesses, or of any gateway, since that one judges expiry by it.
+// If no witness answers, it is taken to be.
+func (c *Clock) isShared(ahead, ownOrigin time.Duration) bool {
+	if c.Witnesses == nil {
+		return false
+	}
+	gateways, others := c.Witnesses()
+	leads, sharing := c.collect(slices.Concat(gateways, others), ownOrigin), 0
+	for _, l := range leads {
+		if l.by <= ahead/2 {
+			continue
+		}
+		if slices.Contains(gateways, l.node) {
+			return true
+		}
+		sharing++
+	}
+	return 2*sharing >= len(leads)
+}
+
+// lead is how far a node's clock, which has some origin, is ahead of the gateway's.
+type lead struct {
+	node       transport.Addr
+	origin, by time.Duration
+}
+
+// collect returns the lead of each node that answers over a wall clock with some origin.
+func (c *Clock) collect(voters []transport.Addr, ownOrigin time.Duration) (leads []lead) {
 	ctx, cancel := context.WithTimeout(context.Background(), voteTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -128,14 +185,14 @@ func (c *Clock) collect(voters []transport.Addr, ownOrigin time.Duration) (votes
 				return
 			}
 			// The voter read its clock at some moment of the call, so this is the least by which it can differ.
-			lead := reading.Wall - min(max(reading.Wall, sent), received)
+			by := reading.Wall - min(max(reading.Wall, sent), received)
 			counting.Lock()
 			defer counting.Unlock()
-			votes = append(votes, c.voteOf(voter, origin(reading), lead))
+			leads = append(leads, lead{voter, origin(reading), by})
 		})
 	}
 	calls.Wait()
-	return votes
+	return leads
 }
 
 // voteOf returns a voter's lead over this clock, or zero if the two agree. It is also zero if they agreed until

@@ -2,6 +2,7 @@ package wallclock
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +62,33 @@ func TestTheTimeIsRightThoughSomeClocksAreNot(t *testing.T) {
 				if wrong == all(wrong[0]) {
 					shared = wrong[0]
 				}
+			}
+		}
+	}
+}
+
+func TestAStepAheadThatOthersShareIsDoubted(t *testing.T) {
+	// The voters are a, b and c. The witnesses are the gateway g, and x, y and z.
+	for stepped, doubted := range map[string]bool{"abc": false, "abcx": false, "gxyz": false, "abcg": true, "abcxy": true, "abgxyz": true} {
+		for _, step := range []time.Duration{time.Hour, -time.Hour} {
+			var made time.Duration
+			c := Clock{
+				Own:       func() protocol.ClockReading { return protocol.ClockReading{Wall: 9 * time.Hour} },
+				Voters:    func() []transport.Addr { return []transport.Addr{"a", "b", "c"} },
+				Witnesses: func() (_, _ []transport.Addr) { return []transport.Addr{"g"}, []transport.Addr{"x", "y", "z"} },
+				Ask: func(_ context.Context, node transport.Addr) (protocol.ClockReading, error) {
+					return protocol.ClockReading{Wall: 9*time.Hour + made*time.Duration(strings.Count(stepped, string(node)))}, nil
+				},
+			}
+			c.Vote()
+			made = step
+			c.Vote()
+			var want time.Duration
+			if doubted {
+				want = max(step, 0)
+			}
+			if now, _ := c.Now(); c.Doubt() != want || now.UnixNano() != int64(9*time.Hour) {
+				t.Errorf("after %s stepped by %v, the time is %v with a doubt of %v, not %v", stepped, step, now, c.Doubt(), want)
 			}
 		}
 	}

@@ -259,7 +259,7 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 		return failure.Unknown.Errorf("the change is in the catalog, but some gateways may not have it yet: %v", err)
 	}
 	if err := g.finishTTLChange(ctx, def.ID); err != nil {
-		return failure.Unknown.Errorf("the change of the time to live has begun, and will finish by itself; until then rows expire as before: %v", err)
+		return failure.Unknown.Errorf("the change of the time to live has begun, and will finish by itself; until then rows may expire as before: %v", err)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type Gateway struct {
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
 	handovers   sync.Map // an *unattended by the IDs of its two collections
+	ttlEnds     sync.Map // a collection's last ttlEnd, by its ID
 	lodged      lodgedRequests
 
 	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter

@@ -3,14 +3,20 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -23,6 +29,10 @@ import (
 const (
 	// filterPatience is the longest that a takedown waits for its filter to be stored.
 	filterPatience = time.Second
+	// lodgePatience is how much longer it then waits for stream nodes to take the filter.
+	lodgePatience = time.Second
+	// collectPatience is how long a release waits for those to store what they have taken.
+	collectPatience = 10 * time.Second
 	// maxUnstoredFilterBytes bounds the filters that wait for the object store to come back.
 	maxUnstoredFilterBytes = 64 << 20
 	// filterOverhead is about what the goroutine that waits with each takes.
@@ -55,31 +65,91 @@ func (g *Gateway) keepsFilters(def *catalog.Collection) bool {
 }
 
 // NoteDeleteByFilter is called before such a delete reads its rows. A takedown must not
-// depend on the object store, so if that is slow or down, the filter is stored later.
+// depend on the object store, so if that is slow or down, the filter is stored later, by this gateway or by stream nodes.
 func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr) {
 	if !def.Restoring() && !g.keepsFilters(def) {
 		return
 	}
 	call := takedown.Filter{Time: g.Clock(def), Encoded: codec.Marshal(which), Lasting: which.ReadsOnly(def.Schema.Attr(schema.PartitionField))}
-	done := make(chan struct{})
+	stored := make(chan struct{})
 	size := int64(len(call.Encoded) + filterOverhead)
 	crowded := g.unstoredFilterBytes.Add(size) > maxUnstoredFilterBytes
 	go func() { // It outlives the call if need be, and ends with the outage or the collection.
-		defer close(done)
 		defer g.unstoredFilterBytes.Add(-size)
 		ctx := blob.UsingReserve(context.WithoutCancel(ctx))
 		err := g.storeFilter(ctx, def.ID, call)
 		for err != nil && !crowded && !g.State.Catalog().Closed(def.ID) && wait.Sleep(ctx, filterPatience) == nil {
 			err = g.storeFilter(ctx, def.ID, call)
 		}
-		if err != nil {
-			g.Log.Warn("a delete by filter must be repeated after any release of held rows", "collection", def.Name, "error", err)
+		if err == nil {
+			close(stored)
 		}
 	}()
 	select {
-	case <-done:
+	case <-stored:
 	case <-time.After(filterPatience):
+		if err := g.lodgeFilter(ctx, def.ID, call); err != nil {
+			g.Log.Warn("a delete's filter may be lost, so repeat that delete after any release of held rows", "collection", def.Name, "error", err)
+		}
 	}
+}
+
+// lodgeFilter puts a filter on the disks of most replicas of a collection's first shard, in case this gateway stops.
+func (g *Gateway) lodgeFilter(ctx context.Context, id catalog.ID, call takedown.Filter) error {
+	def := g.State.Catalog().Get(id)
+	if def == nil || def.Restoring() || !g.State.Catalog().Allows(compat.Fenced) {
+		return errors.New("the collection is not open, or the upgrade of the cluster has not been finished")
+	}
+	members := def.Shards[0].Members
+	errs := make(chan error, len(members))
+	for _, addr := range members {
+		go func() { // The slowest may outlive the call.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lodgePatience)
+			defer cancel()
+			_, err := protocol.LodgeFilterMethod.Call(ctx, g.Net, addr, protocol.LodgedFilter{Folder: def.FilterFolder(), Filter: call})
+			errs <- err
+		}()
+	}
+	var failed error
+	for taken, left := 0, len(members); 2*taken <= len(members); left-- {
+		if left == 0 {
+			return failed
+		}
+		if err := <-errs; err != nil {
+			failed = err
+		} else {
+			taken++
+		}
+	}
+	return nil
+}
+
+// CollectFilters has the running stream nodes store the filters that are lodged with them, since the store may only just have come back.
+// It reports whether most replicas of the collection's first shard have done so. A dropped collection has none to wait for.
+func (g *Gateway) CollectFilters(ctx context.Context, id catalog.ID) bool {
+	if !g.State.Catalog().Allows(compat.Fenced) {
+		return true
+	}
+	var members []transport.Addr
+	if def := g.State.Catalog().Get(id); def != nil {
+		members = def.Shards[0].Members
+	}
+	asked := slices.Clone(members)
+	for _, m := range g.Meta.Members() {
+		if m.Serves(meta.StreamRole) && !slices.Contains(members, m.Addr) {
+			asked = append(asked, m.Addr)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectPatience)
+	defer cancel()
+	errs := make([]error, len(asked))
+	var calls sync.WaitGroup
+	for i, addr := range asked {
+		calls.Go(func() { _, errs[i] = protocol.StoreFiltersMethod.Call(ctx, g.Net, addr, struct{}{}) })
+	}
+	calls.Wait()
+	failed := slices.DeleteFunc(errs[:len(members)], func(err error) bool { return err == nil })
+	return len(failed) == 0 || 2*len(failed) < len(members)
 }
 
 // NoteForwardedFilter is NoteDeleteByFilter for def's successor. The keys that are forwarded leave out the rows that its restore held.

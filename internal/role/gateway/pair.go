@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -25,6 +26,8 @@ type pair struct {
 	shared [][2]int
 	// partitions maps the IDs of old's partitions to those of the same names in next.
 	partitions map[int64]int64
+	// repeatGuard goes with the writes of repeatDeletes.
+	repeatGuard shardclient.Retry
 }
 
 // side is one collection of a pair.

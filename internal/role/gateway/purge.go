@@ -176,6 +176,7 @@ func (p Purger) Run(ctx context.Context) error {
 			}
 		})
 	})
+	chores.Go(func() { p.Gateway.watchEndingTTLs(ctx) })
 	purgeInRounds(ctx, p.due, p.takeTurn)
 	return nil
 }

@@ -156,7 +156,7 @@ func (p *pair) deleteSurplus(ctx context.Context, keys []schema.Key, originals r
 	if len(gone) == 0 {
 		return kept, nil
 	}
-	_, changed, err := p.g.WriteIf(ctx, p.next.ID, Mutation{Deletes: gone}, protocol.Condition{UnchangedSince: since})
+	_, changed, err := p.g.WriteIf(ctx, p.next.ID, Mutation{Deletes: gone, Retry: p.repeatGuard}, protocol.Condition{UnchangedSince: since})
 	return append(kept, changed...), err
 }
 

@@ -2,16 +2,14 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -20,9 +18,9 @@ const (
 	maxSupersededCalls = 16
 	// maxLoggedKeys bounds the keys in one line of the log.
 	maxLoggedKeys = 100
-	// maxRelistedSearch bounds the time that one call spends on telling relisted keys from others, so that it ends before its deadline.
-	maxRelistedSearch = 15 * time.Second
 )
+
+var returnedDelete = shardclient.Retry{GuardFlags: protocol.GuardFlags{Returned: true}}
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
 func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
@@ -36,37 +34,98 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		return none, failure.NotFound.Errorf("there is no collection %d", id)
 	}
 	ctx = Decoded(ctx, "", def)
-	var deletes, rows int
-	var spared []schema.Key
-	searchEnds := time.Now().Add(maxRelistedSearch)
+	var deletes int
+	var spared, unbanned, written []schema.Key
 	for _, w := range old.Writes {
 		if w.Time <= lost[0].After {
 			continue
 		}
-		skipped, err := g.deleteAgain(ctx, id, w)
-		if err == nil {
-			skipped, err = g.deleteLate(ctx, id, skipped, w.Time, searchEnds)
+		lifts, lifted, err := g.liftsSince(ctx, def, w)
+		if err != nil {
+			return none, err
 		}
+		w.Bans = append(lifts, w.Bans...)
+		skipped, err := g.deleteAgain(ctx, id, w)
 		if err == nil {
 			err = g.forwardSuperseded(ctx, def, w)
 		}
 		if err != nil {
 			return none, err
 		}
-		deletes, rows, spared = deletes+len(w.Deletes)-len(skipped), rows+w.Rows, append(spared, skipped...)
+		deletes += len(w.Deletes) - len(skipped)
+		spared, unbanned, written = append(spared, skipped...), append(unbanned, lifted...), append(written, w.Written...)
 	}
-	if deletes+rows+len(spared) > 0 {
-		g.Log.Warn("a replica has returned with writes that a forced recovery gave up; its deletes are applied, except to keys that may have changed since",
-			"collection", def.Name, "deletes", deletes, "rows_not_applied", rows, "spared", len(spared), "spared_keys", spared[:min(len(spared), maxLoggedKeys)])
+	if deletes+len(written)+len(spared) > 0 {
+		g.Log.Warn("a replica has returned with writes that a forced recovery gave up; its deletes are applied, except to keys that may have been listed since",
+			"collection", def.Name, "deletes", deletes, "rows_not_applied", len(written), "spared", len(spared))
 	}
+	g.logKeys("a returned replica's deletes spare these keys; take down again those that you have not relisted", def, spared)
+	g.logKeys("a returned replica's bans of these keys count as lifted, since they have been repeated and lifted", def, unbanned)
+	g.logKeys("a returned replica's writes of these keys are not applied; send again those that you still want", def, written)
 	return none, nil
 }
 
+func (g *Gateway) logKeys(message string, def *catalog.Collection, keys []schema.Key) {
+	for some := range slices.Chunk(keys, maxLoggedKeys) {
+		g.Log.Warn(message, "collection", def.Name, "keys", some)
+	}
+}
+
+// liftsSince returns lifts for those of a write's bans that have been lifted since, in def or its successor, and their keys.
+func (g *Gateway) liftsSince(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) (lifts []ban.Record, keys []schema.Key, err error) {
+	returned := make(map[ban.Digest][]ban.Record, len(w.Bans))
+	for _, r := range w.Bans {
+		if !r.Lifted {
+			returned[r.Key] = append(returned[r.Key], r)
+		}
+	}
+	known := make([][]ban.Ban, len(w.Deletes))
+	for _, holder := range []*catalog.Collection{def, g.State.Catalog().Get(def.Naming.Successor)} {
+		if holder == nil || len(returned) == 0 {
+			continue
+		}
+		snapshot, err := g.Bans(ctx, holder.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		found, err := snapshot.Find(ctx, w.Deletes)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i := range found {
+			known[i] = append(known[i], found[i]...)
+		}
+	}
+	for i, key := range w.Deletes {
+		for _, r := range returned[ban.DigestOf(key)] {
+			if note := liftOf(r, known[i]); note != nil {
+				lifts, keys = append(lifts, ban.Record{Key: r.Key, ID: r.ID, Lifted: true, Note: note}), append(keys, key)
+			}
+		}
+	}
+	return lifts, keys, nil
+}
+
+// liftOf returns the lift that ends a returned ban, given its key's known bans, or nil. The operator was told to repeat
+// the lost bans, and could not lift them. So a later ban of the key stands for one that is not among the known.
+func liftOf(returned ban.Record, known []ban.Ban) (lift *ban.Note) {
+	isKnown := slices.ContainsFunc(known, func(b ban.Ban) bool { return b.ID == returned.ID })
+	for _, b := range known {
+		if b.ID == returned.ID || !isKnown && b.Made.Time > returned.Note.Time {
+			if b.Lift == nil {
+				return nil
+			}
+			lift = b.Lift
+		}
+	}
+	return lift
+}
+
 // forwardSuperseded passes on a write that def has judged, as sendAndForward does a client's.
-// A successor that has taken over keeps the keys that have changed there since.
+// A successor that has taken over keeps the keys that have been listed there since.
 func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)
-	if err != nil || len(w.Deletes) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
+	if err != nil || len(w.Deletes)+len(w.Bans) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
 		return nil
 	}
 	if len(w.Bans) > 0 {
@@ -85,6 +144,7 @@ func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection
 	if i := slices.IndexFunc(moves, func(m catalog.Move) bool { return m.From == def.ID && p.next.HasName(m.Name) }); i >= 0 {
 		since = max(since, moves[i].At)
 	}
+	p.repeatGuard = returnedDelete
 	return p.repeatDeletes(ctx, keys, since)
 }
 
@@ -97,7 +157,7 @@ func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.Mir
 	}
 	for keys := w.Deletes; len(keys) > 0; {
 		n := banBatch(keys)
-		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
+		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n], Retry: returnedDelete}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
 		if err == nil && len(w.Bans) > 0 && len(skipped) > 0 {
 			_, err = g.DeleteIfBanned(ctx, id, skipped)
 		}
@@ -105,35 +165,6 @@ func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.Mir
 			return nil, err
 		}
 		keys, spared = keys[n:], append(spared, skipped...)
-	}
-	return spared, nil
-}
-
-// deleteLate deletes keys as a late call from some time does. Unlike a condition, its guard looks up the writes that
-// the shard has forgotten. It refuses all the keys if one has been written since, so they are then halved, until a deadline.
-func (g *Gateway) deleteLate(ctx context.Context, id catalog.ID, keys []schema.Key, at hlc.Timestamp, until time.Time) (spared []schema.Key, err error) {
-	asked := time.Now()
-	if len(keys) == 0 || asked.After(until) {
-		return keys, nil
-	}
-	now, err := g.Now(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	late := shardclient.Retry{Earliest: asked.Add(at.Time().Sub(now.Time())), GuardFlags: protocol.GuardFlags{Late: true, Strict: true}}
-	_, _, err = g.WriteIf(ctx, id, Mutation{Deletes: keys, Retry: late}, protocol.Condition{})
-	if !errors.Is(err, shardclient.ErrSuperseded) {
-		return nil, err
-	}
-	if len(keys) == 1 {
-		return keys, nil
-	}
-	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
-		left, err := g.deleteLate(ctx, id, half, at, until)
-		if err != nil {
-			return nil, err
-		}
-		spared = append(spared, left...)
 	}
 	return spared, nil
 }

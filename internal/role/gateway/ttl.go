@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
@@ -38,20 +39,66 @@ func (g *Gateway) endTTL(ctx context.Context, def *catalog.Collection) error {
 	if err := failpoint.Hit("ttl/ending"); err != nil {
 		return err
 	}
-	if err := g.Fence(ctx, def); err != nil {
-		return err
-	}
-	logTime, err := g.Now(ctx, def.ID)
+	end, err := g.endOfTTL(ctx, def)
 	if err != nil {
 		return err
 	}
-	now := g.FreshExpiryTime()
 	return g.change(ctx, func(c *catalog.Catalog) error {
 		if current := c.Get(def.ID); current != nil && current.Epoch == def.Epoch {
-			current.EndTTL(now, logTime.Time())
+			current.EndTTL(end.now, end.logTime)
 		}
 		return nil
 	})
+}
+
+// ttlEnd is a moment by which no gateway hid rows by the EndingTTL of some epoch.
+type ttlEnd struct {
+	epoch        catalog.Epoch
+	now, logTime time.Time
+}
+
+// endOfTTL returns the first such moment that this gateway has seen, so that no more rows expire while the store is away.
+func (g *Gateway) endOfTTL(ctx context.Context, def *catalog.Collection) (ttlEnd, error) {
+	if seen, found := g.ttlEnds.Load(def.ID); found && seen.(ttlEnd).epoch == def.Epoch {
+		return seen.(ttlEnd), nil
+	}
+	if err := g.Fence(ctx, def); err != nil {
+		return ttlEnd{}, err
+	}
+	logTime, err := g.Now(ctx, def.ID)
+	if err != nil {
+		return ttlEnd{}, err
+	}
+	end := ttlEnd{def.Epoch, g.FreshExpiryTime(), logTime.Time()}
+	g.ttlEnds.Store(def.ID, end)
+	return end, nil
+}
+
+// watchEndingTTLs notes the end of each TTL that is slow to be recorded, and keeps trying to record it, until ctx ends.
+func (g *Gateway) watchEndingTTLs(ctx context.Context) {
+	var finishing sync.WaitGroup
+	defer finishing.Wait()
+	var busy sync.Map // of catalog.IDs
+	for wait.Sleep(ctx, ttlPatience/2) == nil {
+		for _, def := range g.State.Catalog().Collections {
+			if !def.TTLIsEnding() {
+				continue
+			}
+			if _, already := busy.LoadOrStore(def.ID, true); already {
+				continue
+			}
+			finishing.Go(func() {
+				defer busy.Delete(def.ID)
+				if _, err := g.endOfTTL(ctx, def); err != nil {
+					return // The next round tries again.
+				}
+				// If this gateway has heard of the change only after an outage, the first pause lets another record an earlier end.
+				for pause := ttlPatience; wait.Sleep(ctx, pause) == nil && g.finishTTLChange(ctx, def.ID) != nil; {
+					pause = ttlPatience / 4
+				}
+			})
+		}
+	}
 }
 
 // finishTTLChange is AwaitTTL for a caller that does the work at once.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -227,8 +228,8 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 	lookUp, stopLookups := r.serveLookups(ctx)
 	defer stopLookups()
 	replica := shard.New(shard.Config{
-		Slack: r.server.Net.Slack,
-		ID:    r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
+		Slack: r.server.Net.Slack, Allows: func(v compat.Version) bool { return r.server.State.Catalog().Allows(v) },
+		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
 	}, r.now())
@@ -279,6 +280,9 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 				r.doubtEpoch()
 				r.log.Warn("this node has lost the object store, so it leads only while it hears from every replica")
 			}
+		}
+		if stranded := r.server.stranded.Load(); r.server.CutOff() { // Once the store is back, it holds until the record has been read.
+			log.SetStranded(stranded)
 		}
 		for _, e := range events {
 			e(replica, now)

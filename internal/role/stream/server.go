@@ -23,7 +23,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/wallclock"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -42,10 +41,11 @@ type Server struct {
 	wake    wait.Signal
 	summons chan catalog.ShardID // shards that a peer expects to find here
 
-	supersededDue wait.Signal // see deliverSuperseded
+	deliveryDue wait.Signal // see deliverSaved
 
 	gateways     atomic.Pointer[[]transport.Addr] // whose links are watched
 	leftOut      atomic.Bool                      // see watchForLeftOut
+	stranded     atomic.Bool                      // see watchForStranding
 	room         atomic.Int64                     // see roomForInserts
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
@@ -59,7 +59,7 @@ type Server struct {
 // New returns a Server, and registers its handlers.
 func New(node cluster.Node) *Server {
 	s := &Server{Node: node, origin: time.Now(), wake: wait.NewSignal(), summons: make(chan catalog.ShardID, 16)}
-	s.supersededDue = wait.NewSignal()
+	s.deliveryDue = wait.NewSignal()
 	s.runners.Store(&map[catalog.ShardID]*runner{})
 	s.expiry.Store, s.expiry.Horizon = node.Store, func() time.Duration { return node.State.Catalog().Horizon() }
 	s.expiry.RefreshHorizon = node.State.Refresh
@@ -78,7 +78,8 @@ func New(node cluster.Node) *Server {
 	protocol.ResumeMethod.Serve(node.Net, maxCalls, s.resume)
 	protocol.ForceMethod.Serve(node.Net, maxCalls, s.force)
 	protocol.StandingsMethod.Serve(node.Net, maxCalls, s.standings)
-	protocol.ClockMethod.Serve(node.Net, maxWatches, func(context.Context, struct{}) (protocol.ClockReading, error) { return wallclock.Read(), nil })
+	protocol.LodgeFilterMethod.Serve(node.Net, maxWatches, s.lodgeFilter)
+	protocol.StoreFiltersMethod.Serve(node.Net, maxCalls, s.storeFilters)
 	protocol.HandOverMethod.Serve(node.Net, maxCalls, s.handOver)
 	node.State.Subscribe(func(context.Context) { s.wake.Raise() })
 	return s
@@ -151,7 +152,8 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	workers.Go(func() { s.watchForLeftOut(ctx) })
-	workers.Go(func() { s.deliverSuperseded(ctx) })
+	workers.Go(func() { s.watchForStranding(ctx) })
+	workers.Go(func() { s.deliverSaved(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
 	go s.mendLastWrites(ctx)    // Nor for these.
 	go s.followHorizon(ctx)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
@@ -15,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
 )
 
@@ -40,7 +43,7 @@ func (r *runner) saveSuperseded(replica *shard.Replica) {
 	if err != nil {
 		r.log.Error("cannot save the takedowns of a log that a forced recovery has replaced; repeat them", "error", err)
 	}
-	r.server.supersededDue.Raise()
+	r.server.deliveryDue.Raise()
 }
 
 func writeSynced(path string, data []byte) error {
@@ -58,22 +61,36 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// deliverSuperseded passes the saved files to gateways until ctx ends.
-func (s *Server) deliverSuperseded(ctx context.Context) {
+// savedFiles returns the paths of the files beside the replicas' folders that have a suffix.
+func (s *Server) savedFiles(suffix string) (paths []string) {
+	entries, _ := os.ReadDir(s.Dir) // A new node has no folder yet.
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), suffix) {
+			paths = append(paths, filepath.Join(s.Dir, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// deliverSaved passes saved takedowns to gateways, and lodged filters to the store, until ctx ends.
+func (s *Server) deliverSaved(ctx context.Context) {
+	for _, suffix := range []string{supersededSuffix, filterSuffix} {
+		for _, path := range s.savedFiles(suffix + ".new") { // A crash left it, and it may quote a deleted row.
+			_ = os.Remove(path)
+		}
+	}
 	for pause := reopenEvery; ; {
+		_, err := s.storeFilters(ctx, struct{}{})
+		for _, path := range s.savedFiles(supersededSuffix) {
+			err = errors.Join(err, s.deliverFile(ctx, path))
+		}
 		var again <-chan time.Time
-		entries, _ := os.ReadDir(s.Dir) // A new node has no folder yet.
-		for _, entry := range entries {
-			if filepath.Ext(entry.Name()) != supersededSuffix {
-				continue
-			}
-			if err := s.deliverFile(ctx, filepath.Join(s.Dir, entry.Name())); err != nil && ctx.Err() == nil {
-				s.Log.Warn("cannot apply the takedowns that a forced recovery gave up, and will keep trying", "file", entry.Name(), "error", err)
-				again, pause = time.After(pause), min(2*pause, lastRecordCheck)
-			}
+		if err != nil && ctx.Err() == nil {
+			s.Log.Warn("cannot pass on a delete's filter, or the takedowns that a forced recovery gave up, and will keep trying", "error", err)
+			again, pause = time.After(pause), min(2*pause, lastRecordCheck)
 		}
 		select {
-		case <-s.supersededDue:
+		case <-s.deliveryDue:
 		case <-again:
 		case <-ctx.Done():
 			return
@@ -87,10 +104,10 @@ func (s *Server) deliverFile(ctx context.Context, path string) error {
 	if err == nil {
 		err = json.Unmarshal(data, &saved)
 	}
-	for rest := saved.Writes; err == nil && len(rest) > 0 && !s.State.Catalog().Dropped(saved.Shard.Collection); {
+	for rest := liftsFirst(saved.Writes); err == nil && len(rest) > 0 && !s.State.Catalog().Dropped(saved.Shard.Collection); {
 		n := 0
 		for keys := 0; n < min(len(rest), supersededWrites) && keys < supersededKeys; n++ {
-			keys += len(rest[n].Deletes) + len(rest[n].Bans)
+			keys += len(rest[n].Deletes) + len(rest[n].Bans) + len(rest[n].Written)
 		}
 		err = s.tellAGateway(ctx, protocol.SupersededWrites{Shard: saved.Shard, Writes: rest[:n]})
 		rest = rest[n:]
@@ -99,6 +116,19 @@ func (s *Server) deliverFile(ctx context.Context, path string) error {
 		return err
 	}
 	return os.Remove(path)
+}
+
+// liftsFirst reorders writes so that a ban which has been lifted deletes no later listing on its way.
+func liftsFirst(writes []protocol.MirroredWrite) []protocol.MirroredWrite {
+	var lifts, others []protocol.MirroredWrite
+	for _, w := range writes {
+		if slices.ContainsFunc(w.Bans, func(r ban.Record) bool { return r.Lifted }) {
+			lifts = append(lifts, w)
+		} else {
+			others = append(others, w)
+		}
+	}
+	return append(lifts, others...)
 }
 
 func (s *Server) tellAGateway(ctx context.Context, writes protocol.SupersededWrites) error {

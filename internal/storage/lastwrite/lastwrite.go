@@ -39,6 +39,8 @@ const (
 	callBit = 1 << 63
 	// harmlessBit is set in the digest of an inherited call whose rows left with their collection, and not by a delete.
 	harmlessBit = 1
+	// editBit is flipped in the digest of a written key if its change is noted as an edit.
+	editBit = 1
 
 	// root has a folder for each collection name.
 	root = "last-writes/"
@@ -79,8 +81,12 @@ func deletesAndCalls(changes []*growing.Change) (entries []entry) {
 
 func writtenKeys(changes []*growing.Change) (entries []entry) {
 	for _, c := range changes {
+		var flip uint64
+		if c.Edit {
+			flip = editBit
+		}
 		for _, key := range c.Rows.Keys {
-			entries = append(entries, entry{keyDigest(key), c.Time})
+			entries = append(entries, entry{keyDigest(key) ^ flip, c.Time})
 		}
 	}
 	return entries
@@ -336,6 +342,8 @@ type Query struct {
 	Need, NeedWritten hlc.Timestamp
 	// Written has the written keys looked up even if the call and the deletes give no reason to.
 	Written bool
+	// Listed asks for Answer.Listed. It needs Written.
+	Listed bool
 	// PastDeletes asks for Answer.PastDeletes.
 	PastDeletes bool
 	// Patience is how long the object store may be waited for.
@@ -360,6 +368,8 @@ type Answer struct {
 	Applied, AppliedHarmlessly hlc.Timestamp
 	// Written is that of an insert of any of the write's keys.
 	Written hlc.Timestamp
+	// Listed has that of a write, other than an edit, of each key in Query.Deleted, if the query asks for them.
+	Listed []hlc.Timestamp
 	// PastDeletes has that of a delete of each key in Query.Deleted, if the query asks for them.
 	PastDeletes []hlc.Timestamp
 	// PastDeletesLost is the time up to which those may lack something. It is no later than OfDeletesAndCalls.Lost.
@@ -421,16 +431,26 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	}
 	if q.Written || max(a.Deleted, a.Applied, a.AppliedHarmlessly) != 0 {
 		probes = append(keys, probesOf(q.Deleted, len(keys))...)
+		named := len(probes)
+		for _, p := range probes { // The probes for edits are numbered from named.
+			probes = append(probes, probe{entry{digest: p.digest ^ editBit}, named + p.key})
+		}
 		slices.SortFunc(probes, byDigest)
 		c, ok = r.written.lookUp(ctx, &q, q.NeedWritten, probes)
 		a.Failed = a.Failed || !ok || c.through < q.NeedWritten
 		if ok {
 			a.OfWritten = Coverage{true, c.writtenLost(&q, &a), c.through}
 		}
+		if q.Listed {
+			a.Listed = make([]hlc.Timestamp, len(q.Deleted))
+		}
 		for _, p := range probes {
 			a.Written = max(a.Written, p.time)
-			if p.key < len(deletedAt) && p.time > deletedAt[p.key] {
-				deletedAt[p.key] = 0
+			if key := p.key % named; key < len(deletedAt) && p.time > deletedAt[key] {
+				deletedAt[key] = 0
+			}
+			if q.Listed && len(keys) <= p.key && p.key < named {
+				a.Listed[p.key-len(keys)] = p.time
 			}
 		}
 	}

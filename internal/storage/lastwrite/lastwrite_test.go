@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -193,6 +194,25 @@ func TestTheRecordAgreesWithAMapThroughSealsMergesAndRestarts(t *testing.T) {
 		time.Sleep(2 * refreshEvery)
 		if n := len(r.objects(r.nameFolder())) + len(r.objects("logs/")); n > 10 {
 			t.Errorf("hundreds of seals have left %d objects", n)
+		}
+	})
+}
+
+func TestAnEditIsAWriteButNoListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, keys := newReplica(t, shardOf(blob.NewMemory(), 1, 0, 1), 10), keysOf(0, 3)
+		listed := r.write(keys[:2], nil, 0)
+		edit := schema.Write{Rows: schema.Rows{Keys: keys[1:], Attrs: make([][]byte, 2)}}
+		r.segment.Append(&growing.Change{Time: listed + 1, Write: edit, Edit: true})
+		for range 2 { // from the segment, and then from the store
+			got := r.record.LookUp(t.Context(), Query{
+				Deleted: keys, Segment: r.segment, Began: r.began, NeedWritten: listed + 1, Written: true, Listed: true, Patience: time.Second,
+			})
+			if got.Written != listed+1 || !slices.Equal(got.Listed, []hlc.Timestamp{listed, listed, 0}) {
+				t.Errorf("after a listing at %v and an edit, the answer is %+v", listed, got)
+			}
+			r.seal(true)
+			r.restart()
 		}
 	})
 }

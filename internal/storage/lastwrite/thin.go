@@ -69,7 +69,7 @@ func (r *Record) thin(ctx context.Context, keep retention) (bool, error) {
 func relistings(written cursor, deletes []*run) cursor {
 	var kept []entry
 	var end error
-	batch, probes := make([]entry, 0, thinnedAtOnce), make([]probe, 0, thinnedAtOnce)
+	batch, probes := make([]entry, 0, thinnedAtOnce), make([]probe, 0, 2*thinnedAtOnce)
 	return func() (entry, error) {
 		for len(kept) == 0 {
 			if end != nil {
@@ -80,7 +80,7 @@ func relistings(written cursor, deletes []*run) cursor {
 				var e entry
 				e, end = written()
 				if end == nil {
-					batch, probes = append(batch, e), append(probes, probe{entry: entry{digest: e.digest}})
+					batch, probes = append(batch, e), append(probes, probe{entry: entry{digest: e.digest}}, probe{entry: entry{digest: e.digest ^ editBit}})
 				}
 			}
 			for _, r := range deletes {
@@ -90,7 +90,7 @@ func relistings(written cursor, deletes []*run) cursor {
 			}
 			kept = batch[:0]
 			for i, e := range batch {
-				if probes[i].time != 0 && probes[i].time <= e.time {
+				if deleted := max(probes[2*i].time, probes[2*i+1].time); deleted != 0 && deleted <= e.time {
 					kept = append(kept, e)
 				}
 			}

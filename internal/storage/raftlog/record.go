@@ -182,12 +182,15 @@ func (r *Replica) SetCutOff(cutOff bool) {
 	if cutOff && !r.cutOff {
 		r.heardAt = map[transport.Addr]time.Duration{}
 	}
-	r.cutOff = cutOff
+	r.cutOff, r.stranded = cutOff, r.stranded && cutOff
 }
 
-// mayBeLeftBehind reports whether the replica is cut off and misses a voter.
+// SetStranded says whether a node that is cut off has also lost nodes on which the shard could be started afresh. It then does not lead.
+func (r *Replica) SetStranded(stranded bool) { r.stranded = stranded && r.cutOff }
+
+// mayBeLeftBehind reports whether the replica is stranded, or is cut off and misses a voter.
 func (r *Replica) mayBeLeftBehind() bool {
-	return r.cutOff && slices.ContainsFunc(r.known.members, func(m Member) bool {
+	return r.stranded || r.cutOff && slices.ContainsFunc(r.known.members, func(m Member) bool {
 		if !m.Voter || m.ID == r.id {
 			return false
 		}

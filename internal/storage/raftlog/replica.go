@@ -52,9 +52,10 @@ type Replica struct {
 	pauses    int           // calls of NotePause
 	barredFor time.Duration // how much longer it may not lead, since the last of them
 
-	cutOff  bool                             // see SetCutOff
-	uptime  time.Duration                    // the sum of its ticks
-	heardAt map[transport.Addr]time.Duration // the uptime at each address's last message, while it is cut off
+	cutOff   bool                             // see SetCutOff
+	stranded bool                             // see SetStranded
+	uptime   time.Duration                    // the sum of its ticks
+	heardAt  map[transport.Addr]time.Duration // the uptime at each address's last message, while it is cut off
 
 	out, handed Ready // the one being filled, and the one that the owner holds
 	status      Status

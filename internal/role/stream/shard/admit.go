@@ -76,6 +76,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				}
 				if s.Edit != nil {
 					w.Write, w.skipped, w.amendment = edit.write, edit.skipped, new(edit.amendment)
+					w.Edit = l.notesEdits()
+				} else if s.Guard.Returned {
+					checked += late.spareRelisted(&w, condition.UnchangedSince)
 				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {
@@ -124,6 +127,9 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	}
 	if overfull && (a.Write.Rows.Len() > 0 || a.Edit != nil) || !l.roomForDeletes(a) || !l.canRemember(a, t) {
 		return protocol.Busy
+	}
+	if a.Guard.Returned && !late.knowsListings(a) {
+		return protocol.Superseded
 	}
 	if isFilterStep(a) || !late.supersedes(a, t) {
 		return protocol.Applied

@@ -36,6 +36,7 @@ const (
 const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
+	writeEdit      = codec.Tag(4) // has no contents, and needs compat.Fenced
 )
 
 // The extensions of a snapshot.
@@ -178,6 +179,9 @@ func (x *write) encode(w *codec.Writer) {
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
+	if x.Edit {
+		w.Extension(writeEdit, func() {})
+	}
 	w.EndExtensions()
 }
 
@@ -201,6 +205,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)
+		case writeEdit:
+			x.Edit = true
 		default:
 			return false
 		}

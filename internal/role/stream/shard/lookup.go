@@ -66,7 +66,7 @@ func (l *leader) startLookup(s submission, n needs) bool {
 	}
 	q := lastwrite.Query{
 		Fingerprint: s.Guard.Fingerprint, Segment: l.segment, Began: l.firstEntry(), Patience: insertPatience,
-		Need: max(n.through[deletedKeys], n.through[appliedCalls]), NeedWritten: n.through[insertedKeys], Written: n.written,
+		Need: max(n.through[deletedKeys], n.through[appliedCalls]), NeedWritten: n.through[insertedKeys], Written: n.written, Listed: s.Guard.Returned,
 	}
 	q.Inserted, q.Deleted = guardedKeys(s.Attempt)
 	if s.Takedown {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -55,6 +56,8 @@ type Config struct {
 	// LookUp starts to read the shard's durable record, and returns at once. A later event must call done.
 	// It is optional. Without it, whatever the replica has forgotten counts against a write.
 	LookUp func(q lastwrite.Query, done func(lastwrite.Answer))
+	// Allows reports whether the cluster has reached a version. It is optional.
+	Allows func(compat.Version) bool
 	// InheritsBans says that the ledger may have bans from an earlier collection of the same name.
 	InheritsBans bool
 	// Slack is for protocol.Pacer.SetSlack. It is optional. Without it, processor time is taken to be scarce.

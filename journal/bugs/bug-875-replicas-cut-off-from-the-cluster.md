@@ -1,0 +1,27 @@
+# Bug 875: Replicas that are cut off from the store and the other stream nodes go on after force-recover
+
+State: fixed
+
+Found by: the work on [bug 572](bug-572-every-replica-cut-off-during-a-force.md), of which it is a part.
+
+## How it showed
+
+Every replica of a shard was cut off, with a gateway, from the store, etcd and three other stream nodes. Those took the shard over, and the old replicas went on acknowledging takedowns.
+
+## Cause
+
+A replica that had lost the store asked only whether it heard the other voters. That was thought to be all that it could know, but a plain outage silences no other node.
+
+## Fix
+
+A node that has lost the store now [pings](../../internal/role/stream/stranded.go) the stream nodes that were alive. It does not lead while two of them are silent, or while one is and etcd is away too.
+Stopping at the first silent node would close more cases, but one failure during an outage would then stop every shard's takedowns.
+
+## Tests
+
+The case `running_spares` of `test_force_recover_beside_every_replica`. The cases of bug 690 show that takedowns go on without the store and etcd while no stream node is missed.
+
+## Cost
+
+After 8 s without the store, two such further losses stop every shard, even those that have all their replicas. They resume when the store or one of the two returns.
+During an outage each stream node pings every other twice a second.
