@@ -595,9 +595,12 @@ def force_recover_without(k, replicas, new_spares=True):
             k.failpoint(far, name, action)
 
     cut("fail")
+    time.sleep(5)
+    if spares:  # The injected fault spares a watch of etcd that is open, which would tell the replicas of a spare that started sooner.
+        noticed = lambda: all("lost the object store" in (k.dir / f"logs/{node}.log").read_text() for node in replicas)
+        assert eventually(noticed), "set-up: the replicas have not noticed the cut"
     for node in spares:
         k.start(node)
-    time.sleep(5)
     assert eventually(lambda: all(k.status(node) for node in spares)), "set-up: the spares did not start"
     forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False)
     assert forced.returncode == 0, f"set-up: {forced.stdout}"

@@ -207,6 +207,8 @@ def test_release_undoes_no_delete_by_filter_whose_gateway_died_in_an_outage(up, 
     k.kill("gateway-2")
     assert not list(k.dir.glob("store/collections/*/filters/*/*/*")), "set-up: the store took the filter"
     k.failpoint(k.nodes.keys() - {"gateway-2"}, "blob/write", "")
+    k.start("gateway-2")
+    assert eventually(lambda: ids(doomed, "r") == [3]), "set-up: the gateway did not come back"
     printed = release_key_1(k, place)
     assert ids(client, "r") == [3], "a release brought back a row of a seller who was taken down"
     assert "1 rows were not released" in printed, f"the release did not skip the row: {printed}"

@@ -59,18 +59,18 @@ func (s *Server) countLosses(ctx context.Context, peers []transport.Addr) {
 		})
 	}
 	for wait.Sleep(ctx, strandedCheckEvery) == nil && s.CutOffWithin(shard.WakeBeforeCutOff) {
-		losses := 0
+		var lost []transport.Addr
 		if !s.Meta.Connected() {
-			losses++
+			lost = append(lost, "etcd")
 		}
-		for i := range heard {
+		for i, peer := range peers {
 			if time.Since(began)-time.Duration(heard[i].Load()) >= raftlog.CutOffSilence {
-				losses++
+				lost = append(lost, peer)
 			}
 		}
-		stranded := losses >= strandingLosses
+		stranded := len(lost) >= strandingLosses
 		if was := s.stranded.Swap(stranded); stranded && !was {
-			s.Log.Warn("this node has lost the object store and much of the cluster, so it will not lead until either is back")
+			s.Log.Warn("this node has lost the object store and much of the cluster, so it will not lead until either is back", "lost", lost)
 		}
 	}
 }
