@@ -1,5 +1,6 @@
 """What the takedowns of replicas that return after a forced recovery miss."""
-import re, shutil
+import re
+import shutil
 
 import numpy as np
 import pyarrow as pa
