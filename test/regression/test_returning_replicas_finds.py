@@ -1,6 +1,7 @@
 """What the takedowns of replicas that return after a forced recovery miss."""
 import re
 import shutil
+from signal import SIGCONT, SIGSTOP
 
 import numpy as np
 import pyarrow as pa
@@ -8,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import bug, eventually, ids, row
-from scenarios import live, one_sealed_row, rest
+from scenarios import background, live, one_sealed_row, rest
 from test_log import force_recover_without
 from test_market_finds import FORWARD, copy, create_listings
 
@@ -91,3 +92,24 @@ def test_returning_ban_spares_a_listing_that_followed_its_lift(up):
     assert ids(client) == [1, 2], "a ban that had been repeated and lifted deleted the relisting"
     assert told, "no gateway named the key whose insert was given up"
     client.upsert("c", [row(1, edition=2)], timeout=30)
+
+
+@bug(878)
+def test_shard_recovers_after_a_force_that_was_refused_late(up):
+    """Two paused replicas wake during the command's last roll call, but their links stay cut until it has failed."""
+    k = up()
+    client, (*far, survivor) = one_sealed_row(k)
+    near = k.nodes.keys() - far
+    set_links(k, far, near, "fail")
+    for node in far:
+        k.signal(node, SIGSTOP)
+    forced = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
+    assert eventually(lambda: "was forced to go on" in (k.dir / f"logs/{survivor}.log").read_text(), 50), "set-up: the log was not fenced"
+    for node in far:
+        k.signal(node, SIGCONT)
+    forced.result()
+    set_links(k, far, near, "")
+    recovered = rows_within(client, 10) == [1]
+    k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    assert rows_within(client, 30) == [1], "set-up: a second command did not recover the shard"
+    assert recovered, "with all its nodes back, the shard stayed stalled until the command was repeated"
