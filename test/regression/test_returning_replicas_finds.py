@@ -10,7 +10,7 @@ import pytest
 
 from conftest import bug, eventually, ids, row
 from scenarios import background, live, one_sealed_row, rest
-from test_log import force_recover_without
+from test_log import force_recover_without, set_links
 from test_market_finds import FORWARD, copy, create_listings
 
 
