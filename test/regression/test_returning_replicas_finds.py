@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import bug, eventually, ids, row
-from scenarios import background, live, one_sealed_row, rest
+from scenarios import background, live, one_sealed_row, rest, rows_within
 from test_log import force_recover_without, set_links
 from test_market_finds import FORWARD, copy, create_listings
 
