@@ -46,6 +46,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A panic in one collection](handoff/panics.md)
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
 - [One rule for restores, which never orders two histories](handoff/restore-rule.md)
+- [Telling a restarted import from a new one](handoff/restarted-imports.md)
 - [Erasing the filters that a restored collection keeps](handoff/erasing-kept-filters.md)
 - [Merging the small files of the record of takedowns](handoff/merging-takedowns.md)
 - [The region image](handoff/region-image.md), a design for warm restarts and checkpoints (superseded)
@@ -174,6 +175,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The differences that Milvus's own tests find](testing/milvus-differences.md)
 - [The gRPC server under h2spec](testing/h2spec.md)
 - [Runs of the promise check](testing/promise-checks.md)
+- [The promises, checked on 0f898bb2](testing/promises-checked-on-0f898bb2.md)
 - [Rolling upgrades from 9c5d3a5](testing/rolling-upgrades.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)

@@ -486,8 +486,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | fixed |
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | fixed |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | fixed |
-| [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
-| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | fixed |
+| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
@@ -546,14 +546,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | fixed |
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | fixed |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | fixed |
-| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | open |
+| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | fixed |
 | [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | fixed |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
 | [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | fixed |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
 | [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
-| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
+| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | fixed |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 | [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
@@ -624,8 +624,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
 | [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
 | [775](bug-775-negated-delete-removes-rows-without-the-member.md) |  | a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps | open |
-| [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | open |
-| [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | open |
+| [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | fixed |
+| [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | fixed |
 | [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | fixed |
 | [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 | [800](bug-800-contains-all-outruns-the-limit.md) |  | `json_contains_all` takes far more processor time than a filter is allowed | fixed |
@@ -639,6 +639,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
+| [855](bug-855-challenge-redates-a-stalled-insert.md) |  | A stalled insert undoes a delete if its answer to the challenge is slow to arrive | fixed |
+| [856](bug-856-status-calls-a-slow-shard-stalled.md) |  | `tidewater status` calls a working shard stalled if its disk is slow | fixed |
+| [857](bug-857-small-scan-counts-as-long.md) |  | On a busy query node, a small scan queues behind the costliest reads and is refused | fixed |
+| [858](bug-858-racing-insert-refused-after-a-brief-stall.md) |  | An insert that only races a delete is refused after its gateway stalls for 40 ms | fixed |
 | [880](bug-880-catalog-of-many-collections.md) | K36 | the catalog took up to 126 times the size of its definitions | fixed |
 | [881](bug-881-slow-readers-take-every-tokens-room.md) | K28 | one token's slow readers got every other's large results refused | fixed |
 | [882](bug-882-iterator-across-a-switch-blames-a-drop.md) | K37 | an iterator across a switch said that its collection had been dropped | fixed |
@@ -647,7 +651,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
 | [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | open |
 | [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | open |
-| [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | open |
+| [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | fixed |
 | [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | open |
 | [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
 | [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
@@ -655,23 +659,33 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | open |
 | [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
 | [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
-| [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | open |
+| [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | fixed |
 | [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | open |
 | [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | open |
 | [842](bug-842-lookup-misses-a-lost-file-of-bans.md) |  | A lookup says that a banned key has no ban if its file is lost | open |
 | [843](bug-843-copy-of-a-copy-is-not-checked.md) |  | A switch from a copy's copy that replaced the original shows takedowns again | open |
 | [844](bug-844-drop-lets-a-name-pass-to-a-lapsed-successor.md) |  | Dropping a restored collection lets its name pass to a successor that missed its takedowns | open |
 | [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | open |
-| [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | open |
+| [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | fixed |
 | [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
 | [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
 | [825](bug-825-javas-takedown-in-a-partition.md) |  | Java's first takedown by ids fails if it names a partition and arrives a little late | open |
-| [826](bug-826-resent-delete-in-a-partition-is-called-refused.md) |  | A resent delete in a partition is called refused, though it applied | open |
+| [826](bug-826-resent-delete-in-a-partition-is-called-refused.md) |  | A resent delete in a partition is called refused, though it applied | fixed |
 | [827](bug-827-go-iterator-of-single-rows.md) |  | A Go iterator with batches of one skips rows if its last key has quotes and is taken down | open |
 | [828](bug-828-older-search-iterator-and-a-backslash.md) |  | The search iterator of pymilvus's `Collection` repeats a key that has a backslash | open |
 | [829](bug-829-older-search-iterator-ends-at-a-gap.md) |  | The search iterator of pymilvus's `Collection` ends silently at a gap in the scores | open |
 | [830](bug-830-pymilvus-iterator-skips-extreme-keys.md) |  | With no filter, the query iterator of pymilvus's `Collection` skips the empty key and the greatest Int64 | open |
 | [831](bug-831-named-json-type-as-an-array.md) |  | The Go client stores an array that is given as a named JSON type as the codes of its characters | open |
+| [865](bug-865-switch-after-a-canary.md) |  | After a canary alias has been switched, the real switch is not checked | fixed |
+| [866](bug-866-switch-from-a-restored-collection.md) |  | A switch from a restored collection deletes newer rows, or advises that | fixed |
+| [867](bug-867-switch-shows-a-released-partition.md) |  | A released partition shows again after a switch | fixed |
+| [868](bug-868-spelling-check-counts-expired-rows.md) |  | The check of a delete's spelling counts expired rows | fixed |
+| [869](bug-869-iterator-shows-a-dropped-version.md) |  | An iterator that begins during a partition's drop shows a dropped version | fixed |
+| [870](bug-870-iterator-after-skipped-writes.md) |  | An iterator fails if every replica has skipped a write | fixed |
+| [871](bug-871-repeat-with-a-new-deadline.md) |  | An application's repeat of a write passes for the Go SDK's restart | fixed |
+| [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
+| [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
+| [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
 | [875](bug-875-replicas-cut-off-from-the-cluster.md) |  | Replicas that are cut off from the store and the other stream nodes go on after force-recover | fixed |
 | [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
 | [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
@@ -752,11 +766,11 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 - **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
+- A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
 - A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
 - `checkSpelling` counts expired rows. An iterator that begins during a partition's drop may show a dropped version.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
-- Overloaded stateless gateways took up to 4.9 s over a delete by filter, and K22's case asserts nothing about deletes.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 
 **Tests**

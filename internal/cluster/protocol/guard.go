@@ -5,6 +5,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -58,6 +59,9 @@ type GuardFlags struct {
 	// Strict has deletes count however recent Since is. Without it, a write that has been
 	// under way only briefly is concurrent with the deletes that overtook it.
 	Strict bool
+	// Lapsed says that the write has stalled in a gateway whose lease may have lapsed. It is Strict, except that a
+	// delete which has yet to be acknowledged only races it. It needs compat.Fenced.
+	Lapsed bool
 	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
 	Late bool
 	// AnyAge says that nothing bounds the age of the earlier attempts. Every earlier write then counts, except a delete
@@ -94,10 +98,18 @@ type GuardFlags struct {
 	// Returned says that the write is a delete from a log that a forced recovery replaced. Its condition
 	// then counts no edit as a change, and reaches as far back as the durable record. It needs compat.Fenced.
 	Returned bool
+	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
+	// from passing it. It needs compat.Fenced.
+	Seen hlc.Timestamp
+	// Cause is only recorded, with the write's deletes.
+	Cause schema.DeleteCause
 }
 
-func (f *GuardFlags) all() [10]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Returned}
+// Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
+const seenBit, causeShift = 1 << 31, 32
+
+func (f *GuardFlags) all() [11]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
 }
 
 // Encode implements codec.Encoder.
@@ -106,13 +118,18 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.ResentSince))
 	w.Uint(uint64(g.Watched))
 	w.Uint(g.Fingerprint)
-	var bits uint64
+	bits := uint64(g.Cause) << causeShift
 	for i, flag := range g.all() {
 		if *flag {
 			bits |= 1 << i
 		}
 	}
-	w.Uint(bits)
+	if g.Seen == 0 {
+		w.Uint(bits)
+	} else {
+		w.Uint(bits | seenBit)
+		w.Uint(uint64(g.Seen))
+	}
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
@@ -123,6 +140,10 @@ func (g *Guard) Encode(w *codec.Writer) {
 func (g *Guard) Decode(r *codec.Reader) {
 	*g = Guard{Since: hlc.Timestamp(r.Uint()), ResentSince: hlc.Timestamp(r.Uint()), Watched: hlc.Timestamp(r.Uint()), Fingerprint: r.Uint()}
 	bits := r.Uint()
+	g.Cause = schema.DeleteCause(bits >> causeShift)
+	if bits&seenBit != 0 {
+		g.Seen = hlc.Timestamp(r.Uint())
+	}
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}

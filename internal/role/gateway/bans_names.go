@@ -245,9 +245,12 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 			_ = clearLinks() // leaveBans replaces any that are left.
 		}
 	}
-	if err == nil && def.Schema.Key.Type == schema.String {
+	if err == nil {
 		ledger := ban.NewLedger(g.Store, cmp.Or(naming.Records, name))
-		_, err = ledger.Save(ctx, ledger.Source().WithDecimals())
+		_, err = ledger.Save(ctx, ledger.Source().Converted(def.Schema.Key.Type))
+		if def.Schema.Key.Type != schema.String && errors.Is(err, blob.ErrDamaged) {
+			err = nil // The shards that can read their bans still serve, and the others report the damage.
+		}
 	}
 	if err != nil {
 		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)

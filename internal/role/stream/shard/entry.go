@@ -36,7 +36,8 @@ const (
 const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
-	writeEdit      = codec.Tag(4) // has no contents, and needs compat.Fenced
+	writeCause     = codec.Tag(4)
+	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Fenced
 )
 
 // The extensions of a snapshot.
@@ -176,6 +177,9 @@ func (x *write) encode(w *codec.Writer) {
 	if len(x.Bans) > 0 {
 		w.Extension(writeBans, func() { ban.Encode(w, x.Bans) })
 	}
+	if x.Cause != schema.Takedown {
+		w.Extension(writeCause, func() { w.Byte(byte(x.Cause)) })
+	}
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
@@ -202,6 +206,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		switch tag {
 		case writeBans:
 			x.Bans = ban.Decode(r)
+		case writeCause:
+			x.Cause = schema.DeleteCause(r.Byte())
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)
