@@ -650,14 +650,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [884](bug-884-resent-append-fails.md) | K37 | a resent append fails although it applied | open |
 | [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
 | [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | open |
-| [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | open |
+| [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | fixed |
 | [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | fixed |
 | [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | open |
 | [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
 | [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
 | [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | open |
 | [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | open |
-| [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
+| [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | fixed |
 | [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
 | [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | fixed |
 | [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | open |
@@ -766,10 +766,6 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 - **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
-- A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
-- After the old collection is restored from an older backup, a refused switch advises deleting the new one's newer rows.
-- A released partition shows again after a switch. Switching a canary alias first leaves the real switch unchecked.
-- `checkSpelling` counts expired rows. An iterator that begins during a partition's drop may show a dropped version.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 

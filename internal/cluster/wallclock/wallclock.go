@@ -57,8 +57,11 @@ type Clock struct {
 	origins []time.Duration
 }
 
-// agreement has a voter's origin from when its clock last agreed with the gateway's, and how far it was seen to step since.
-type agreement struct{ origin, stepped time.Duration }
+// agreement has a voter's origin from when its clock last agreed with the gateway's, or was first read, and how far it was seen to step since.
+type agreement struct {
+	origin, stepped time.Duration
+	last            lead
+}
 
 // correction is what to add to the wall clock for as long as that keeps its origin.
 type correction struct {
@@ -121,7 +124,7 @@ func (c *Clock) voteLocked() {
 	leads := c.collect(voters, next.origin)
 	var votes, undiscounted []time.Duration
 	for _, l := range leads {
-		votes, undiscounted = append(votes, c.voteOf(l.node, l.origin, l.by)), append(undiscounted, l.by)
+		votes, undiscounted = append(votes, c.voteOf(l)), append(undiscounted, l.by)
 	}
 	next.checked = 2*len(votes) > len(voters)
 	if next.checked {
@@ -195,29 +198,34 @@ func (c *Clock) collect(voters []transport.Addr, ownOrigin time.Duration) (leads
 	return leads
 }
 
-// voteOf returns a voter's lead over this clock, or zero if the two agree. It is also zero if they agreed until
-// the voter's was stepped, since clocks that share a time server can all jump together. But a step that undoes
+// voteOf returns a voter's lead over this clock, or zero if the two agree. It leaves out a step of the voter's that explains nine tenths
+// of the lead, since clocks that share a time server can all jump together. But a step that undoes
 // one which this clock made too has mended the voter's.
-func (c *Clock) voteOf(voter transport.Addr, origin, lead time.Duration) time.Duration {
-	if lead.Abs() <= tolerance {
-		if c.agreed == nil {
-			c.agreed = map[transport.Addr]agreement{}
+func (c *Clock) voteOf(l lead) time.Duration {
+	if c.agreed == nil {
+		c.agreed = map[transport.Addr]agreement{}
+	}
+	a, known := c.agreed[l.node]
+	vote := l.by
+	if !known || l.by.Abs() <= tolerance {
+		a = agreement{origin: l.origin}
+	} else {
+		if (l.by - a.last.by).Abs() <= tolerance { // A restart also moves a voter's origin, and so does a step of both clocks.
+			a.origin += l.origin - a.last.origin
 		}
-		c.agreed[voter] = agreement{origin: origin}
+		for _, stepped := range []time.Duration{l.origin - a.origin, a.stepped} {
+			if rest := l.by - stepped; rest.Abs() <= max(tolerance, stepped.Abs()/10) && c.returnsTo(l.by) < 0 {
+				a.origin, a.stepped, vote = l.origin-stepped, stepped, rest
+				break
+			}
+		}
+	}
+	a.last = l
+	c.agreed[l.node] = a
+	if vote.Abs() <= tolerance {
 		return 0
 	}
-	before, known := c.agreed[voter]
-	if !known || c.returnsTo(lead) >= 0 {
-		return lead
-	}
-	// A restart also moves a voter's origin. The steps that were seen before it then still explain the lead.
-	for _, stepped := range []time.Duration{origin - before.origin, before.stepped} {
-		if (lead - stepped).Abs() <= tolerance {
-			c.agreed[voter] = agreement{origin - stepped, stepped}
-			return 0
-		}
-	}
-	return lead
+	return vote
 }
 
 // noteOrigin makes the gateway's present origin the last of origins.

@@ -16,6 +16,8 @@ func TestTheTimeIsRightThoughSomeClocksAreNot(t *testing.T) {
 	// Each step of a story has the errors of the gateway's clock and of three voters'.
 	for name, story := range map[string][][4]time.Duration{
 		"the gateway jumps and is mended":      {{}, {hour}, {-hour}, {}},
+		"it is a little off when voters jump":  {{}, {-time.Second}, {-time.Second, -hour, -hour, -hour}, {0, -hour, -hour, -hour}, {}},
+		"it starts off, and voters jump":       {{time.Second}, {time.Second, down, down, down}, {time.Second}, {time.Second, hour, hour, hour}, {time.Second}},
 		"the gateway starts wrong":             {{-hour}, {-hour, silent}, {-hour, silent, silent, hour}},
 		"one voter starts wrong":               {{0, hour}, {0, hour, silent}, {0, -hour, silent}, {0, hour, silent, silent}},
 		"the voters jump and are mended":       {{}, {0, hour, hour, hour}, {0, -hour, -hour, -hour}, {}},

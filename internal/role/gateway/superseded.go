@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -34,19 +35,22 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		return none, failure.NotFound.Errorf("there is no collection %d", id)
 	}
 	ctx = Decoded(ctx, "", def)
+	heirs := g.banHeirsSince(def, lost[0].After)
 	var deletes int
 	var spared, unbanned, written []schema.Key
 	for _, w := range old.Writes {
 		if w.Time <= lost[0].After {
 			continue
 		}
-		lifts, lifted, err := g.liftsSince(ctx, def, w)
+		lifts, lifted, err := g.liftsSince(ctx, append(heirs, def), w)
 		if err != nil {
 			return none, err
 		}
 		w.Bans = append(lifts, w.Bans...)
 		skipped, err := g.deleteAgain(ctx, id, w)
-		if err == nil {
+		if err == nil && len(w.Bans) > 0 {
+			err = g.banInHeirs(ctx, heirs, w)
+		} else if err == nil {
 			err = g.forwardSuperseded(ctx, def, w)
 		}
 		if err != nil {
@@ -71,19 +75,19 @@ func (g *Gateway) logKeys(message string, def *catalog.Collection, keys []schema
 	}
 }
 
-// liftsSince returns lifts for those of a write's bans that have been lifted since, in def or its successor, and their keys.
-func (g *Gateway) liftsSince(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) (lifts []ban.Record, keys []schema.Key, err error) {
+// liftsSince returns lifts for those of a write's bans that have been lifted since, in any of their holders, and their keys.
+func (g *Gateway) liftsSince(ctx context.Context, holders []*catalog.Collection, w protocol.MirroredWrite) (lifts []ban.Record, keys []schema.Key, err error) {
 	returned := make(map[ban.Digest][]ban.Record, len(w.Bans))
 	for _, r := range w.Bans {
 		if !r.Lifted {
 			returned[r.Key] = append(returned[r.Key], r)
 		}
 	}
+	if len(returned) == 0 {
+		return nil, nil, nil
+	}
 	known := make([][]ban.Ban, len(w.Deletes))
-	for _, holder := range []*catalog.Collection{def, g.State.Catalog().Get(def.Naming.Successor)} {
-		if holder == nil || len(returned) == 0 {
-			continue
-		}
+	for _, holder := range holders {
 		snapshot, err := g.Bans(ctx, holder.Name)
 		if err != nil {
 			return nil, nil, err
@@ -121,19 +125,38 @@ func liftOf(returned ban.Record, known []ban.Ban) (lift *ban.Note) {
 	return lift
 }
 
-// forwardSuperseded passes on a write that def has judged, as sendAndForward does a client's.
+// banHeirsSince returns the collections that would have got a ban which def took at some time: those
+// to which it forwards bans, and those that have the names which it has given up since.
+func (g *Gateway) banHeirsSince(def *catalog.Collection, since hlc.Timestamp) (heirs []*catalog.Collection) {
+	c := g.State.Catalog()
+	for _, other := range c.Collections {
+		tookName := slices.ContainsFunc(c.Moves, func(m catalog.Move) bool { return m.From == def.ID && m.At > since && other.HasName(m.Name) })
+		inherits := tookName || other.ID == def.Naming.Successor || slices.Contains(def.Naming.BanHeirs, other.ID)
+		if inherits && other.ID != def.ID && !other.Dropping() && other.Schema.Key.Type == def.Schema.Key.Type {
+			heirs = append(heirs, other)
+		}
+	}
+	return heirs
+}
+
+func (g *Gateway) banInHeirs(ctx context.Context, heirs []*catalog.Collection, w protocol.MirroredWrite) error {
+	for _, heir := range heirs {
+		if err := g.AddBans(ctx, heir.ID, w.Bans); err != nil {
+			return err
+		}
+		if _, err := g.DeleteIfBanned(ctx, heir.ID, w.Deletes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forwardSuperseded passes on a delete that def has judged, as sendAndForward does a client's.
 // A successor that has taken over keeps the keys that have been listed there since.
 func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)
-	if err != nil || len(w.Deletes)+len(w.Bans) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
+	if err != nil || len(w.Deletes) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
 		return nil
-	}
-	if len(w.Bans) > 0 {
-		if err := g.AddBans(ctx, p.next.ID, w.Bans); err != nil {
-			return err
-		}
-		_, err := g.DeleteIfBanned(ctx, p.next.ID, w.Deletes)
-		return err
 	}
 	keys := slices.Clone(w.Deletes)
 	if p.old.AwaitsSwitchTo(p.next.Collection) {
