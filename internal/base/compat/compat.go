@@ -37,8 +37,10 @@ const (
 	//   - A write's guard has the flag Lapsed.
 	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
 	//   - A large record of the catalog is compressed.
-	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
+	//   - Gateways ask other nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
+	//     For those, log entries and the record of last writes tell edits from other writes, and a guard may be Returned.
+	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
 

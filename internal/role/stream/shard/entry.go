@@ -37,6 +37,7 @@ const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
 	writeCause     = codec.Tag(4)
+	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Fenced
 )
 
 // The extensions of a snapshot.
@@ -182,6 +183,9 @@ func (x *write) encode(w *codec.Writer) {
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
+	if x.Edit {
+		w.Extension(writeEdit, func() {})
+	}
 	w.EndExtensions()
 }
 
@@ -207,6 +211,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)
+		case writeEdit:
+			x.Edit = true
 		default:
 			return false
 		}
