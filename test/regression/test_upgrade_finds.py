@@ -52,7 +52,7 @@ def test_delete_by_filter_that_is_under_way_outlasts_a_switch(up, switched):
                     k.rest("aliases/alter", {"collectionName": name, "aliasName": "listings"})
         finally:
             stop.set()
-        failed = sum(failures, [])
+        failed = list(itertools.chain(*failures))
     assert not failed, f"{len(failed)} takedowns failed, the first with: {failed[0]}"
 
 
@@ -77,5 +77,5 @@ def test_purge_refuses_no_new_write_of_an_expired_key(up, seconds_left):
                 yield error.message
 
     with ThreadPoolExecutor(len(clients)) as pool:
-        failed = sum(pool.map(list, map(relist, range(len(clients)))), [])
+        failed = list(itertools.chain(*pool.map(list, map(relist, range(len(clients))))))
     assert not failed, f"each key has one writer, and {len(failed)} upserts failed, the first with: {failed[0]}"
