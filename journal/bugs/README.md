@@ -645,25 +645,25 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [883](bug-883-no-takedowns-without-the-store-and-a-replica.md) | K24 | a shard refuses takedowns while the store and one replica are both down | open |
 | [884](bug-884-resent-append-fails.md) | K37 | a resent append fails although it applied | open |
 | [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
-| [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | open |
+| [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | fixed |
 | [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | open |
 | [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | open |
-| [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | open |
-| [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
-| [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
-| [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | open |
-| [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | open |
+| [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | fixed |
+| [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | fixed |
+| [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | fixed |
+| [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | fixed |
+| [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | fixed |
 | [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
 | [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
 | [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | open |
 | [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | open |
 | [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | open |
 | [842](bug-842-lookup-misses-a-lost-file-of-bans.md) |  | A lookup says that a banned key has no ban if its file is lost | open |
-| [843](bug-843-copy-of-a-copy-is-not-checked.md) |  | A switch from a copy's copy that replaced the original shows takedowns again | open |
-| [844](bug-844-drop-lets-a-name-pass-to-a-lapsed-successor.md) |  | Dropping a restored collection lets its name pass to a successor that missed its takedowns | open |
+| [843](bug-843-copy-of-a-copy-is-not-checked.md) |  | A switch from a copy's copy that replaced the original shows takedowns again | fixed |
+| [844](bug-844-drop-lets-a-name-pass-to-a-lapsed-successor.md) |  | Dropping a restored collection lets its name pass to a successor that missed its takedowns | fixed |
 | [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | open |
 | [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | open |
-| [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
+| [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | fixed |
 | [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
 | [865](bug-865-switch-after-a-canary.md) |  | After a canary alias has been switched, the real switch is not checked | fixed |
 | [866](bug-866-switch-from-a-restored-collection.md) |  | A switch from a restored collection deletes newer rows, or advises that | fixed |

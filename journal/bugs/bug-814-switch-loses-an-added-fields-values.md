@@ -1,6 +1,6 @@
 # Bug 814: A switch loses the values of a field that was added to the new collection as it asked
 
-State: open
+State: fixed
 
 Found by: an independent test of the core.
 
@@ -10,10 +10,21 @@ A field `hidden`, false by default, is added through the alias during a change o
 After that it passes, and the row has `hidden` false. No node fails. If the new collection gets the field before the copy, the value stays.
 That breaks P28.
 
-## Likely cause
+## Cause
 
 The copy stored the value as a dynamic field, which the added field hides. The fix of bug 744 checks only that the field exists, and `sameFields` compares only versions.
 
+## Fix
+
+The switch compares every value that both rows have under one name, except those that the copy may have changed on purpose. A matching version excuses only the fields that the copy could set.
+A null in a field that was added to the successor may be older than the field, so it is compared. The switch names the keys, and copying them again mends them.
+
+A first attempt told older rows by their number of stored values. That cannot work, since trailing nulls are not stored.
+
 ## Tests
 
-`test_switch_keeps_the_values_of_a_field_that_was_added_meanwhile`.
+`test_switch_keeps_the_values_of_a_field_that_was_added_meanwhile`. Also `TestWhichCopiesDiffer`.
+
+## Cost
+
+A copy cannot turn a value into a null in a field that was added to the successor after its creation. Fields that 9c5d3a5 added have no record, and count as original.

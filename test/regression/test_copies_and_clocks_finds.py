@@ -123,6 +123,9 @@ def test_switch_keeps_the_values_of_a_field_that_was_added_meanwhile(up, late):
     attempt(client.alter_alias, "v2", "c", timeout=20)
     found = client.get("c", [1], output_fields=["hidden"])[0]["hidden"]
     assert found is True, f"a row was written and copied with hidden=True, and after the switch it has {found}"
+    copy(client, [row(1, version=1)])
+    assert attempt(client.alter_alias, "v2", "c", timeout=20), "the switch is refused though the row was copied again"
+    assert client.get("c", [1], output_fields=["hidden"])[0]["hidden"] is True, "the second copy lost the value"
 
 
 @bug(815)

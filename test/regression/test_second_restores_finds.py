@@ -118,6 +118,10 @@ def test_name_of_a_dropped_restored_collection_does_not_pass_to_its_lapsed_succe
         client.rename_collection("v1", "old")
     rest_call(k, "collections/rename", collectionName="v2", newCollectionName="v1")
     assert 1 not in (live(k, "v1") or []), "a row that was taken down shows again under the same name"
+    if freed_by == "drop":
+        client.delete("v2", ids=[1])
+        client.drop_collection_properties("v2", [FORWARD])
+        assert attempt(client.rename_collection, "v2", "v1"), "the name does not pass after the steps that its refusal gave"
 
 
 @bug(845)

@@ -105,6 +105,9 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 	if errors.Is(err, gateway.ErrDecodeAgain) && result.DeleteCnt > 0 {
 		return result, gateway.DecodeAgainError(true)
 	}
+	if errors.Is(err, gateway.ErrNameMoved) && result.DeleteCnt > 0 {
+		return result, failure.Unknown.Errorf("%d rows were deleted, and then: %w", result.DeleteCnt, gateway.ErrNameMoved)
+	}
 	if err != nil && result.DeleteCnt > 0 {
 		err = failure.Unknown.Errorf("%d rows were deleted, and then: %v", result.DeleteCnt, err)
 	}

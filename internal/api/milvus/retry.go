@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // A resent or late write must not undo a later one. The shards decide whether it would (see
@@ -53,8 +54,19 @@ type progress struct {
 	awaited   bool // a ruling has been asked for
 	passed    bool // it is through the second step
 	challenge protocol.Challenge
-	absence   time.Duration // from the last answer until arrived
-	deleted   int64         // the rows that a delete by filter has removed
+	absence   time.Duration       // from the last answer until arrived
+	deleted   int64               // the rows that a delete by filter has removed
+	deletedIn *catalog.Collection // where it last ran
+}
+
+// countDeleted adds to the rows that a delete by filter has removed from def, and returns their number.
+// Those of the name's last holder count only if it forwarded their deletes.
+func (p *progress) countDeleted(def *catalog.Collection, rows int64) int64 {
+	if last := p.deletedIn; last != nil && last.ID != def.ID && last.Naming.Successor != def.ID {
+		p.deleted = 0
+	}
+	p.deleted, p.deletedIn = p.deleted+rows, def
+	return p.deleted
 }
 
 // decodesAgain reports whether an attempt goes on under another definition after an error.

@@ -279,8 +279,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		} else {
 			result, err = s.deleteMatching(ctx, c, which, options, retry, start)
 			if result != nil {
-				call.deleted += result.DeleteCnt
-				result.DeleteCnt = call.deleted
+				result.DeleteCnt = call.countDeleted(c.Collection, result.DeleteCnt)
 			}
 		}
 		return s.explainDrop(ctx, c, err)

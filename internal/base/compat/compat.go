@@ -32,7 +32,7 @@ const (
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
 	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
-	//     and the notes "redefined:FIELD". An index has Nested.
+	//     and the notes "redefined:FIELD". An index has Nested, and a Drop has LapsedSuccessor.
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
 	//   - A large record of the catalog is compressed.

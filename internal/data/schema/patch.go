@@ -148,7 +148,7 @@ func removeElements(stored, operand Value) Value {
 }
 
 // WithDynamicFields adds to a row's dynamic fields those of another collection's row that it lacks, and that s does not name.
-// It adds none if they would not fit.
+// The result may be longer than MaxJSON.
 func (s *Schema) WithDynamicFields(own, other Value) Value {
 	var members, given map[string]json.RawMessage
 	if bytes.Equal(own.Bytes, other.Bytes) || json.Unmarshal(other.Bytes, &members) != nil {
@@ -162,8 +162,5 @@ func (s *Schema) WithDynamicFields(own, other Value) Value {
 		return own
 	}
 	maps.Copy(members, given)
-	if all := objectValue(members); len(all.Bytes) <= MaxJSON {
-		return all
-	}
-	return own
+	return objectValue(members)
 }

@@ -227,7 +227,11 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 		version, known := c.old.version(original, c.version)
 		current := known && sameValue(version, c.next.field(&patch, c.version))
 		if current && (stored == nil || c.edit.IsNewer(patch, *stored)) {
-			rows.Append(c.dated(c.completed(patch, original, stored), original))
+			whole, err := c.completed(patch, original, stored)
+			if err != nil {
+				return schema.Rows{}, 0, err
+			}
+			rows.Append(c.dated(whole, original))
 		}
 	}
 	return rows, copies.at, nil
@@ -235,27 +239,61 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 
 // completed gives a current copy what it leaves out, as its original has it. The write to the
 // original may have removed such a field or kept it, and the copy looks the same either way.
-func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) schema.Row {
+func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) (_ schema.Row, err error) {
 	values := make([]schema.Value, len(c.next.Schema.Attrs))
+	if c.edit.Whole {
+		stored = nil
+	}
 	for i, f := range c.next.Schema.Attrs {
 		values[i] = schema.Attr(patch.Attrs, i)
-		attr := c.old.Schema.Attr(f.Name)
-		v := c.old.value(original, attr)
 		switch {
 		case f.Name == schema.DynamicField:
-			values[i] = c.next.Schema.WithDynamicFields(values[i], v)
-		case slices.ContainsFunc(c.edit.Ops, func(op schema.FieldOp) bool { return op.Attr == i }):
+			values[i] = c.next.Schema.WithDynamicFields(values[i], c.old.field(original, f.Name))
+			if len(values[i].Bytes) > schema.MaxJSON {
+				err = f.Check(values[i])
+			}
+		case f.Name == schema.WrittenField || slices.ContainsFunc(c.edit.Ops, func(op schema.FieldOp) bool { return op.Attr == i }):
 		case f.Name == schema.PartitionField:
-			values[i] = schema.Value{Type: schema.Int64, Int: c.partitions[v.Int]}
-		case attr >= 0 && sameType(&f, &c.old.Schema.Attrs[attr]) && f.CheckNew(v) == nil:
-			values[i] = v
-		case stored != nil && !c.edit.Whole:
-			values[i] = schema.Attr(stored.Attrs, i)
+			values[i] = schema.Value{Type: schema.Int64, Int: c.partitions[c.old.field(original, f.Name).Int]}
+		default:
+			values[i], err = c.leftOut(i, values[i], original, stored)
+		}
+		if err != nil {
+			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its value in %q does not fit %q: %v",
+				schema.NameKeys([]schema.Key{patch.Key}), f.Name, c.old.Name, c.next.Name, err)
 		}
 	}
 	patch.Attrs = schema.AppendAttrs(nil, values)
-	return patch
+	return patch, nil
 }
+
+// leftOut returns the value of a field that a copy leaves out. If the original has none to give, a partial
+// update keeps that of the stored row. It also does if the application has made one fit for this version.
+func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *schema.Row) (schema.Value, error) {
+	f := &c.next.Schema.Attrs[attr]
+	if stored != nil {
+		fallback = schema.Attr(stored.Attrs, attr)
+	}
+	was, from := c.old.named(original, f.Name)
+	if from == nil {
+		return fallback, nil
+	}
+	v, converts := f.Convert(was, from)
+	err := errOtherType
+	if converts {
+		err = f.CheckNew(v)
+	}
+	if err == nil {
+		return v, nil
+	}
+	version, _ := c.old.version(original, c.version)
+	if was.Null() || stored != nil && !c.next.mayPredate(stored, f.Name) && sameValue(version, c.next.field(stored, c.version)) {
+		return fallback, nil
+	}
+	return v, err
+}
+
+var errOtherType = errors.New("it has another type")
 
 // replacing has an edit's patches replace whole rows, in any partition, unless its call is a partial update.
 func (c *copyCall) replacing(e Edit) Edit {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -52,7 +51,7 @@ func (p *pair) isAhead(original, copied *schema.Row) bool {
 	if !p.old.shows(original) {
 		return len(p.old.Naming.Aliases) == 0
 	}
-	field := cmp.Or(p.next.Naming.VersionField, p.old.Naming.VersionField)
+	field := p.versionField()
 	was, known := p.old.version(original, field)
 	is, alsoKnown := p.next.version(copied, field)
 	return known && alsoKnown && is.Int > was.Int

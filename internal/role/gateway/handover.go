@@ -33,7 +33,7 @@ const (
 
 // passName publishes a change that gives to a name which from has, or last had.
 func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
-	if err := g.checkNotLapsed(from, to); err != nil {
+	if err := cmp.Or(g.checkNotLapsed(from, to), g.State.Catalog().CheckNoLapseLeft(name, to, g.Net.Cluster())); err != nil {
 		return err
 	}
 	brief, stop := context.WithTimeout(ctx, takenWait)
@@ -126,6 +126,7 @@ type handover struct {
 	changed    [2]*changedKeys // in from and in to
 	pair       *pair           // as of the last comparison
 	earlier    catalog.Move    // its catalog.Catalog.LastSwitch
+	strictest  catalog.TTL     // the shortest that to has had in any comparison, which excused the most rows
 	differing  map[schema.Key]bool
 	unsettled  []schema.Key
 	close      func()      // stops following the changes
@@ -161,6 +162,9 @@ func (h *handover) withPair(step func(*pair) error) (err error) {
 		h.pair, err = h.g.pairOf(h.from, h.to)
 		if err == nil {
 			h.earlier = h.g.State.Catalog().LastSwitch(h.pair.old.Collection, h.pair.next.Collection)
+			if ttl := h.pair.next.Properties.TTL; h.pair.shorterLife != nil && !ttl.Relaxes(h.strictest) {
+				h.strictest = ttl
+			}
 			err = step(h.pair)
 		}
 		if !errors.Is(err, ErrDecodeAgain) {
@@ -295,6 +299,9 @@ func (h *handover) refusal(keys []schema.Key) error {
 func (h *handover) conclude(c *catalog.Catalog) error {
 	from, to := c.Get(h.from), c.Get(h.to)
 	if from == nil || to == nil || from.Naming.PausedIn != h.pausedIn || !from.DecodesLike(h.pair.old.Collection) || !to.DecodesLike(h.pair.next.Collection) {
+		return errOvertaken
+	}
+	if to.Properties.TTL.Relaxes(h.strictest) {
 		return errOvertaken
 	}
 	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false

@@ -315,17 +315,25 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 		if err := g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID)); err != nil {
 			return err
 		}
-		return g.forgetLapsedSuccessor(ctx, from)
+		return g.forgetLapsedSuccessor(ctx, from, successor == "")
 	})
 }
 
-func (g *Gateway) forgetLapsedSuccessor(ctx context.Context, def *catalog.Collection) error {
-	if def.Origin == nil || def.Origin.LapsedSuccessor == "" {
+// forgetLapsedSuccessor follows a call that has set or dropped def's successor.
+// By dropping it, the operator also accepts that def has missed the takedowns of a collection that is gone.
+func (g *Gateway) forgetLapsedSuccessor(ctx context.Context, def *catalog.Collection, dropped bool) error {
+	missed := func(d catalog.Drop) bool { return dropped && def.IsOrRestores(d.LapsedSuccessor, g.Net.Cluster()) }
+	if (def.Origin == nil || def.Origin.LapsedSuccessor == "") && !slices.ContainsFunc(g.State.Catalog().Drops, missed) {
 		return nil
 	}
 	return g.change(ctx, func(c *catalog.Catalog) error {
-		if newest := c.Get(def.ID); newest != nil {
+		if newest := c.Get(def.ID); newest != nil && newest.Origin != nil {
 			newest.Origin.LapsedSuccessor = ""
+		}
+		for i, d := range c.Drops {
+			if missed(d) {
+				c.Drops[i].LapsedSuccessor = ""
+			}
 		}
 		return nil
 	})
@@ -338,7 +346,11 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 			return err
 		}
 		naming := &c.Get(from.ID).Naming
+		earlier := naming.Successor
 		edit(naming)
+		if next := c.Get(naming.Successor); next != nil && next.ID != earlier && !from.HasLapsedSuccessor(next, g.Net.Cluster()) {
+			next.Naming.VersionField = "" // Another change of model begins.
+		}
 		if c.Allows(compat.Fenced) {
 			naming.SuccessorSetIn = c.Version
 		}

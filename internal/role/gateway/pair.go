@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -21,8 +22,10 @@ type pair struct {
 	old, next side
 	// onlyCopies says that the application does not use the successor yet, so its rows may be mended.
 	onlyCopies bool
-	// shared has the positions, in old and in next, of the fields with the same name and type.
-	shared [][2]int
+	// fields names those that either collection declares.
+	fields []string
+	// shorterLife, unless nil, passes the rows of next that its TTL has yet to expire. That TTL is shorter than old's.
+	shorterLife *filter.Expr
 	// partitions maps the IDs of old's partitions to those of the same names in next.
 	partitions map[int64]int64
 }
@@ -31,6 +34,17 @@ type pair struct {
 type side struct {
 	*catalog.Collection
 	visible *filter.Expr
+	added   map[string]int // the positions of the fields that it gained after its creation
+}
+
+func sideOf(def *catalog.Collection, now time.Time) side {
+	s := side{def, def.Visible(now), map[string]int{}}
+	for i, f := range def.Schema.Attrs {
+		if def.WasAdded(f.Name) {
+			s.added[f.Name] = i
+		}
+	}
+	return s
 }
 
 func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
@@ -38,13 +52,16 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	if current.Get(old) == nil || current.Get(next) == nil || current.Closed(old) || current.Closed(next) {
 		return nil, failure.NotFound.Errorf("%w", ErrDropped)
 	}
-	sideOf := func(def *catalog.Collection) side { return side{def, def.Visible(g.ExpiryTime(def))} }
-	p := &pair{g: g, old: sideOf(current.Get(old)), next: sideOf(current.Get(next)), partitions: map[int64]int64{}}
+	present := func(id catalog.ID) side { return sideOf(current.Get(id), g.ExpiryTime(current.Get(id))) }
+	p := &pair{g: g, old: present(old), next: present(next), partitions: map[int64]int64{}}
 	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
-	for i, f := range p.old.Schema.Attrs {
-		if j := p.next.Schema.Attr(f.Name); j >= 0 && !f.Hidden() && sameType(&f, &p.next.Schema.Attrs[j]) {
-			p.shared = append(p.shared, [2]int{i, j})
+	for _, f := range slices.Concat(p.old.Schema.Attrs, p.next.Schema.Attrs) {
+		if !f.Hidden() && f.Name != schema.DynamicField && !slices.Contains(p.fields, f.Name) {
+			p.fields = append(p.fields, f.Name)
 		}
+	}
+	if p.sharesAge() && p.old.Properties.TTL.Relaxes(p.next.Properties.TTL) {
+		p.shorterLife = p.next.WithinTTL(g.ExpiryTime(p.next.Collection))
 	}
 	if !p.old.Keyed() && !p.next.Keyed() && len(p.old.AllPartitions()) > 1 {
 		for _, from := range p.old.AllPartitions() {
@@ -55,8 +72,6 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	}
 	return p, nil
 }
-
-func sameType(a, b *schema.Field) bool { return a.Type == b.Type && a.Element == b.Element }
 
 // shows reports whether there is a row, and clients can see it.
 func (s side) shows(row *schema.Row) bool { return row != nil && s.visible.Match(row.Key, row.Attrs) }
@@ -73,6 +88,11 @@ func (s side) field(row *schema.Row, name string) schema.Value {
 	return s.value(row, s.Schema.Attr(name))
 }
 
+// livesFrom returns the time from which a TTL counts a row's age.
+func (s side) livesFrom(row *schema.Row) schema.Value {
+	return schema.Value{Type: schema.Int64, Int: s.AgedFrom(s.field(row, schema.WrittenField).Int)}
+}
+
 // likeness is how a key's row in the successor compares with its original.
 type likeness int
 
@@ -87,13 +107,13 @@ const (
 func (p *pair) compare(original, copied *schema.Row) likeness {
 	lives, shown := p.old.shows(original), p.next.shows(copied)
 	switch {
-	case !lives && !shown:
+	case !shown && (!lives || p.tooOld(original)):
 		return alike
 	case !lives:
 		return surplus
 	case !shown || !p.sameFields(original, copied):
 		return outdated
-	case p.sharesAge() && p.old.field(original, schema.WrittenField).Int != p.next.field(copied, schema.WrittenField).Int:
+	case p.sharesAge() && p.old.livesFrom(original).Int != p.next.field(copied, schema.WrittenField).Int:
 		return misdated
 	}
 	return alike
@@ -104,28 +124,87 @@ func (p *pair) sharesAge() bool {
 	return p.onlyCopies && p.old.Properties.TTL.Seconds > 0 && p.next.Properties.TTL.Seconds > 0
 }
 
-// sameFields lets a copy that has its original's version change any other field but its expiry.
-// Without a version, only the fields show whether a row is outdated.
+// tooOld reports whether the successor's TTL would have expired any copy of a row.
+func (p *pair) tooOld(original *schema.Row) bool {
+	return p.shorterLife != nil && !p.shorterLife.Match(original.Key, p.dated(schema.Row{}, original).Attrs)
+}
+
+// versionField returns the field that the conditions of copies between these two collections have named, if any has had one.
+func (p *pair) versionField() string {
+	if p.next.Naming.Successor == p.old.ID { // This may be a switch back.
+		return cmp.Or(p.next.Naming.VersionField, p.old.Naming.VersionField)
+	}
+	return p.next.Naming.VersionField
+}
+
+// sameFields compares every value that both rows have under one name, except those that the copy may have changed on purpose.
+// That takes its original's version, and a field that the copy could set. It may never change its expiry.
 func (p *pair) sameFields(original, copied *schema.Row) bool {
 	partition, mapped := p.partitions[p.old.field(original, schema.PartitionField).Int]
 	if len(p.partitions) > 0 && (!mapped || partition != p.next.field(copied, schema.PartitionField).Int) {
 		return false
 	}
-	field := cmp.Or(p.next.Naming.VersionField, p.old.Naming.VersionField)
-	version, known := p.old.version(original, field)
-	if copiedVersion, alsoKnown := p.next.version(copied, field); known && alsoKnown {
-		ends := p.old.Properties.TTL.Field
-		return sameValue(version, copiedVersion) &&
-			(ends != p.next.Properties.TTL.Field || sameValue(p.old.field(original, ends), p.next.field(copied, ends)))
+	version, known := p.old.version(original, p.versionField())
+	copiedVersion, alsoKnown := p.next.version(copied, p.versionField())
+	versioned := known && alsoKnown
+	if versioned && !sameValue(version, copiedVersion) {
+		return false
 	}
-	return !slices.ContainsFunc(p.shared, func(attrs [2]int) bool {
-		a, b := p.old.value(original, attrs[0]), p.next.value(copied, attrs[1])
-		if attrs[0] == p.old.Schema.DynamicAttr() && !bytes.Equal(a.Bytes, b.Bytes) {
-			// This leaves out each dynamic field that the other schema declares.
-			a, b = p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b)
+	for _, name := range p.fields {
+		isExpiry := name == p.old.Properties.TTL.Field && name == p.next.Properties.TTL.Field
+		if (!versioned || isExpiry || p.next.mayPredate(copied, name)) && !p.sameField(original, copied, name) {
+			return false
 		}
-		return !sameValue(a, b)
-	})
+	}
+	a, b := p.old.field(original, schema.DynamicField), p.next.field(copied, schema.DynamicField)
+	if versioned || p.old.Schema.DynamicAttr() < 0 || p.next.Schema.DynamicAttr() < 0 || bytes.Equal(a.Bytes, b.Bytes) {
+		return true
+	}
+	// This leaves out each dynamic field that the other schema declares.
+	return sameValue(p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b))
+}
+
+// sameField also returns true if a row has no such field, or if only the application can convert the original's value.
+func (p *pair) sameField(original, copied *schema.Row, name string) bool {
+	was, from := p.old.named(original, name)
+	is, to := p.next.named(copied, name)
+	if from == nil || to == nil || was.Null() && !to.Nullable && from.Type != to.Type {
+		return true
+	}
+	forth, converts := to.Convert(was, from)
+	if !converts || sameValue(to.Filled(forth), is) {
+		return true
+	}
+	back, convertsBack := from.Convert(is, to) // A client may have read a Float with more digits, or fewer.
+	return convertsBack && sameValue(was, back)
+}
+
+// mayPredate reports whether a row may have been written before s declared a field.
+func (s side) mayPredate(row *schema.Row, name string) bool {
+	attr, added := s.added[name]
+	return added && schema.Attr(row.Attrs, attr).Null()
+}
+
+// named returns a row's value in a declared or dynamic field, and that field, which is nil if the row has none.
+func (s side) named(row *schema.Row, name string) (schema.Value, *schema.Field) {
+	if attr := s.Schema.Attr(name); attr >= 0 {
+		return s.value(row, attr), &s.Schema.Attrs[attr]
+	}
+	text, dynamic := s.dynamicField(row, name), &schema.Field{Type: schema.JSON, Nullable: true}
+	switch string(text) {
+	case "":
+		return schema.Value{}, nil
+	case "null":
+		return schema.Value{}, dynamic
+	}
+	return schema.Value{Type: schema.JSON, Bytes: text}, dynamic
+}
+
+// dynamicField returns the JSON of one of a row's dynamic fields, or nil.
+func (s side) dynamicField(row *schema.Row, name string) []byte {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(s.field(row, schema.DynamicField).Bytes, &members) // A null has none.
+	return members[name]
 }
 
 // version returns a row's version, which may be a dynamic field, and whether it has such a field.
@@ -133,9 +212,7 @@ func (s side) version(row *schema.Row, name string) (_ schema.Value, known bool)
 	if attr := s.Schema.Attr(name); attr >= 0 || name == "" {
 		return s.value(row, attr), attr >= 0
 	}
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal(s.field(row, schema.DynamicField).Bytes, &members) // A null has none.
-	n, err := strconv.ParseInt(string(members[name]), 10, 64)
+	n, err := strconv.ParseInt(string(s.dynamicField(row, name)), 10, 64)
 	return schema.Value{Type: schema.Int64, Int: n}, err == nil
 }
 
@@ -192,7 +269,7 @@ func (s side) withField(row schema.Row, name string, v schema.Value) schema.Row 
 // dated gives a copy the time from which its life counts.
 func (p *pair) dated(copied schema.Row, original *schema.Row) schema.Row {
 	if p.sharesAge() {
-		return p.next.withField(copied, schema.WrittenField, p.old.field(original, schema.WrittenField))
+		return p.next.withField(copied, schema.WrittenField, p.old.livesFrom(original))
 	}
 	one := schema.Rows{Keys: []schema.Key{copied.Key}, Attrs: [][]byte{copied.Attrs}}
 	p.g.stamp(p.next.Collection, &one)

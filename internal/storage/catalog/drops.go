@@ -11,6 +11,8 @@ type Drop struct {
 	Version uint64 `json:"Version,omitempty"` // of the catalog that recorded it
 	Call    uint64 `json:"Call,omitempty"`    // an idempotency key, if the client gave one
 	Key     string `json:"Key,omitempty"`     // the name of the collection's key, if there was a collection
+	// LapsedSuccessor is that of the collection's Origin, once the collection has been dropped. It needs compat.Fenced.
+	LapsedSuccessor GlobalID `json:"LapsedSuccessor,omitempty"`
 }
 
 // RecordDrop adds a call to the Drops of a catalog that is being edited. If there are too many, it forgets the oldest.

@@ -108,13 +108,28 @@ func (c *Collection) Visible(now time.Time) *filter.Expr { return c.Unexpired(no
 // Unexpired returns a filter for the rows that have not expired, or nil for all.
 func (c *Collection) Unexpired(now time.Time) (visible *filter.Expr) {
 	s := &c.Schema
-	if field, through := c.Properties.TTL.cutoff(now); field != "" {
-		visible = filter.NullOrAbove(s, c.sparingEarlyRows(field, through), s.Attr(field))
-	}
+	visible = c.WithinTTL(now)
 	for _, field := range slices.Sorted(maps.Keys(c.Expired)) {
 		visible = visible.And(filter.NullOrAbove(s, c.sparingEarlyRows(field, c.Expired[field]), s.Attr(field), s.Attr(schema.WrittenField)))
 	}
 	return visible
+}
+
+// WithinTTL is Unexpired without the rows' fates under any earlier TTL.
+func (c *Collection) WithinTTL(now time.Time) *filter.Expr {
+	field, through := c.Properties.TTL.cutoff(now)
+	if field == "" {
+		return nil
+	}
+	return filter.NullOrAbove(&c.Schema, c.sparingEarlyRows(field, through), c.Schema.Attr(field))
+}
+
+// AgedFrom returns the time from which a row with some stamp ages. Both are in microseconds.
+func (c *Collection) AgedFrom(stamp int64) int64 {
+	if c.sparingEarlyRows(schema.WrittenField, stamp) < stamp {
+		return c.TTLSince
+	}
+	return stamp
 }
 
 // sparingEarlyRows holds back a cutoff until it reaches TTLSince, for the rows that have no stamp or were stamped ahead of the first TTL.

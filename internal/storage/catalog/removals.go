@@ -40,6 +40,9 @@ const (
 // FieldPart is the part that adding a field sets.
 func FieldPart(name string) string { return "field/" + name }
 
+// WasAdded reports whether a field is known to have been added since c's creation.
+func (c *Collection) WasAdded(field string) bool { return c.touchedIn(FieldPart(field)) != 0 }
+
 // LoadedPart is the part that releasing or loading a partition sets.
 func LoadedPart(partition string) string { return "loaded/" + partition }
 

@@ -62,10 +62,22 @@ func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 }
 
 // NoteSwitch follows the passing of a name. If that was a switch back, the next switch is checked as the first was.
+// It was none if the successor keeps another name that it took over, since the application may be using that.
 func (c *Catalog) NoteSwitch(from, to ID) {
-	if def := c.Get(to); def != nil && def.Naming.Successor == from {
+	if def := c.Get(to); def != nil && def.Naming.Successor == from && !c.keepsNameOf(c.Get(from), def) {
 		def.Naming.SwitchOwed = c.Allows(compat.Fenced)
 	}
+}
+
+// keepsNameOf reports whether next has a name that passed to it from old. The one that it was created with does not count.
+func (c *Catalog) keepsNameOf(next, old *Collection) bool {
+	if next == nil {
+		return false
+	}
+	tookAlias := func(m Move) bool {
+		return m.From == old.ID && m.Version > uint64(next.ID) && slices.Contains(next.Naming.Aliases, m.Name)
+	}
+	return len(next.Naming.FormerNames) > 0 && old.hasHad(next.Name) || slices.ContainsFunc(c.Moves, tookAlias)
 }
 
 // CheckSettingsOf refuses a switch that would lose one of c's partitions or newer fields, or undo a change of its properties.
@@ -88,7 +100,7 @@ func (c *Collection) CheckSettingsOf(next *Collection, checkedIn uint64) error {
 	for _, f := range c.Schema.Attrs {
 		if next.Schema.Attr(f.Name) < 0 && c.touchedIn(FieldPart(f.Name)) > max(uint64(next.ID), checkedIn) {
 			return failure.Invalid.Errorf("the name has not moved, because %q lacks the field %q, which was added to %q after its creation; "+
-				"add it, and switch again", next.Name, f.Name, c.Name)
+				"add it, copy again the rows that have a value in it, and switch again", next.Name, f.Name, c.Name)
 		}
 	}
 	return c.checkPartitionsOf(next, checkedIn)
@@ -138,20 +150,66 @@ func (c *Catalog) HasLostSuccessor(def *Collection) bool {
 }
 
 // IsSideCopy reports whether def was restored beside an original that is still live, and has had none of that one's names.
+// If it has its lapsed successor from another such copy, the same must hold of that one's original, and so on.
 func (c *Catalog) IsSideCopy(def *Collection) bool {
 	if def.Origin == nil {
 		return false
 	}
-	original := c.Get(def.Origin.Beside)
-	names := slices.Concat([]string{def.Name}, def.Naming.FormerNames, def.Naming.AllAliases)
-	return original != nil && !original.Dropping() && !slices.ContainsFunc(names, original.hasHad)
+	for origin := def.Origin; ; {
+		original := c.Get(origin.Beside)
+		if original == nil || original.Dropping() || slices.ContainsFunc(def.allNames(), original.hasHad) {
+			return false
+		}
+		origin = original.Origin
+		if origin == nil || origin.Beside == 0 || origin.Beside >= original.ID || origin.LapsedSuccessor != def.Origin.LapsedSuccessor {
+			return true
+		}
+	}
+}
+
+func (c *Collection) allNames() []string {
+	return slices.Concat([]string{c.Name}, c.Naming.FormerNames, c.Naming.AllAliases)
 }
 
 // HasLapsedSuccessor reports whether next is c's Origin.LapsedSuccessor, or was restored from it.
 func (c *Collection) HasLapsedSuccessor(next *Collection, cluster string) bool {
-	if c.Origin == nil || c.Origin.LapsedSuccessor == "" {
-		return false
+	return c.Origin != nil && next.IsOrRestores(c.Origin.LapsedSuccessor, cluster)
+}
+
+// IsOrRestores reports whether c has an ID, or was restored from the collection that has.
+func (c *Collection) IsOrRestores(id GlobalID, cluster string) bool {
+	return id != "" && (c.ID.In(cluster) == id || c.Origin != nil && (c.Origin.Root == id || c.Origin.Parent == id))
+}
+
+// lastDeparture returns the record of the call that took a name from its last holder, or nil.
+func (c *Catalog) lastDeparture(name string) *Drop {
+	for i, d := range slices.Backward(c.Drops) {
+		if d.Name == name && d.Key != "" {
+			return &c.Drops[i]
+		}
 	}
-	lapsed := c.Origin.LapsedSuccessor
-	return next.ID.In(cluster) == lapsed || next.Origin != nil && (next.Origin.Root == lapsed || next.Origin.Parent == lapsed)
+	return nil
+}
+
+// LeaveLapse follows the record of def's drop. It leaves def's lapsed successor with each name that def was the last to give up.
+func (c *Catalog) LeaveLapse(def *Collection) {
+	if def.Origin == nil || c.IsSideCopy(def) {
+		return
+	}
+	for _, name := range def.allNames() {
+		last := c.lastDeparture(name)
+		gaveUp := func(m Move) bool { return m.From == def.ID && m.Version == last.Version }
+		if last != nil && (name == def.Name || slices.ContainsFunc(c.MovesOf(name), gaveUp)) {
+			last.LapsedSuccessor = def.Origin.LapsedSuccessor
+		}
+	}
+}
+
+// CheckNoLapseLeft refuses to give a name to the lapsed successor of its last holder, which has been dropped.
+func (c *Catalog) CheckNoLapseLeft(name string, to *Collection, cluster string) error {
+	if last := c.lastDeparture(name); last == nil || !to.IsOrRestores(last.LapsedSuccessor, cluster) {
+		return nil
+	}
+	return failure.Invalid.Errorf("the name has not moved, because the dropped collection that last had the name %q forwarded no takedown to %q after it was restored; "+
+		"repeat those takedowns in %[2]q, and then drop the property tidewater.forward_takedowns_to of %[2]q to let it take the name", name, to.Name)
 }
