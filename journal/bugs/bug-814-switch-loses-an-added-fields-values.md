@@ -18,6 +18,7 @@ The copy stored the value as a dynamic field, which the added field hides. The f
 
 The switch compares every value that both rows have under one name, except those that the copy may have changed on purpose. A matching version excuses only the fields that the copy could set.
 A null in a field that was added to the successor may be older than the field, so it is compared. The switch names the keys, and copying them again mends them.
+Under the test `gt` that second copy was skipped, so a current copy now replaces any row of its own version that the switch would refuse.
 
 A first attempt told older rows by their number of stored values. That cannot work, since trailing nulls are not stored.
 

@@ -226,7 +226,7 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 		}
 		version, known := c.old.version(original, c.version)
 		current := known && sameValue(version, c.next.field(&patch, c.version))
-		if current && (stored == nil || c.edit.IsNewer(patch, *stored)) {
+		if current && (stored == nil || c.edit.IsNewer(patch, *stored) || c.owesRepeat(original, stored)) {
 			whole, err := c.completed(patch, original, stored)
 			if err != nil {
 				return schema.Rows{}, 0, err
@@ -235,6 +235,16 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 		}
 	}
 	return rows, copies.at, nil
+}
+
+// owesRepeat reports whether the switch asks for another copy of a row that has its original's version. Even the test "gt" must let that through.
+func (c *copyCall) owesRepeat(original, stored *schema.Row) bool {
+	return c.versionField() != "" && c.sameVersion(original, stored) && !c.sameFields(original, stored)
+}
+
+func (c *copyCall) sameVersion(original, stored *schema.Row) bool {
+	version, _ := c.old.version(original, c.version)
+	return sameValue(version, c.next.field(stored, c.version))
 }
 
 // completed gives a current copy what it leaves out, as its original has it. The write to the
@@ -286,8 +296,7 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 	if err == nil {
 		return v, nil
 	}
-	version, _ := c.old.version(original, c.version)
-	if was.Null() || stored != nil && !c.next.mayPredate(stored, f.Name) && sameValue(version, c.next.field(stored, c.version)) {
+	if was.Null() || stored != nil && !c.next.mayPredate(stored, f.Name) && c.sameVersion(original, stored) {
 		return fallback, nil
 	}
 	return v, err
