@@ -14,8 +14,8 @@ A later page asks only whether a key's newest version is live, since a row may h
 
 ## Fix
 
-A drop takes a timestamp from the logs as it begins, and the definition keeps it. A later page leaves out the partitions that were dropped before its snapshot.
-Leaving out every dropped partition would lose rows that were moved in time, and a date from the gateway's clock would do so if that was slow.
+A drop takes a timestamp from the logs once it has hidden the rows, and the definition keeps it. A later page leaves out the partitions that were dropped before its snapshot.
+Leaving out every dropped partition would lose rows that were moved in time. So would a date from a slow clock, and so did one from before the drop (bug 912).
 
 ## Tests
 
@@ -23,5 +23,6 @@ Leaving out every dropped partition would lose rows that were moved in time, and
 
 ## Cost
 
-A drop makes one more write to the logs. Only the last 64 drops keep their dates. A drop gets none before cluster version 34, or if that write takes over a second.
-An iterator leaves a row out if it begins, and the row then leaves the partition, between the drop's timestamp and its change of the catalog.
+Only the last 64 drops keep their dates, and none gets one before cluster version 34.
+An iterator that begins before the date, while the drop is under way or its outcome is unknown, counts as older than the drop. It can show the dropped version of a key that is listed again before the purge reaches it.
+So can a page that is read before the date is stored.

@@ -14,13 +14,11 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
-	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -110,7 +108,6 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 		var id catalog.ID
 		var def *catalog.Collection
 		var p catalog.Partition
-		dated, began := s.dateDrop(ctx, r)
 		err := s.alter(ctx, r.CollectionName, func(c *collection) error {
 			id, def = c.ID, c.Collection
 			p, _ = c.Partition(r.PartitionName)
@@ -119,9 +116,6 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 				return err
 			}
 			c.RecordPartitionDrop(r.PartitionName)
-			if c.ID == dated {
-				c.DatePartitionDrop(p.ID, began)
-			}
 			return attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn)
 		})
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.
@@ -135,27 +129,6 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 		}
 		return nil
 	})
-}
-
-// dateDropWait bounds dateDrop, since a drop can do without its date.
-const dateDropWait = time.Second
-
-// dateDrop returns a time in a collection's logs that follows every snapshot so far, and precedes every later one. If it fails, both results are zero.
-func (s *server) dateDrop(ctx context.Context, r *milvuspb.DropPartitionRequest) (catalog.ID, hlc.Timestamp) {
-	ctx, cancel := context.WithTimeout(ctx, dateDropWait)
-	defer cancel()
-	c, err := s.collection(ctx, r.CollectionName)
-	if err != nil || !s.gateway.Allows(compat.Fenced) {
-		return 0, 0
-	}
-	if p, _ := c.Partition(r.PartitionName); p.ID == 0 || c.Keyed() {
-		return 0, 0 // There is nothing that can be dropped.
-	}
-	at, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true})
-	if err != nil {
-		return 0, 0
-	}
-	return c.ID, at
 }
 
 // noteDroppedPartition extends a drop to the rows that a restore held, which its purge cannot find.

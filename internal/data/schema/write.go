@@ -13,7 +13,7 @@ type Write struct {
 }
 
 // DeleteCause says why keys were deleted. Logs and the record of takedowns store it, from compat.Fenced on.
-// Only imports treat the causes differently.
+// Only imports and switches treat the causes differently.
 type DeleteCause uint8
 
 // The causes of a delete.

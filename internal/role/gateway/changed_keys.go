@@ -32,7 +32,7 @@ type changedKeys struct {
 
 	mu      sync.Mutex // guards the rest, and is held during a look
 	through hlc.Timestamp
-	keys    map[schema.Key]bool
+	keys    map[schema.Key]bool // whether any of its changes was a takedown
 	bytes   int
 	lost    bool
 }
@@ -69,9 +69,9 @@ func (c *changedKeys) look(ctx context.Context) error {
 		return nil
 	}
 	for _, change := range recent.Changes {
-		for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
+		for i, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
 			key.Str = strings.Clone(key.Str) // It would pin its whole batch.
-			c.keys[key] = true
+			c.keys[key] = c.keys[key] || i < len(change.Deletes) && change.Cause != schema.Expiry
 			c.bytes += schema.Row{Key: key}.Size()
 		}
 	}
@@ -80,6 +80,18 @@ func (c *changedKeys) look(ctx context.Context) error {
 
 // take returns the keys of all the changes that have been acknowledged since it was last called.
 func (c *changedKeys) take(ctx context.Context) ([]schema.Key, error) {
+	keys, err := c.drain(ctx)
+	return slices.Collect(maps.Keys(keys)), err
+}
+
+// takeTakedowns is take without the keys that were only written, or purged once they had expired.
+func (c *changedKeys) takeTakedowns(ctx context.Context) ([]schema.Key, error) {
+	keys, err := c.drain(ctx)
+	maps.DeleteFunc(keys, func(_ schema.Key, takenDown bool) bool { return !takenDown })
+	return slices.Collect(maps.Keys(keys)), err
+}
+
+func (c *changedKeys) drain(ctx context.Context) (map[schema.Key]bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.look(ctx); err != nil {
@@ -88,7 +100,7 @@ func (c *changedKeys) take(ctx context.Context) ([]schema.Key, error) {
 	if c.lost {
 		return nil, errChangesLost
 	}
-	keys := slices.Collect(maps.Keys(c.keys))
+	keys := c.keys
 	c.keys, c.bytes = map[schema.Key]bool{}, 0
 	return keys, nil
 }

@@ -142,6 +142,9 @@ func (h *handover) prepare(ctx context.Context) (err error) {
 	}
 	if h.g.State.Catalog().Allows(compat.Fenced) {
 		h.pausedIn, err = h.g.pauseWrites(ctx, h.from, h.to)
+		if err == nil && h.earlier.Version != 0 { // The successor's writers are not paused, and may list a key again during the last comparison.
+			h.comparedAt, err = h.g.Now(ctx, h.to)
+		}
 		if err == nil {
 			err = h.awaitLastCopies(ctx)
 		}
@@ -149,7 +152,9 @@ func (h *handover) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	h.comparedAt, err = h.g.Now(ctx, h.to)
+	if h.comparedAt == 0 {
+		h.comparedAt, err = h.g.Now(ctx, h.to)
+	}
 	if err != nil {
 		return err
 	}
@@ -314,7 +319,10 @@ func (h *handover) finish(ctx context.Context) error {
 	if err := h.g.fenceChanged(ctx, h.from); err != nil {
 		return err
 	}
-	keys, err := h.changed[0].take(ctx)
+	if h.earlier.Version != 0 && h.pausedIn == 0 {
+		return nil // Before compat.Fenced a purge looks like a takedown, and the successor may have renewed its row.
+	}
+	keys, err := h.changed[0].takeTakedowns(ctx)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,13 @@ const (
 // Purge deletes the rows that a collection's definition hides: those that have expired, and those of dropped
 // partitions. They go as a client's deletes do, so restores and retries leave them down, and compaction erases them.
 func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
+	var dating sync.WaitGroup // The deletes do not wait for the catalog.
+	defer dating.Wait()
+	dating.Go(func() {
+		if err := g.dateDrops(ctx, id); err != nil {
+			g.Log.Debug("a partition's drop was not dated", "collection", id, "error", err)
+		}
+	})
 	for {
 		if err := g.AwaitTTL(ctx, id); err != nil {
 			return err

@@ -47,6 +47,12 @@ func (c *Collection) datedDrops() map[int64]hlc.Timestamp {
 	return drops
 }
 
+// UndatedDrops returns those of the latest DroppedPartitions that have no date.
+func (c *Collection) UndatedDrops() []int64 {
+	latest, dates := c.DroppedPartitions[max(len(c.DroppedPartitions)-maxDatedDrops, 0):], c.datedDrops()
+	return slices.DeleteFunc(slices.Clone(latest), func(id int64) bool { return dates[id] != 0 })
+}
+
 // DatePartitionDrop notes when a partition was dropped, in a definition that is being altered.
 func (c *Collection) DatePartitionDrop(id int64, at hlc.Timestamp) {
 	c.NoteRedefined(droppedPartition+strconv.FormatInt(id, 10), at)
