@@ -18,6 +18,8 @@ A drop took its timestamp before the catalog changed. The rows still showed for 
 The purge dates a drop, after its fence, so no snapshot that showed the rows is later than the date. It does so beside its deletes, which do not wait for the catalog.
 Any later purge dates a drop that still has no date.
 
+A first attempt stored the date with `Alter`. That raised `ChangedIn`, so a case of bug 604 saw a call about another partition refused as late.
+
 ## Tests
 
 `test_iterator_keeps_a_row_that_left_a_partition_as_its_drop_began`.

@@ -29,15 +29,23 @@ func (g *Gateway) dateDrops(ctx context.Context, id catalog.ID) error {
 	if err != nil {
 		return err
 	}
-	return g.Alter(ctx, def.Name, func(c *catalog.Collection) error {
-		fenced := slices.DeleteFunc(c.UndatedDrops(), func(p int64) bool { return !slices.Contains(def.DroppedPartitions, p) })
-		if c.ID != id || len(fenced) == 0 {
+	err = g.change(ctx, func(c *catalog.Catalog) error {
+		dated := c.Get(id)
+		if dated == nil || dated.Dropping() {
+			return errOvertaken
+		}
+		fenced := slices.DeleteFunc(dated.UndatedDrops(), func(p int64) bool { return !slices.Contains(def.DroppedPartitions, p) })
+		if len(fenced) == 0 {
 			return errOvertaken
 		}
 		for _, p := range fenced {
-			c.DatePartitionDrop(p, hidden)
+			dated.DatePartitionDrop(p, hidden)
 		}
-		c.Epoch++
+		dated.Epoch++ // ChangedIn stays, since no late call can undo this.
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return g.fenceChanged(ctx, id)
 }

@@ -72,7 +72,7 @@ type Collection struct {
 	Name   string        `json:"Name"`
 	Schema schema.Schema `json:"Schema"`
 	Epoch  Epoch         `json:"Epoch,omitempty"`
-	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop, or else zero.
+	// ChangedIn is the version of the catalog that last raised Epoch, other than for a drop or a DatePartitionDrop, or else zero.
 	ChangedIn uint64 `json:"ChangedIn,omitempty"`
 	// FormerKeys has the other names that the key had in the collections of this name whose drops were listed when it was created.
 	FormerKeys []string `json:"FormerKeys,omitempty"`
