@@ -33,7 +33,7 @@ const (
 
 // passName publishes a change that gives to a name which from has, or last had.
 func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
-	if err := g.checkNotLapsed(from, to); err != nil {
+	if err := cmp.Or(g.checkNotLapsed(from, to), g.State.Catalog().CheckNoLapseLeft(name, to, g.Net.Cluster())); err != nil {
 		return err
 	}
 	brief, stop := context.WithTimeout(ctx, takenWait)
@@ -126,6 +126,7 @@ type handover struct {
 	changed    [2]*changedKeys // in from and in to
 	pair       *pair           // as of the last comparison
 	earlier    catalog.Move    // its catalog.Catalog.LastSwitch
+	strictest  catalog.TTL     // the shortest that to has had in any comparison, which excused the most rows
 	differing  map[schema.Key]bool
 	unsettled  []schema.Key
 	close      func()      // stops following the changes
@@ -141,6 +142,9 @@ func (h *handover) prepare(ctx context.Context) (err error) {
 	}
 	if h.g.State.Catalog().Allows(compat.Fenced) {
 		h.pausedIn, err = h.g.pauseWrites(ctx, h.from, h.to)
+		if err == nil && h.earlier.Version != 0 { // The successor's writers are not paused, and may list a key again during the last comparison.
+			h.comparedAt, err = h.g.Now(ctx, h.to)
+		}
 		if err == nil {
 			err = h.awaitLastCopies(ctx)
 		}
@@ -148,7 +152,9 @@ func (h *handover) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	h.comparedAt, err = h.g.Now(ctx, h.to)
+	if h.comparedAt == 0 {
+		h.comparedAt, err = h.g.Now(ctx, h.to)
+	}
 	if err != nil {
 		return err
 	}
@@ -161,6 +167,9 @@ func (h *handover) withPair(step func(*pair) error) (err error) {
 		h.pair, err = h.g.pairOf(h.from, h.to)
 		if err == nil {
 			h.earlier = h.g.State.Catalog().LastSwitch(h.pair.old.Collection, h.pair.next.Collection)
+			if ttl := h.pair.next.Properties.TTL; h.pair.shorterLife != nil && !ttl.Relaxes(h.strictest) {
+				h.strictest = ttl
+			}
 			err = step(h.pair)
 		}
 		if !errors.Is(err, ErrDecodeAgain) {
@@ -297,6 +306,9 @@ func (h *handover) conclude(c *catalog.Catalog) error {
 	if from == nil || to == nil || from.Naming.PausedIn != h.pausedIn || !from.DecodesLike(h.pair.old.Collection) || !to.DecodesLike(h.pair.next.Collection) {
 		return errOvertaken
 	}
+	if to.Properties.TTL.Relaxes(h.strictest) {
+		return errOvertaken
+	}
 	from.Naming.PausedIn, from.Naming.SwitchOwed = 0, false
 	from.DatePartitions(from.ChangedIn) // so that a later switch can tell which are new
 	return from.CheckSettingsOf(to, h.earlier.Version)
@@ -307,7 +319,10 @@ func (h *handover) finish(ctx context.Context) error {
 	if err := h.g.fenceChanged(ctx, h.from); err != nil {
 		return err
 	}
-	keys, err := h.changed[0].take(ctx)
+	if h.earlier.Version != 0 && h.pausedIn == 0 {
+		return nil // Before compat.Fenced a purge looks like a takedown, and the successor may have renewed its row.
+	}
+	keys, err := h.changed[0].takeTakedowns(ctx)
 	if err != nil {
 		return err
 	}
