@@ -486,8 +486,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | fixed |
 | [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | fixed |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | fixed |
-| [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | open |
-| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | open |
+| [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | fixed |
+| [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
 | [510](bug-510-call-with-an-id-after-a-stall.md) |  | A new create, rename or switch with a retry ID is stopped after a gateway stalls | open |
 | [515](bug-515-backup-creates-a-mistyped-bucket.md) |  | A backup to a mistyped bucket creates it and succeeds | fixed |
 | [520](bug-520-forwarding-ends-in-silence.md) |  | Forwarding ends in silence when the successor is dropped | fixed |
@@ -546,14 +546,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | fixed |
 | [603](bug-603-old-ttl-deletes-later-rows.md) |  | Rows that are written under a longer TTL are deleted by the old one | fixed |
 | [604](bug-604-changes-of-different-partitions-or-fields.md) |  | Changes of different partitions or fields refuse each other | fixed |
-| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | open |
+| [620](bug-620-delete-during-an-imports-second-run.md) |  | An import's second run undoes a delete that is made while it runs | fixed |
 | [621](bug-621-import-after-a-failed-run-and-a-truncate.md) |  | After a failed import and a truncate, the next import leaves most rows out and exits with 0 | fixed |
 | [622](bug-622-restored-predecessor-empties-its-successor.md) |  | A restored predecessor's deletes remove the rows of the collection that replaced it | fixed |
 | [623](bug-623-damaged-copy-stops-a-restore.md) |  | A copy's damaged manifest stops the restore of its original | fixed |
 | [624](bug-624-release-after-a-second-restore.md) |  | A release after a second restore undoes a ban by filter | fixed |
 | [625](bug-625-bans-of-a-staging-copys-alias.md) |  | A restore takes the bans of a staging copy's alias as its own, without a warning | fixed |
 | [626](bug-626-import-leaves-out-expired-rows.md) |  | An import that follows a failed run leaves out the rows that only expired | fixed |
-| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | open |
+| [627](bug-627-import-restarted-after-its-name-moved.md) |  | An import that is restarted after a switch or a restore revives deleted rows | fixed |
 | [628](bug-628-second-restore-revives-expired-rows.md) |  | A restore revives expired rows if the TTL was removed in an earlier restore's collection | fixed |
 | [630](bug-630-import-needs-the-object-store.md) |  | An import fails while the object store takes no writes | fixed |
 | [690](bug-690-takedowns-of-a-replaced-log.md) |  | a replica that returned after force-recover discarded its takedowns | fixed |
@@ -685,6 +685,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [871](bug-871-repeat-with-a-new-deadline.md) |  | An application's repeat of a write passes for the Go SDK's restart | fixed |
 | [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
 | [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
+| [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
+| [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | open |
+| [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
+| [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | open |
+| [925](bug-925-nightly-job-that-clears-by-filter.md) |  | A job that clears by a filter loses most of its rows on the night after a failed import | open |
+| [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | open |
+| [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | open |
+| [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | open |
 
 ### Known items with no number
 
@@ -763,7 +771,6 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
 - A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
-- Overloaded stateless gateways took up to 4.9 s over a delete by filter, and K22's case asserts nothing about deletes.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 
 **Tests**

@@ -97,6 +97,8 @@ type writeRequest struct {
 	Retry      shardclient.Retry
 	// Began is when an import first tried to send these rows. Commands of earlier builds leave it out.
 	Began *clockReading
+	// Seen, unless zero, is how far the command has read the deletes. Any later one stops the rows, however recent Began is.
+	Seen hlc.Timestamp
 	importedAs
 }
 
@@ -179,6 +181,9 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.
 		return write(r.Retry)
 	}
+	if s.State.Catalog().Allows(compat.Fenced) {
+		r.Retry.Seen = r.Seen
+	}
 	return r.writeImported(ctx, write)
 }
 
@@ -190,11 +195,16 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 		retry.Sent = retry.Expiry.Add(-writePatience) // by the command's own clock
 		err = write(retry)
 	} else if retry.Earliest, err = r.Began.moment(); err == nil {
+		heldUp := time.Since(retry.Earliest) > protocol.RaceWindow
+		retry.Strict = r.Seen != 0
 		late := retry
 		late.Late = true
 		err = write(late)
 		if errors.Is(err, shardclient.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
 			err = write(retry)
+		}
+		if errors.Is(err, shardclient.ErrSuperseded) && retry.Strict && !heldUp {
+			return errBatchRaced
 		}
 	}
 	if errors.Is(err, shardclient.ErrSuperseded) {
@@ -205,4 +215,7 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 
 // errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
 var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
-	"it may have been written; a new import brings back such a row, as does a resumed one if the collection has a TTL")
+	"it may have been written; a new import brings back such a row")
+
+// errBatchRaced tells the command to read the newest deletes, and send the other rows again. The command matches its text.
+var errBatchRaced = failure.Invalid.Errorf("one of a batch's keys was deleted as it was being written")
