@@ -110,6 +110,29 @@ func TestBytesAreRefusedAtAnyDepthOfADynamicField(t *testing.T) {
 	}
 }
 
+type (
+	jsonByValue   []byte
+	jsonByPointer []byte
+)
+
+func (t jsonByValue) MarshalJSON() ([]byte, error)    { return t, nil }
+func (t *jsonByPointer) MarshalJSON() ([]byte, error) { return *t, nil }
+
+// Bug 831.
+func TestAnArrayMayBeOfANamedJSONType(t *testing.T) {
+	f := &schemapb.FieldSchema{DataType: schemapb.DataType_Array, ElementType: schemapb.DataType_Int64, Nullable: true}
+	for _, value := range []any{jsonByValue("[42]"), jsonByPointer("[42]"), []uint8{42}} {
+		column, err := fieldColumn(f, []any{value, jsonByValue(nil)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := elementsOf(column.GetScalars().GetArrayData().Data[0])
+		if !reflect.DeepEqual(first, []int64{42}) || !reflect.DeepEqual(column.ValidData, []bool{true, false}) {
+			t.Errorf("a %T gives the column %v", value, column)
+		}
+	}
+}
+
 func TestAnArrayMayBeRawJSON(t *testing.T) {
 	f := &schemapb.FieldSchema{DataType: schemapb.DataType_Array, ElementType: schemapb.DataType_Int64, Nullable: true}
 	column, err := fieldColumn(f, []any{json.RawMessage("[9007199254740993]"), json.RawMessage("[]"), json.RawMessage("null"), json.RawMessage(nil)})

@@ -69,9 +69,9 @@ func fieldColumn(f *schemapb.FieldSchema, values []any) (*schemapb.FieldData, er
 	}
 	arrays, valid := &schemapb.ArrayArray{ElementType: f.ElementType}, make([]bool, len(values))
 	for i, value := range values {
-		if raw, isRaw := value.(json.RawMessage); isRaw {
+		if encoder := selfEncodingBytes(value); encoder != nil {
 			var texts []json.RawMessage
-			if err := json.Unmarshal(raw, &texts); err != nil && raw != nil {
+			if _, err := convert(encoder, &texts); err != nil && !isNilSliceOrMap(value) {
 				return nil, fmt.Errorf("the JSON of row %d is not an array: %w", i, err)
 			}
 			value = texts
@@ -95,6 +95,18 @@ func fieldColumn(f *schemapb.FieldSchema, values []any) (*schemapb.FieldData, er
 	}
 	scalars := &schemapb.ScalarField{Data: &schemapb.ScalarField_ArrayData{ArrayData: arrays}}
 	return &schemapb.FieldData{FieldName: f.Name, Type: f.DataType, Field: &schemapb.FieldData_Scalars{Scalars: scalars}, ValidData: valid}, nil
+}
+
+// selfEncodingBytes returns a pointer to a slice of bytes that has an encoding of its own, as json.RawMessage has,
+// and nil for any other value. Such bytes are not an array's elements. A pointer has the methods of both kinds of receiver.
+func selfEncodingBytes(value any) any {
+	v := reflect.ValueOf(value)
+	if v.Kind() != reflect.Slice || v.Type().Elem().Kind() != reflect.Uint8 || !encodesItself(reflect.PointerTo(v.Type())) {
+		return nil
+	}
+	pointer := reflect.New(v.Type())
+	pointer.Elem().Set(v)
+	return pointer.Interface()
 }
 
 // elementsOf returns a row's array as a slice, which is not nil even if it is empty.

@@ -19,25 +19,31 @@ from test_sdk_filters import keys_of, with_string_keys
 ITERATE = r"""
 import json, sys
 from pymilvus import Collection, MilvusException, connections
-url, kind, batch = json.loads(sys.argv[1])
+url, kind, batch, options, params, doomed = json.loads(sys.argv[1])
 connections.connect(uri=url)
 c, keys, error = Collection("c"), [], None
 try:
-    options = {"batch_size": batch, "consistency_level": "Strong"}
-    pages = c.query_iterator(**options) if kind == "query" else c.search_iterator([[0.0, 0.0]], "vector", {"metric_type": "L2"}, **options)
+    options |= {"batch_size": batch, "consistency_level": "Strong"}
+    pages = c.query_iterator(**options) if kind == "query" else c.search_iterator([[0.0, 0.0]], "vector", {"metric_type": "L2", "params": params}, **options)
     for _ in range(20):
         if not len(page := pages.next()):
             break
         keys += [r["id"] if kind == "query" else r.id for r in page]
+        if keys[-1] == doomed:
+            c.delete(f"id == {json.dumps(doomed)}")
 except MilvusException as e:
     error = str(e)
 print(json.dumps([keys, error]))
 """
 
 
-def iterate(k, version, kind, batch):
-    python = python_with(version) if version else sys.executable
-    return json.loads(subprocess.run([python, "-c", ITERATE, json.dumps([k.urls[0], kind, batch])], stdout=subprocess.PIPE, timeout=60, check=True).stdout)
+def iterate(k, version, kind, batch, params=None, doomed=None, **options):
+    """Version is pymilvus's, or "java". The doomed key is deleted if a page ends with it."""
+    if version == "java":
+        argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "older_search_iterator.java", k.urls[0]]
+    else:
+        argv = [python_with(version) if version else sys.executable, "-c", ITERATE, json.dumps([k.urls[0], kind, batch, options, params or {}, doomed])]
+    return json.loads(subprocess.run(argv, stdout=subprocess.PIPE, timeout=60, check=True).stdout)
 
 
 def along_a_line(k, places):
@@ -46,11 +52,13 @@ def along_a_line(k, places):
     client.insert("c", [{"id": key, "vector": [x, 0]} for key, x in places.items()])
 
 
-@pytest.mark.parametrize("partition", ["uk", ""], ids=["partition", "control"])
+@pytest.mark.parametrize("partition, bans", [("uk", False), ("uk", True), ("", False)], ids=["partition", "bans", "control"])
 @bug(825)
-def test_javas_first_takedown_in_a_partition_arrives_late(up, partition):
+def test_javas_first_takedown_in_a_partition_arrives_late(up, partition, bans):
     admin = (k := up(gateways=1)).client()
     create(admin)
+    if bans:
+        admin.alter_collection_properties("c", {"tidewater.deletes_are_bans": "true"})
     admin.create_partition("c", "uk")
     admin.insert("c", [row(1)], partition_name="uk")
     argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "partition_delete.java", k.urls[0]]
@@ -90,36 +98,74 @@ def test_resent_delete_in_a_partition_is_not_called_refused(up, relisted_in):
     assert "message=refused" not in str(pending.exception()), f"the call deleted two rows, and ended with {pending.exception()}"
 
 
-@pytest.mark.parametrize("batch", [1, 2], ids=["one_row", "control"])
+@pytest.mark.parametrize("sdk, batch", [("gosdk", 1), ("oldgo", 1), ("gosdk", 2)], ids=["one_row", "2.4", "control"])
 @bug(827)
-def test_go_iterator_of_single_rows_whose_last_key_has_quotes_and_is_taken_down(up, batch):
+def test_go_iterator_of_single_rows_whose_last_key_has_quotes_and_is_taken_down(up, sdk, batch):
     """The first page ends with the key that has quotes."""
     client = with_string_keys(k := up(gateways=1), keys := ["a", 'b" and id > "y', "c", "d", "z"][2 - batch:])
     assert keys_of(client) == keys, "set-up: the rows were not listed"
-    argv = ["go", "run", PROGRAMS / "iterate_and_delete.go", k.gateways[0], str(batch)]
-    printed = subprocess.run(argv, cwd=REPO / GO_MODULES["gosdk"], stdout=subprocess.PIPE, text=True, check=True).stdout
+    argv = ["go", "run", PROGRAMS / f"iterate_and_delete_{sdk}.go", k.gateways[0], str(batch)]
+    printed = subprocess.run(argv, cwd=REPO / GO_MODULES[sdk], stdout=subprocess.PIPE, text=True, check=True).stdout
     assert printed.splitlines() == keys or "does not escape" in printed, f"of {keys}, the iterator gave {printed.splitlines()}"
 
 
-@pytest.mark.parametrize("version, key", [(None, r"shop\new"), ("2.4.15", r"shop\new"), (None, "shop/new")], ids=["newest", "2.4.15", "control"])
+@pytest.mark.parametrize("version, key", [("2.4.0", 'b" and id > "y'), ("2.4.15", 'b" and id > "y'), ("2.4.15", r"b\u007a")], ids=["2.4.0", "2.4.15", "backslash"])
+@bug(906)
+def test_pymilvus_2_4_iterator_whose_last_key_is_taken_down(up, version, key):
+    with_string_keys(k := up(gateways=1), keys := ["a", key, "bb", "z"])
+    found, error = iterate(k, version, "query", 2, doomed=key)
+    assert found == keys or "does not escape" in str(error), f"of {keys}, the iterator gave {found}, and the error {error}"
+
+
+@pytest.mark.parametrize("version, key", [(None, r"shop\new"), ("2.4.15", r"shop\new"), ("java", r"shop\new"), (None, 'b","y'), (None, "shop/new")],
+                         ids=["newest", "2.4.15", "java", "quotes", "control"])
 @bug(828)
 def test_older_search_iterator_with_a_backslash_in_a_key(up, version, key):
     along_a_line(k := up(gateways=1), places := {"a": 1, key: 2, "y": 3, "z": 4})
     found, error = iterate(k, version, "search", 2)
-    assert found == list(places) or (error and "\\" in key and len(set(found)) == len(found)), f"the iterator gave {found}, and the error {error}"
+    assert found == list(places) or ("does not escape" in str(error) and key != "shop/new" and len(set(found)) == len(found)), f"the iterator gave {found}, and the error {error}"
 
 
-@pytest.mark.parametrize("version, last", [(None, 20), ("2.4.15", 20), (None, 4)], ids=["newest", "2.4.15", "control"])
+@pytest.mark.parametrize("version, last", [(None, 20), ("2.4.15", 20), ("2.5.18", 20), ("java", 20), (None, 1e6), (None, 4)],
+                         ids=["newest", "2.4.15", "2.5.18", "java", "vast", "control"])
 @bug(829)
 def test_older_search_iterator_crosses_a_gap_in_the_scores(up, version, last):
     along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": last})
     found, error = iterate(k, version, "search", 2)
-    assert found == list(places) or (error and last == 20), f"of {list(places)}, the iterator gave {found}, and the error {error}"
+    assert found == list(places) and not error, f"of {list(places)}, the iterator gave {found}, and the error {error}"
 
 
-@pytest.mark.parametrize("key", ["", 2**63 - 1, 2**63 - 2], ids=["empty", "greatest", "control"])
+@pytest.mark.parametrize("version", [None, "2.4.0"], ids=["newest", "2.4.0"])
+@bug(829)
+def test_older_search_iterator_keeps_its_radius_and_filter_across_a_gap(up, version):
+    along_a_line(k := up(gateways=1), {"a": 1, "b": 2, "c": 3, "d": 20, "e": 21, "f": 30})
+    result = iterate(k, version, "search", 2, params={"radius": 500}, expr='id not in ["d"]')
+    assert result == [["a", "b", "c", "e"], None], f"the iterator's keys and error are {result}"
+
+
+# Prints the keys of an iterator that has no radius, beside one that has.
+TWO_RADII = """
+import sys
+from pymilvus import Collection, connections
+connections.connect(uri=sys.argv[1])
+near, every = (Collection("c").search_iterator([[0.0, 0.0]], "vector", {"metric_type": "L2", "params": params}, batch_size=2, consistency_level="Strong")
+               for params in ({"radius": 200}, {}))
+while len(page := every.next()):
+    print(*page.ids())
+"""
+
+
+@bug(905)
+def test_older_search_iterators_that_differ_only_in_radius(up):
+    along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": 20})
+    found = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], stdout=subprocess.PIPE, text=True, timeout=60, check=True).stdout.split()
+    assert found == list(places), f"of {list(places)}, the iterator with no radius gave {found}"
+
+
+@pytest.mark.parametrize("version, key, offset", [(None, "", 0), (None, 2**63 - 1, 0), ("2.4.0", "", 0), ("2.4.15", "", 1), (None, 2**63 - 2, 0)],
+                         ids=["empty", "greatest", "2.4.0", "offset", "control"])
 @bug(830)
-def test_pymilvus_iterator_with_no_filter_gives_every_key(up, key):
+def test_pymilvus_iterator_with_no_filter_gives_every_key(up, version, key, offset):
     k = up(gateways=1)
     if key == "":
         client = with_string_keys(k, keys := [key, "a"])
@@ -128,8 +174,9 @@ def test_pymilvus_iterator_with_no_filter_gives_every_key(up, key):
         client.insert("c", [row(n) for n in [1, key]])
         keys = [1, key]
     assert keys_of(client) == keys, "set-up: the rows were not listed"
-    found, error = iterate(k, None, "query", 10)
-    assert found == keys or (error and key != 2**63 - 2), f"of {keys}, the iterator gave {found}, and the error {error}"
+    found, error = iterate(k, version, "query", 10, offset=offset)
+    assert found == keys[offset:] or ('pass expr=""' in str(error) and key != 2**63 - 2), f"of {keys}, the iterator gave {found}, and the error {error}"
+    assert iterate(k, version, "query", 1, offset=offset, expr="") == [keys[offset:], None], "the error's advice does not work"
 
 
 @pytest.mark.parametrize("kind", ["named", "raw"], ids=["named", "control"])

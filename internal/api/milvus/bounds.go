@@ -43,6 +43,11 @@ func (b scoreBound) distance(m vector.Metric) float32 {
 	return nthFloat(low)
 }
 
+// narrowerThan reports whether one radius leaves out scores that another allows.
+func (b scoreBound) narrowerThan(other scoreBound, m vector.Metric) bool {
+	return b.set && (!other.set || b.distance(m) < other.distance(m))
+}
+
 // nthFloat returns the float that is n steps above zero, or below it if n is negative.
 func nthFloat(n int64) float32 {
 	if n < 0 {

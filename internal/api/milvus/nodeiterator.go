@@ -150,9 +150,8 @@ func (s *server) countForIterator(ctx context.Context, c *collection, q gateway.
 }
 
 // followIterator takes the reply to a query with a limit. It fails if that is an iterator's page, and rows after it would be left out.
-func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Query, source string, limit int64, page []read.Hit) error {
-	// pymilvus begins with a page of one row, from which it takes only the snapshot.
-	if q.Page != nil && (q.Page.Snapshot != 0 || limit > 1) && len(page) > 0 && usesSDK(ctx) {
+func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Query, source string, o *options, page []read.Hit) error {
+	if len(page) > 0 && isSDKPage(ctx, q.Page, o) {
 		if err := c.checkLastKey(page[len(page)-1].Key, `"`); err != nil {
 			return err
 		}
@@ -162,7 +161,7 @@ func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Qu
 	}
 	it, found := s.iterations.take(ctx, c, source)
 	// After its first page, the SDK asks for no more rows than remain.
-	if !found || len(page) == 0 || it.counted.IsZero() && limit > it.remaining {
+	if !found || len(page) == 0 || it.counted.IsZero() && o.limit > it.remaining {
 		return nil
 	}
 	last, clause := page[len(page)-1].Key, source[max(0, len(source)-it.clauseBytes):]

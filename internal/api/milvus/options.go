@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
@@ -79,6 +80,7 @@ type options struct {
 	vectorField, metric     string
 	exact, tracksReads      bool
 	iterator, retainOrder   bool
+	stopsForBest            bool  // changes no answer; see isSDKPage
 	collectionID            int64 // that an iterator began on, or 0
 	recall                  float64
 	radius, rangeFilter     scoreBound
@@ -149,8 +151,9 @@ func (o *options) set(p param) (err error) {
 		if o.recall, err = strconv.ParseFloat(p.value, 64); err != nil || !(o.recall > 0 && o.recall <= 1) {
 			err = invalid("recall must be over 0 and at most 1, not %.40q", p.value)
 		}
-	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
-		"reduce_stop_for_best":
+	case "reduce_stop_for_best":
+		o.stopsForBest = strings.EqualFold(p.value, "true")
+	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:
 		err = o.pageOptions.set(p)

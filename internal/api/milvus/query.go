@@ -50,7 +50,7 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 		return nil, err
 	}
 	q := gateway.Query{Freshness: freshness, Page: page}
-	if err := s.checkCursor(ctx, c, r.Expr, page != nil, o.limit != unset); err != nil {
+	if err := s.checkCursor(ctx, c, r.Expr, page != nil || isSDKPage(ctx, page, &o), o.limit != unset); err != nil {
 		return nil, err
 	}
 	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
@@ -68,6 +68,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	}
 	if r.Expr == "" && o.limit == unset && mayOmitEmptyIDs(ctx) {
 		return nil, invalid("give some ids, a filter or a limit: an SDK may send an empty list of ids as a query for every row")
+	}
+	if err := s.checkMadeUpFilter(ctx, c, q, r, &o); err != nil {
+		return nil, err
 	}
 	request := read.Scan(which, 0)
 	request.Order, err = c.order(o.orderBy)
@@ -101,7 +104,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 		q.Requests = []read.Request{request}
 		answer, err := s.read(ctx, c, q)
 		if err == nil && o.limit != unset {
-			err = s.followIterator(ctx, c, q, r.Expr, o.limit, answer.Results[0].Hits)
+			err = s.followIterator(ctx, c, q, r.Expr, &o, answer.Results[0].Hits)
 		}
 		switch {
 		case err != nil:

@@ -3,11 +3,14 @@ package milvus
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
@@ -176,8 +179,74 @@ func (c *collection) pastedIDs(list, quote string) (ids []schema.Value) {
 	return ids
 }
 
+// isSDKPage reports whether a query is known to be a page of an SDK's iterator, which will go on from its last key.
+func isSDKPage(ctx context.Context, page *gateway.Page, o *options) bool {
+	if page == nil { // This parameter is the only mark on the pages of pymilvus 2.4.
+		return o.stopsForBest && sdkretry.Has(ctx, sdkretry.PagesFromLastWrite)
+	}
+	// Java and later pymilvus begin with a page of one row, from which they take only the snapshot.
+	asksForSnapshot := sdkretry.Of(ctx) == sdkretry.Java || sdkretry.IsPython(ctx) && !sdkretry.Has(ctx, sdkretry.PagesFromLastWrite)
+	return usesSDK(ctx) && (!asksForSnapshot || page.Snapshot != 0 || o.limit > 1)
+}
+
+// checkMadeUpFilter refuses an iterator's first page if it has the filter that pymilvus puts in place of none, and that leaves out a live row.
+func (s *server) checkMadeUpFilter(ctx context.Context, c *collection, q gateway.Query, r *milvuspb.QueryRequest, o *options) error {
+	test, omitted := " < 9223372036854775807", schema.Key{Int: math.MaxInt64}
+	if c.key.Type == schema.String {
+		test, omitted = ` != ""`, schema.Key{}
+	}
+	if r.Expr != c.key.Name+test || !sdkretry.IsPython(ctx) {
+		return nil
+	}
+	// pymilvus 2.4.15 skips an iterator's offset with plain queries that name no fields.
+	maySkipOffset := sdkretry.Has(ctx, sdkretry.PagesFromLastWrite) && o.limit != unset && len(r.OutputFields) == 0
+	if !maySkipOffset && !isSDKPage(ctx, q.Page, o) {
+		return nil
+	}
+	which, err := c.filter(ctx, c.key.Name+" == {key}", map[string]*schemapb.TemplateValue{"key": c.keyTemplate(omitted)})
+	if err != nil {
+		return err
+	}
+	q.Requests = []read.Request{read.Scan(which, 1)}
+	answer, err := s.read(ctx, c, q)
+	if err != nil || len(answer.Results[0].Hits) == 0 {
+		return err
+	}
+	return invalid("the SDK's iterator sends the filter %s if it is given none, and that leaves out a live row; "+
+		`pass expr="" to read every row, or put a filter that was written by hand in parentheses`, r.Expr)
+}
+
+const searchPagingAdvice = "use MilvusClient.search_iterator of a recent pymilvus, or Java's searchIteratorV2"
+
+// checkExcludedKeys refuses a page of the older search iterator, if a key that it means to leave out would be read as another.
+func (c *collection) checkExcludedKeys(source string, o *options) error {
+	if _, list, found := c.cutExcludedKeys(source, o); found && hasEscape(list) {
+		return invalid("the SDK's iterator does not escape its last keys, %.80s, so it cannot go on; %s, "+
+			"or put a filter that was written by hand in parentheses", list, searchPagingAdvice)
+	}
+	return nil
+}
+
+// checkLastHits is checkLastKey for the older search iterator, which pastes every key that has the page's last score.
+func (c *collection) checkLastHits(hits []read.Hit, scores []float32) error {
+	var keys []string
+	for i, hit := range hits {
+		if scores[i] == scores[len(hits)-1] {
+			keys = append(keys, hit.Key.Str)
+		}
+	}
+	quoted := slices.IndexFunc(keys, func(key string) bool { return strings.Contains(key, `"`) })
+	if quoted < 0 {
+		return nil
+	}
+	if _, err := filter.Parse(c.key.Name+` not in ["`+strings.Join(keys, `","`)+`"]`, &c.Schema, nil); err == nil {
+		return invalid("the SDK's iterator does not escape the key %.80q, whose quotes would be read as part of a filter; %s", keys[quoted], searchPagingAdvice)
+	}
+	return nil
+}
+
 // checkCursor refuses what may be a page of an SDK's query iterator, if the last key that it returned would be read as
-// another. isPage says that the query is marked as a page, which those of Node and of early pymilvus 2.4 are not.
+// another. isPage says that the query is marked as a page, which Node's are not.
 //
 // The key may have been deleted since, so no read can show that the filter was escaped. An SDK's page is therefore always
 // refused. Any other query of that form was probably written by hand, and is refused only if the pasted key is live, or lately was.
@@ -196,8 +265,7 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 		}
 	}
 	cursor, quote := pastedCursor(source, c.key.Name)
-	// The parser keeps the backslashes of these two escapes, which belong to patterns.
-	if strings.Count(cursor, `\`) == strings.Count(cursor, `\%`)+strings.Count(cursor, `\_`) {
+	if !hasEscape(cursor) {
 		return nil
 	}
 	refusal := invalid("the SDK's iterator does not escape its last key, %.80q, so it cannot go on; %s", cursor, advice)
@@ -212,6 +280,11 @@ func (s *server) checkCursor(ctx context.Context, c *collection, source string, 
 		return refusal
 	}
 	return err
+}
+
+// hasEscape reports whether the parser would drop a backslash of some text in quotes. It keeps those that belong to patterns.
+func hasEscape(text string) bool {
+	return strings.Count(text, `\`) != strings.Count(text, `\%`)+strings.Count(text, `\_`)
 }
 
 // cursorLife is how long an iterator is taken to pause between two pages, at most.

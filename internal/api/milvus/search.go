@@ -53,6 +53,13 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 		return nil, err
 	}
 	out.wantAttrs = out.wantAttrs || order != nil || len(o.groupBy) > 0
+	byRange, resumed := o.pagesByRange(ctx), false
+	if byRange {
+		if err := c.checkExcludedKeys(r.Dsl, &o); err != nil {
+			return nil, err
+		}
+		o.radius, resumed = s.ranges.resume(ctx, c, r, &o)
+	}
 	query, err := out.searchQuery(ctx, r, o)
 	if err != nil {
 		return nil, err
@@ -89,8 +96,14 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 		pageEnd = s.advanceIterator(iterator, answer, o.limit)
 	}
 	results, err := out.searchResult(ctx, answer.Results, query.Requests[0].Page, &o)
+	if err == nil && byRange {
+		err = c.checkLastHits(answer.Results[0].Hits, results.Scores)
+	}
 	if err != nil {
 		return nil, err
+	}
+	if byRange && !resumed {
+		s.ranges.begin(ctx, c, r, o.radius, answer.Snapshot)
 	}
 	results.SearchIteratorV2Results = pageEnd
 	return &milvuspb.SearchResults{

@@ -101,6 +101,7 @@ type server struct {
 	restarts   sdkretry.Restarts
 
 	iterations nodeIterations
+	ranges     rangeIterations
 
 	latency  *prometheus.HistogramVec
 	failures *prometheus.CounterVec

@@ -226,7 +226,8 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	call.Takedown, call.Stated = true, call.SendTime
 	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
-	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
+	// The keys are not sufficient if the call names a partition.
+	pastedByJava := call.SDK == sdkretry.Java && strings.HasPrefix(r.Expr, c.key.Name+" in [") && (sufficient || javaIDs.MatchString(r.Expr))
 	if sufficient && options.unchangedSince != 0 && s.stickyIDs.Spent(&call.Age, keys) {
 		options.unchangedSince = 0
 	}

@@ -1,0 +1,105 @@
+package milvus
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/bounded"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// The SDKs' older search iterator asks for ever wider ranges after its last score, and ends if about 20 in a row are empty.
+// A gap in the scores would so hide every row beyond it. Only its first page has its caller's own radius, or none.
+// A gateway that served that page therefore remembers the radius, and uses it when the SDK widens an empty range.
+
+// rangeIterations follows the iterations of one gateway. The zero value is ready.
+type rangeIterations struct {
+	mu     sync.Mutex // guards byName
+	byName bounded.Map[rangeName, rangeIteration]
+}
+
+// rangeName is what all the pages of an iteration have in common.
+type rangeName struct {
+	collection             catalog.ID
+	snapshot               hlc.Timestamp // zero if the SDK sends none back
+	client, vector, filter uint64        // hashes
+}
+
+type rangeIteration struct {
+	radius scoreBound // its caller's
+	last   rangePage
+}
+
+// rangePage is what an SDK asked for after its first page. Only the radius changes after an empty reply.
+type rangePage struct {
+	filter              uint64 // a hash
+	rangeFilter, radius scoreBound
+}
+
+// pagesByRange reports whether a search is a page of an SDK's older iterator.
+func (o *options) pagesByRange(ctx context.Context) bool {
+	return o.iterator && !o.byCursor && (usesSDK(ctx) || sdkretry.IsPython(ctx)) // pymilvus 2.4 may drop its identifier.
+}
+
+func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, callersFilter string, snapshot hlc.Timestamp) rangeName {
+	if sdkretry.Has(ctx, sdkretry.PagesFromLastWrite) {
+		snapshot = 0
+	}
+	return rangeName{
+		collection: c.ID, snapshot: snapshot,
+		client: xxhash.Sum64String(header(ctx, "identifier")),
+		vector: xxhash.Sum64(r.GetPlaceholderGroup()),
+		filter: xxhash.Sum64String(strings.Trim(callersFilter, "() ")), // Some SDKs add parentheses.
+	}
+}
+
+// begin records a first page. Iterations whose later pages cannot be told apart share the narrowest of their radii.
+func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, radius scoreBound, snapshot hlc.Timestamp) {
+	name := rangeNameOf(ctx, c, r, r.Dsl, snapshot)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if other, found := n.byName.Get(name); found && other.radius.narrowerThan(radius, c.Metric) {
+		radius = other.radius
+	}
+	n.byName.Put(name, rangeIteration{radius: radius})
+}
+
+// resume reports whether a search is a later page of an iteration that began here, and returns the radius with which to serve it.
+func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options) (radius scoreBound, found bool) {
+	callersFilter, _, later := c.cutExcludedKeys(r.Dsl, o)
+	if !later {
+		return o.radius, false
+	}
+	name := rangeNameOf(ctx, c, r, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
+	page := rangePage{xxhash.Sum64String(r.Dsl), o.rangeFilter, o.radius}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	it, found := n.byName.Get(name)
+	if !found {
+		return o.radius, false
+	}
+	n.byName.Put(name, rangeIteration{it.radius, page})
+	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, c.Metric)
+	roundedAway := page.radius == page.rangeFilter // Beyond a gap, the SDK's step may be too small for a float32.
+	if (widened || roundedAway) && page.radius.narrowerThan(it.radius, c.Metric) {
+		return it.radius, true
+	}
+	return o.radius, true
+}
+
+// cutExcludedKeys splits the filter of what may be a later page into its caller's, and the list of the keys at the last score.
+func (c *collection) cutExcludedKeys(source string, o *options) (callersFilter, list string, found bool) {
+	start := c.key.Name + " not in ["
+	i := strings.LastIndex(source, start)
+	if i < 0 || !strings.HasSuffix(source, "]") || !o.radius.set || !o.rangeFilter.set {
+		return "", "", false
+	}
+	callersFilter, joined := strings.CutSuffix(source[:i], " and ")
+	return callersFilter, source[i+len(start) : len(source)-1], joined || i == 0
+}
