@@ -76,6 +76,19 @@ def test_javas_first_takedown_in_a_partition_arrives_late(up, partition, bans):
     assert (reply, ids(admin)) == ("ok", []), f"the key's first takedown ended with {reply!r}, and left {ids(admin)}"
 
 
+@pytest.mark.parametrize("which, relisted", [("1", False), ("id in [1]", True)], ids=["ids", "control"])
+@bug(825)
+def test_java_repeats_a_takedown_in_a_partition(up, which, relisted):
+    create(admin := (k := up(gateways=1)).client())
+    admin.create_partition("c", "uk")
+    argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "partition_delete.java", k.urls[0]]
+    for listed in True, relisted:
+        if listed:
+            admin.insert("c", [row(1)], partition_name="uk")
+        reply = subprocess.run(argv, input=f"{which},uk\n", stdout=subprocess.PIPE, text=True, timeout=60, check=True).stdout.strip()
+        assert (reply, ids(admin)) == ("ok", []), f"a takedown ended with {reply!r}, and left {ids(admin)}"
+
+
 @pytest.mark.parametrize("relisted_in", ["_default", "uk"], ids=["default", "control"])
 @bug(826)
 def test_resent_delete_in_a_partition_is_not_called_refused(up, relisted_in):
