@@ -669,13 +669,13 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | fixed |
 | [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | fixed |
 | [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
-| [825](bug-825-javas-takedown-in-a-partition.md) |  | Java's first takedown by ids fails if it names a partition and arrives a little late | open |
+| [825](bug-825-javas-takedown-in-a-partition.md) |  | Java's first takedown by ids fails if it names a partition and arrives a little late | fixed |
 | [826](bug-826-resent-delete-in-a-partition-is-called-refused.md) |  | A resent delete in a partition is called refused, though it applied | fixed |
-| [827](bug-827-go-iterator-of-single-rows.md) |  | A Go iterator with batches of one skips rows if its last key has quotes and is taken down | open |
-| [828](bug-828-older-search-iterator-and-a-backslash.md) |  | The search iterator of pymilvus's `Collection` repeats a key that has a backslash | open |
-| [829](bug-829-older-search-iterator-ends-at-a-gap.md) |  | The search iterator of pymilvus's `Collection` ends silently at a gap in the scores | open |
-| [830](bug-830-pymilvus-iterator-skips-extreme-keys.md) |  | With no filter, the query iterator of pymilvus's `Collection` skips the empty key and the greatest Int64 | open |
-| [831](bug-831-named-json-type-as-an-array.md) |  | The Go client stores an array that is given as a named JSON type as the codes of its characters | open |
+| [827](bug-827-go-iterator-of-single-rows.md) |  | A Go iterator with batches of one skips rows if its last key has quotes and is taken down | fixed |
+| [828](bug-828-older-search-iterator-and-a-backslash.md) |  | The search iterator of pymilvus's `Collection` repeats a key that has a backslash | fixed |
+| [829](bug-829-older-search-iterator-ends-at-a-gap.md) |  | The search iterator of pymilvus's `Collection` ends silently at a gap in the scores | fixed |
+| [830](bug-830-pymilvus-iterator-skips-extreme-keys.md) |  | With no filter, the query iterator of pymilvus's `Collection` skips the empty key and the greatest Int64 | fixed |
+| [831](bug-831-named-json-type-as-an-array.md) |  | The Go client stores an array that is given as a named JSON type as the codes of its characters | fixed |
 | [865](bug-865-switch-after-a-canary.md) |  | After a canary alias has been switched, the real switch is not checked | fixed |
 | [866](bug-866-switch-from-a-restored-collection.md) |  | A switch from a restored collection deletes newer rows, or advises that | fixed |
 | [867](bug-867-switch-shows-a-released-partition.md) |  | A released partition shows again after a switch | fixed |
@@ -697,6 +697,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | open |
 | [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | open |
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | open |
+| [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | open |
+| [906](bug-906-pymilvus-2-4-iterator-whose-last-key-is-taken-down.md) |  | An iterator of pymilvus 2.4 skips rows if its last key has quotes or a backslash and is taken down | fixed |
 
 ### Known items with no number
 

@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -226,7 +227,8 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	call.Takedown, call.Stated = true, call.SendTime
 	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
-	pastedByJava := call.SDK == sdkretry.Java && sufficient && strings.HasPrefix(r.Expr, c.key.Name+" in [")
+	// The keys are not sufficient if the call names a partition.
+	pastedByJava := call.SDK == sdkretry.Java && strings.HasPrefix(r.Expr, c.key.Name+" in [") && (sufficient || javaIDs.MatchString(r.Expr))
 	if sufficient && options.unchangedSince != 0 && s.stickyIDs.Spent(&call.Age, keys) {
 		options.unchangedSince = 0
 	}
@@ -239,10 +241,6 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		at, err := s.deleteUnguarded(ctx, c, &call, possibleKeys(keys), options)
 		return &milvuspb.MutationResult{Status: success, Acknowledged: true, Timestamp: uint64(at), DeleteCnt: int64(len(keys))}, err
 	}
-	if pastedByJava {
-		// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
-		call.CannotAnswer()
-	}
 	if sufficient {
 		call.Identify(sdkretry.Keyed, hashKeys(c, keys))
 	} else {
@@ -251,6 +249,11 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 			return nil, err
 		}
 		call.Identify(sdkretry.Unkeyed, hash)
+	}
+	// The SDK edits a request that has ids as it sends it, and then rejects that request instead of resending it.
+	// A repeat in a partition is still challenged rather than refused, since a filter that was written by hand can pass.
+	if pastedByJava && (sufficient || !s.repeatsOverLiveRows(ctx, c, &call, which)) {
+		call.CannotAnswer()
 	}
 	var start *filterAttempt
 	if !sufficient && (call.SDK != sdkretry.None || !call.ResentSince.IsZero()) {
@@ -310,6 +313,14 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		err = fmt.Errorf("%w; in place of ids, the filter \"(%s in [...])\" with its parentheses needs no retry ID", err, c.key.Name)
 	}
 	return result, err
+}
+
+// repeatsOverLiveRows reports whether a delete by filter is known to repeat an earlier one, and may find rows.
+func (s *server) repeatsOverLiveRows(ctx context.Context, c *collection, call *writeCall, which *filter.Expr) bool {
+	retry := call.WorstCase()
+	retry.Late = false
+	d := filterDelete{gateway: s.gateway, collection: c}
+	return errors.Is(d.checkAge(ctx, retry), shardclient.ErrSuperseded) && !s.noneMatch(ctx, c, which)
 }
 
 // possibleKeys leaves out the keys that are too long for any row. A log entry holds whole keys, so one
