@@ -9,8 +9,6 @@ from pymilvus.grpc_gen import common_pb2, milvus_pb2, schema_pb2
 from conftest import attempt, bug, create
 from scenarios import stub_of
 
-pytestmark = pytest.mark.cores(3)
-
 DIM, LOADED, RATE, SECONDS = 128, 100_000, 200, 25
 BEFORE = 5 * RATE  # the searches that are sent before the backfill begins
 

@@ -20,8 +20,6 @@ from test_clients_finds import GO_MODULES, PROGRAMS, REPO, create_from
 from test_older_sdks import python_with
 from test_retries import Relay, pymilvus_3_0_2
 
-pytestmark = pytest.mark.cores(3)
-
 FIELDS = {  # each with its type, the values that its rows take in turn, and its options
     "flag": ("BOOL", [True, False], {}),
     "i8": ("INT8", [-128, 0, 127], {}),

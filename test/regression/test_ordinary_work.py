@@ -10,8 +10,6 @@ from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import metric
 from test_retries import CallProxy, orm
 
-pytestmark = pytest.mark.cores(3)
-
 
 class RoundRobin(CallProxy):
     """Sends each call to the next gateway."""

@@ -10,8 +10,6 @@ from pymilvus import DataType
 from conftest import BINARY, attempt, bug, create, row
 from scenarios import background, bare_schema, peak_mb
 
-pytestmark = pytest.mark.cores(3)
-
 
 def call(k, path, gateway=0, seconds=30, level="admin", **body):
     """A REST call's reply. The server is told its deadline, and the client leaves a second later."""
