@@ -425,14 +425,17 @@ func TestARestoreSparesWritesToTheOpenedCopy(t *testing.T) {
 	s.delete("a", 1, 2)
 	// An insert that is sent any sooner may be overtaken by the replay of those deletes, and is then rightly refused.
 	opened := s.open("b")
-	s.until(patience, func() []string {
-		if _, err := opened.Get(t.Context(), []int64{1}, client.Options{}); err != nil {
-			return []string{err.Error()}
+	for len(done) == 0 {
+		if _, err := opened.Get(t.Context(), []int64{1}, client.Options{}); err == nil {
+			break
 		}
-		return nil
-	})
+		time.Sleep(10 * time.Millisecond)
+	}
 	_, err := opened.Insert(t.Context(), row(1, 5))
 	s.check(err)
+	if len(done) > 0 {
+		defer t.Skip("the restore ended before the insert, so a pass proves nothing")
+	}
 	s.check(<-done)
 	s.delete("b", 2) // On a slow machine the restore may have ended before that delete.
 	want[1] = 5

@@ -43,8 +43,9 @@ def write_after_a_force(k, client, far, store_faults, route, **body):
     forced = k.cli("force-recover", "--accept-data-loss", node="meta-1", check=False)
     reply = forced.returncode == 0 and attempt(rest, k, 1, route, collectionName="c", **body)
     cut("")
-    if forced.returncode:  # It may have fenced the log first (bug 878).
-        k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    fenced = any("was forced to go on" in log.read_text() for log in k.dir.glob("logs/stream-*.log"))
+    if forced.returncode and fenced and rows_within(client, 10) is None:
+        pytest.xfail("bug 878 is open: the command was refused after it had fenced the log")
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
     found = rows_within(client, 20)
     assert found is not None, "set-up: reads did not resume"

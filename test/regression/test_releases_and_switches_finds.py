@@ -214,6 +214,18 @@ def test_release_undoes_no_delete_by_filter_whose_gateway_died_in_an_outage(up, 
     assert "1 rows were not released" in printed, f"the release did not skip the row: {printed}"
 
 
+def quoting(k):
+    return [file for file in (k.dir / "store").rglob("*") if b"forget" in (attempt(file.read_bytes) or b"")]
+
+
+def test_filter_of_a_delete_is_not_stored_unless_rows_are_held(up):
+    create(client := (k := up()).client())
+    client.insert("c", [row(1)])
+    client.delete("c", filter='email == "forget-me@example.org" or id > 0')
+    client.flush("c")
+    assert not quoting(k)
+
+
 @bug(679)
 @pytest.mark.parametrize("then", ["release", "restore"])
 def test_filter_of_a_delete_is_erased_and_its_held_rows_stay_out(up, tmp_path, then):
@@ -231,10 +243,7 @@ def test_filter_of_a_delete_is_erased_and_its_held_rows_stay_out(up, tmp_path, t
     client.delete("c", filter='email == "forget-me@example.org" or forget_me > 0 or born >= 19840229')
     if then == "restore":
         client.drop_collection("c")
-
-    def quoting():
-        return [file for file in (k.dir / "store").rglob("*") if b"forget" in (attempt(file.read_bytes) or b"")]
-    assert eventually(lambda: not quoting(), 60), f"long after the limit of erasure, the deleted row is quoted in {quoting()}"
+    assert eventually(lambda: not quoting(k), 12), f"after the limit of erasure, the deleted row is quoted in {quoting(k)}"
     command = "restore", "c", place, "--release-deleted-in" if then == "release" else "--ignore-deletes-in", "staging"
     refused = k.cli(*command, check=False)
     assert refused.returncode == 1 and "erased" in refused.stdout, f"nothing warned that a takedown may be undone: {refused}"

@@ -51,16 +51,16 @@ def test_takedown_of_a_returning_replica_whose_key_was_not_listed_again(up, case
 
 @bug(786)
 def test_takedowns_of_a_returning_replica_reach_the_successor(up):
-    """The old side deletes rows 1 and 2 and bans row 3. The new side copies them all to a successor, switches to it, edits 1 and lists 2 again."""
+    """The old side deletes rows 1, 2 and 5 and bans row 3. The new side copies them all to a successor, switches to it, edits 1 and lists 2 again."""
     k = up(stream=6)
-    client, rows = k.client(), [row(key, version=1) for key in (1, 2, 3, 4)]
+    client, rows = k.client(), [row(key, version=1) for key in (1, 2, 3, 4, 5)]
     create_listings(client, "v1", shards=1)
     client.create_alias("v1", "c", timeout=60)
     client.insert("c", [dict(each) for each in rows])
     client.flush("c", timeout=60)
-    assert live(k, gateway=1) == [1, 2, 3, 4], "set-up: the rows are not there"
+    assert live(k, gateway=1) == [1, 2, 3, 4, 5], "set-up: the rows are not there"
     heal = force_recover_without(k, k.replicas("v1/0"))
-    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1, 2]")["code"] == 0), "set-up: no delete"
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1, 2, 5]")["code"] == 0), "set-up: no delete"
     assert eventually(lambda: rest(k, 1, "bans/create", collectionName="c", id=3, reason="fake")["code"] == 0), "set-up: no ban"
     create_listings(client, "v2", shards=1)
     client.alter_collection_properties("v1", {FORWARD: "v2"}, timeout=60)

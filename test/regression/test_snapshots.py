@@ -264,7 +264,7 @@ def test_iterator_after_a_pause_of_the_only_gateway(up, case):
     except Exception as error:
         assert "snapshot" in str(error), f"set-up: {error}"
         pytest.fail(f"the iterator failed, though no node had restarted: {error}")
-    assert [r["id"] for r in page] == [key for key in ids(client) if key >= 100][:100]
+    assert [r["id"] for r in page] == [key for key in range(100, 201) if case != "delete" or key != 150][:100]
 
 
 @bug(46)
