@@ -697,6 +697,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | open |
 | [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | open |
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | open |
+| [945](bug-945-stopped-drained-nodes-strand-every-shard.md) |  | Stopping two drained stream nodes stops every shard during an outage of the store | open |
+| [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | open |
 
 ### Known items with no number
 
