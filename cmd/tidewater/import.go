@@ -80,14 +80,14 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 	}
 	done, err := x.Run(cmd.Context())
 	switch {
-	case errors.Is(err, admin.ErrCleared):
-		return fmt.Errorf("%w, so nothing was written; add --new to write them again, or --skip %v to leave them out", err, &done)
-	case done.Start != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
+	case errors.As(err, &admin.DoubtError{}):
+		return fmt.Errorf("%w, so nothing was written; run the command with --skip %v to leave those rows out, or with --new to write them", err, &done)
+	case done.Start.Run != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
 		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began",
 			err, &backup.ResumePoint{Start: done.Start})
 	case err != nil && done.Rows > 0 && !x.DryRun && !errors.Is(err, backup.ErrFileChanged):
 		return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
-	case err != nil && done.Start != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.
+	case err != nil && done.Start.Run != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.
 		return fmt.Errorf("%w; to resume, add --skip %v", err, &done)
 	case err != nil:
 		return err

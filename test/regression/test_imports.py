@@ -114,8 +114,10 @@ def test_second_run_of_an_unfinished_import_revives_no_row(up, tmp_path, again):
     assert stopped.returncode and ids(client, among=[1, n - 1]) == [1], "set-up"
     client.delete("c", [1, n - 1])
     file.write_text(good)
-    skip = re.search(r"--skip \d+", stopped.stdout)[0].split() if again == "resumed" else []
-    k.cli("import", "c", file, *skip)
+    if again == "restarted":
+        stopped = k.cli("import", "c", file, check=False)
+        assert stopped.returncode and "2 of these rows" in stopped.stdout, f"the import guessed what a changed file is: {stopped.stdout[-500:]}"
+    k.cli("import", "c", file, *re.search(r"--skip \d+", stopped.stdout)[0].split())
     assert ids(client, among=[0, 1, n - 2, n - 1]) == [0, n - 2], "the second run brought back a deleted row"
     k.cli("import", "c", file)
     assert ids(client, among=[1]) == [1], "a new import of the same file left a row out"

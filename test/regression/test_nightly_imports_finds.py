@@ -52,7 +52,10 @@ def test_job_that_truncates_keeps_a_row_that_was_listed_again(up, tmp_path, bad_
     assert ids(client, among=[key]), "set-up: the row was not listed again"
     write_feed(tomorrow := tmp_path / "tomorrow.jsonl", range(key), json.dumps(relisted))
     client.truncate_collection("c", timeout=60)
-    done = k.cli("import", "c", tomorrow)
+    done = k.cli("import", "c", tomorrow, check=not bad_row)
+    if done.returncode:
+        assert "1 of these rows" in done.stdout and "--new" in done.stdout, f"the import failed: {done.stdout[-500:]}"
+        done = k.cli("import", "c", tomorrow, "--new")
     assert ids(client, among=[key]), f"a listing that was live before the job, and is in its feed, is gone: {done.stdout.splitlines()[-1]}"
 
 

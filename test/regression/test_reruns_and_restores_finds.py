@@ -34,6 +34,14 @@ def printed_skip(stopped):
     return re.findall(r"--skip \d+|$", stopped.stdout)[0].split()
 
 
+def restart(k, *args, **options):
+    """Runs an import with no --skip. If it asks, the answer is that this is a restart."""
+    done = k.cli("import", *args, check=False, **options)
+    if done.returncode:
+        assert "--new" in done.stdout, f"the import failed: {done.stdout[-500:]}"
+        k.cli("import", *args, *printed_skip(done), **options)
+
+
 @pytest.mark.parametrize("case", ["during", "during_with_ttl", "before"])
 @bug(686, case="during")
 @bug(620, case="during_with_ttl")
@@ -48,9 +56,11 @@ def test_second_run_of_an_import_undoes_no_delete_made_while_it_runs(up, tmp_pat
     import_and_mend(k, file, 400_000)
     key = total(client) - 1
     client.upsert("c", [row(0, source="edit")])
+    skip = []
     if case == "before":
         client.delete("c", [key])
-    command = k.spawn([BINARY, "import", "c", file, "--node", k.dir])
+        skip = printed_skip(k.cli("import", "c", file, check=False))
+    command = k.spawn([BINARY, "import", "c", file, *skip, "--node", k.dir])
     assert eventually(lambda: client.query("c", "id == 0 and source == 'feed'", consistency_level="Strong"), every=0.005), "set-up"
     command.send_signal(signal.SIGSTOP)
     client.delete("c", [key])
@@ -188,7 +198,7 @@ def test_import_writes_the_rows_that_expired_after_a_failed_run(up, tmp_path, ca
 @bug(627)
 def test_second_run_of_an_import_revives_no_row_in_the_names_next_holder(up, tmp_path, case):
     k, client, file, _ = stopped_import_and_move(up, tmp_path, case)
-    k.cli("import", "c", file, check=False)
+    restart(k, "c", file)
     assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
 
 

@@ -5,10 +5,11 @@ import signal
 import subprocess
 
 import pytest
+from pymilvus import DataType
 
 from conftest import BINARY, bug, create, eventually, ids, row
 from scenarios import s3  # noqa: F401
-from test_reruns_and_restores_finds import import_and_mend, total
+from test_reruns_and_restores_finds import import_and_mend, printed_skip, restart, total
 
 ROWS = 60_000  # more than one batch
 
@@ -29,8 +30,35 @@ def test_killed_import_is_restarted_from_a_copy_of_its_file_at_another_gateway(u
     client.rename_collection("c", "d")
     k.kill("gateway-1")
     (copy := tmp_path / "copy.jsonl").write_text(file.read_text().removesuffix("{}\n"))
-    k.cli("import", "d", copy, node="gateway-2")
+    restart(k, "d", copy, node="gateway-2")
     assert ids(client, "d", [0, 1, rows - 2, rows - 1]) == [0, rows - 2], "the second run brought back a deleted row"
+
+
+@pytest.mark.parametrize("deleted_by", ["key", "filter", "partition"])
+@bug(925)
+def test_import_is_run_again_with_the_very_same_file(up, tmp_path, deleted_by):
+    """The last row is too long until the field's limit is raised. Only a delete by key is certainly a takedown."""
+    k, file = up(), tmp_path / "rows.jsonl"
+    create(client := k.client())
+    client.add_collection_field("c", "title", DataType.VARCHAR, max_length=1, nullable=True)
+    file.write_text("".join(json.dumps(row(key)) + "\n" for key in range(ROWS - 1)) + json.dumps(row(ROWS - 1, title="long")))
+    assert k.cli("import", "c", file, check=False).returncode and ids(client, among=[1]), "set-up: the import did not stop part way"
+    client.alter_collection_field("c", "title", {"max_length": 9})
+    if deleted_by == "partition":
+        client.create_partition("c", "sale")
+        client.upsert("c", [row(0), row(1)], partition_name="sale")
+        client.drop_partition("c", "sale", timeout=60)
+    else:
+        client.delete("c", filter="id in [0, 1]" if deleted_by == "key" else "id < 2")
+    before, done = total(client), k.cli("import", "c", file, check=deleted_by == "key")
+    if deleted_by != "key":
+        for refused in done, k.cli("import", "c", file, check=False):
+            assert refused.returncode and "2 of these rows" in refused.stdout, f"the import guessed why its rows were deleted: {refused.stdout[-500:]}"
+        assert total(client) == before, "a refused import wrote rows"
+        k.cli("import", "c", file, *printed_skip(done))
+    assert total(client) == ROWS - 2 and not ids(client, among=[0, 1]), "a restart must leave out just the deleted rows"
+    k.cli("import", "c", file)
+    assert total(client) == ROWS, "a new import left rows out"
 
 
 @pytest.mark.parametrize("record", ["sealed", "unsealed"])
@@ -47,7 +75,7 @@ def test_what_ends_an_unfinished_import(up, tmp_path, record):
     client.truncate_collection("c", timeout=60)
     if record == "sealed":
         client.flush("c", timeout=60)
-    k.cli("import", "c", file)
+    restart(k, "c", file)
     assert total(client) == ROWS - 2 and not ids(client, among=[1]), "after a truncate, just the rows that were taken down must be left out"
 
     import_and_mend(k, file, ROWS)
@@ -73,7 +101,7 @@ def test_import_is_restarted_while_the_store_takes_no_writes(up, s3, tmp_path, c
     client.delete("c", [1])
     if case == "gateway_lost":
         k.kill("gateway-1")
-    k.cli("import", "c", file, node="gateway-2")
+    restart(k, "c", file, node="gateway-2")
     assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
 
 

@@ -16,9 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
-// clearedRatio is how many deleted rows for each other one suggest that a collection was emptied. Banned keys had no rows to delete.
-const clearedRatio = 9
-
 // maxRaces is far more than it takes to halve a batch down to one row.
 const maxRaces = 100
 
@@ -29,14 +26,14 @@ type Importer struct {
 	Name   string
 	// Deleted is told the key of each row that is left out because it has been deleted since the import's start.
 	Deleted func(schema.Key)
-	// New ends the unfinished runs with the same files, in place of continuing them.
+	// New ends the unfinished runs that resemble this one, in place of continuing them.
 	New bool
 	// Unchecked is told why, if such a run may have been overlooked.
 	Unchecked func(why string)
 
-	runs []importrun.Run // this one, and those that it continues
-	// mayBeCleared is set until the first batch of a run that was found to continue another.
-	mayBeCleared bool
+	runs []importrun.Run // this one, and those that resemble it
+	// doubtful has the keys that must be left out if this run is a restart, and written if it is not.
+	doubtful map[takedown.Digest]bool
 
 	deleted map[takedown.Digest]bool
 	through hlc.Timestamp // up to which deleted is complete, or zero if it is not kept up
@@ -54,10 +51,9 @@ func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *sch
 	if err != nil {
 		return nil, err
 	}
-	if x.mayBeCleared && len(deleted) > clearedRatio*rows.Len() {
-		return nil, ErrCleared
+	if x.CountDoubtful(rows) > 0 {
+		return nil, errors.New("the files no longer read as they did when they were checked for deleted keys")
 	}
-	x.mayBeCleared = false
 	if rows.Len() > 0 {
 		banned, err = x.send(ctx, def, rows)
 	}

@@ -28,32 +28,34 @@ type importDeletesRequest struct {
 	EarlierHoldersOf string
 	// WithoutTruncates is for the time before a run began. Whoever empties a collection and then imports wants the rows back.
 	WithoutTruncates bool
+	// OnlyByKey leaves out the deletes that may have been made to clear the way for an import.
+	OnlyByKey bool
 }
 
 // ignores reports whether the import may write a key in spite of a delete.
 func (r importDeletesRequest) ignores(e takedown.Entry) bool {
-	return e.Cause == schema.Expiry || e.Cause == schema.Truncate && r.WithoutTruncates
+	return e.Cause == schema.Expiry || e.Cause == schema.Truncate && r.WithoutTruncates || e.Cause != schema.Takedown && r.OnlyByKey
 }
 
-// followDeletes reads the deletes since a start, or from now on if that is zero. It returns what Begin does.
+// followDeletes reads the deletes since a start, or from now on if that is zero. It returns the start, or zero if the deletes cannot be told.
 func (x *Importer) followDeletes(ctx context.Context, id catalog.ID, start hlc.Timestamp) (_ hlc.Timestamp, err error) {
 	x.deleted = map[takedown.Digest]bool{}
 	r := importDeletesRequest{Collection: id, After: hlc.Max}
 	if start != 0 {
 		r.After, r.EarlierHoldersOf = start, x.Name
 	}
-	x.through, err = x.readDeletes(ctx, r)
+	x.through, err = x.readDeletes(ctx, x.deleted, r)
 	return cmp.Or(start, x.through), err
 }
 
-// readDeletes adds to x.deleted, and returns how far it has read. That is x.through if it has read nothing.
-func (x *Importer) readDeletes(ctx context.Context, r importDeletesRequest) (through hlc.Timestamp, err error) {
+// readDeletes adds to a set of keys, and returns how far it has read. That is x.through if it has read nothing.
+func (x *Importer) readDeletes(ctx context.Context, keys map[takedown.Digest]bool, r importDeletesRequest) (through hlc.Timestamp, err error) {
 	err = persist(ctx, func(ctx context.Context) error {
 		return x.Client.call(ctx, "import-deletes", r, &through, decodeEntries(func(entries []takedown.Entry) error {
 			for _, e := range entries {
-				x.deleted[e.Key] = true
+				keys[e.Key] = true
 			}
-			if len(x.deleted) > maxDeletedSince {
+			if len(keys) > maxDeletedSince {
 				return fmt.Errorf("over %d keys have been deleted since the import began; import newer files, with --new", maxDeletedSince)
 			}
 			return nil
@@ -68,11 +70,17 @@ func (x *Importer) readDeletes(ctx context.Context, r importDeletesRequest) (thr
 	return through, nil
 }
 
+// catchUp reads the deletes since the last look.
+func (x *Importer) catchUp(ctx context.Context, id catalog.ID) (err error) {
+	if x.through != 0 {
+		x.through, err = x.readDeletes(ctx, x.deleted, importDeletesRequest{Collection: id, After: x.through})
+	}
+	return err
+}
+
 // withoutDeleted returns the rows that may be written, and the others' keys.
 func (x *Importer) withoutDeleted(ctx context.Context, id catalog.ID, rows *schema.Rows) (kept *schema.Rows, deleted []schema.Key, err error) {
-	if x.through != 0 {
-		x.through, err = x.readDeletes(ctx, importDeletesRequest{Collection: id, After: x.through})
-	}
+	err = x.catchUp(ctx, id)
 	if err != nil || len(x.deleted) == 0 {
 		return rows, nil, err
 	}

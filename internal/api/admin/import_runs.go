@@ -1,18 +1,41 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/importrun"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
-// ErrCleared stops a restarted import whose rows have nearly all been deleted. Only its operator knows whether to write them again.
-var ErrCleared = errors.New("an earlier run of this import did not finish, and nearly all of its first rows have been deleted since")
+// DoubtError stops a run that may be a restart or a new import, if some rows depend on which. Only its operator knows.
+type DoubtError struct{ Rows int }
+
+func (e DoubtError) Error() string {
+	return fmt.Sprintf("an import with the same first rows did not finish, and the keys of %d of these rows have been deleted since it began", e.Rows)
+}
+
+// ImportStart says which deletes an import must not undo. It is zero if they cannot be told, and every row is then written.
+type ImportStart struct {
+	// Run is when a run began, or the one that it resumes. Every delete since then counts.
+	Run hlc.Timestamp
+	// First, unless zero, is when the run began that it restarts. The deletes since then count too, except for truncates.
+	First hlc.Timestamp
+}
+
+// ImportFiles gives the checksums of an importrun.Run.
+type ImportFiles interface {
+	Fingerprint() uint64
+	Checksum() (uint64, error)
+}
 
 // earlierRuns answers the start of a run.
 type earlierRuns struct {
@@ -21,36 +44,93 @@ type earlierRuns struct {
 	Unread string
 }
 
-// Begin precedes the first Write. It takes what identifies the files, and the start of the run that this one resumes, or zero.
-// It returns this run's start. That is zero if the deletes cannot be told, and every row is then written.
-func (x *Importer) Begin(ctx context.Context, id catalog.ID, files uint64, resumed hlc.Timestamp) (hlc.Timestamp, error) {
-	start, err := x.followDeletes(ctx, id, resumed)
-	if err != nil || x.through == 0 {
-		return start, err
+// Begin precedes the first Write. It takes the start of the run that this one resumes, or zero.
+// It returns this run's start, and the one to resume with if the doubtful rows are to be left out too.
+func (x *Importer) Begin(ctx context.Context, id catalog.ID, files ImportFiles, resumed ImportStart) (start, ifRestart ImportStart, err error) {
+	start = resumed
+	start.Run, err = x.followDeletes(ctx, id, resumed.Run)
+	if err == nil && start.First != 0 {
+		_, err = x.readDeletes(ctx, x.deleted, x.beforeRun(id, start.First))
 	}
-	run := importrun.Run{Files: files, Collection: id, Name: importrun.HashName(x.Name), Start: start}
+	if err != nil || x.through == 0 {
+		return start, start, err
+	}
+	run := importrun.Run{FirstRows: files.Fingerprint(), Collection: id, Name: importrun.HashName(x.Name), Start: start.Run}
+	run.Input, err = files.Checksum()
+	if err != nil {
+		return start, start, err
+	}
+	others, err := x.record(ctx, run, resumed.Run != 0)
+	known := cmp.Or(start.First, start.Run)
+	identical, similar := known, known
+	for _, other := range others {
+		similar = min(similar, other.Start)
+		if other.Input == run.Input {
+			identical = min(identical, other.Start)
+		}
+	}
+	if err == nil && similar < known {
+		err = x.readEarlierDeletes(ctx, id, identical, similar)
+	}
+	if err == nil && identical < known {
+		start.First = identical
+	}
+	return start, ImportStart{Run: start.Run, First: similar}, err
+}
+
+// record puts a run on record, and returns the unfinished ones that it may continue.
+func (x *Importer) record(ctx context.Context, run importrun.Run, resumed bool) ([]importrun.Run, error) {
 	var earlier earlierRuns
 	if err := x.callIfKnown(ctx, "begin-import", run, &earlier); err != nil {
-		return start, err
+		return nil, err
 	}
 	x.runs = []importrun.Run{run}
 	if x.New {
-		return start, x.callIfKnown(ctx, "end-import", earlier.Runs, nil)
+		return nil, x.callIfKnown(ctx, "end-import", earlier.Runs, nil)
 	}
-	if earlier.Unread != "" && resumed == 0 {
+	if earlier.Unread != "" && !resumed {
 		x.Unchecked(earlier.Unread)
 	}
 	x.runs = append(x.runs, earlier.Runs...)
-	first := start
-	for _, r := range earlier.Runs {
-		first = min(first, r.Start)
+	return earlier.Runs, nil
+}
+
+// beforeRun asks for the deletes since an earlier run began.
+func (x *Importer) beforeRun(id catalog.ID, began hlc.Timestamp) importDeletesRequest {
+	return importDeletesRequest{Collection: id, After: began, EarlierHoldersOf: x.Name, WithoutTruncates: true}
+}
+
+// readEarlierDeletes takes the starts of the first run with the same input, and of the first that resembles this one.
+// A delete by key since the former is a takedown that is newer than the files. Any other since the latter is doubtful.
+func (x *Importer) readEarlierDeletes(ctx context.Context, id catalog.ID, identical, similar hlc.Timestamp) error {
+	x.doubtful = map[takedown.Digest]bool{}
+	if _, err := x.readDeletes(ctx, x.doubtful, x.beforeRun(id, similar)); err != nil {
+		return err
 	}
-	if first == start {
-		return start, nil
+	certain := x.beforeRun(id, identical)
+	certain.OnlyByKey = true
+	if _, err := x.readDeletes(ctx, x.deleted, certain); err != nil {
+		return err
 	}
-	x.mayBeCleared = resumed == 0
-	_, err = x.readDeletes(ctx, importDeletesRequest{Collection: id, After: first, EarlierHoldersOf: x.Name, WithoutTruncates: true})
-	return start, err
+	err := x.catchUp(ctx, id) // No delete during this run is doubtful.
+	maps.DeleteFunc(x.doubtful, func(key takedown.Digest, _ bool) bool { return x.deleted[key] })
+	return err
+}
+
+// HasDoubts reports whether the rows must be counted with CountDoubtful. Write refuses a doubtful one.
+func (x *Importer) HasDoubts() bool { return len(x.doubtful) > 0 }
+
+// CountDoubtful returns how many rows a restart would leave out, and a new import would write.
+func (x *Importer) CountDoubtful(rows *schema.Rows) (n int) {
+	if !x.HasDoubts() {
+		return 0
+	}
+	for _, key := range rows.Keys {
+		if x.doubtful[takedown.DigestOf(key)] {
+			n++
+		}
+	}
+	return n
 }
 
 // End records that every row is done, so that the next run with these files is a new import.

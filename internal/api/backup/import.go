@@ -62,9 +62,10 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 		return x.Skip, err
 	}
 	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection, Deleted: x.Deleted, New: x.New, Unchecked: x.Unchecked}
+	var ifRestart admin.ImportStart
 	begin := func() (err error) {
 		if !x.DryRun && !options.WithoutKeys {
-			x.Skip.Start, err = importer.Begin(ctx, def.ID, x.Data.Fingerprint(), x.Skip.Start)
+			x.Skip.Start, ifRestart, err = importer.Begin(ctx, def.ID, x.Data, x.Skip.Start)
 		}
 		return err
 	}
@@ -87,6 +88,9 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 			return x.Skip, err
 		}
 	}
+	if point, err := x.checkDoubts(ctx, importer, def, options, ifRestart); err != nil {
+		return point, err
+	}
 	done, err := x.write(ctx, importer, def, options)
 	for err != nil && !x.DryRun {
 		changed, lookup := x.Gateway.Describe(ctx, x.Collection)
@@ -103,6 +107,31 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 		err = importer.End(ctx)
 	}
 	return done, err
+}
+
+// checkDoubts reads the files, before anything is written, if some rows may depend on whether this run is a restart.
+// With an admin.DoubtError, it returns the point from which a run leaves those rows out.
+func (x Import) checkDoubts(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, ifRestart admin.ImportStart) (ResumePoint, error) {
+	if !importer.HasDoubts() {
+		return x.Skip, nil
+	}
+	progress := newImportProgress(def.ID, ResumePoint{x.Skip.Rows, x.Skip.checksum, ifRestart})
+	var doubt admin.DoubtError
+	count := func(rows *schema.Rows) error {
+		doubt.Rows += importer.CountDoubtful(rows)
+		return ctx.Err()
+	}
+	_ = x.batches(def, options, progress, count) // A bad row stops the writes at the same batch.
+	if doubt.Rows == 0 || ctx.Err() != nil {
+		return x.Skip, ctx.Err()
+	}
+	return progress.done, doubt
+}
+
+// batches passes to visit the rows that are not skipped.
+func (x Import) batches(def *catalog.Collection, options record.Options, progress *importProgress, visit func(*schema.Rows) error) error {
+	err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, visit) })
+	return cmp.Or(err, progress.end())
 }
 
 // resumeUnder builds the rows that are not done for a new definition of their collection.
@@ -198,10 +227,7 @@ func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalo
 		send = importer.Insert
 	}
 	progress := newImportProgress(def.ID, x.Skip)
-	source := func(write func(*schema.Rows) error) error {
-		err := record.Rows(x.records(&progress.share), &def.Schema, options, func(rows *schema.Rows) error { return progress.read(rows, write) })
-		return cmp.Or(err, progress.end())
-	}
+	source := func(write func(*schema.Rows) error) error { return x.batches(def, options, progress, write) }
 	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
 		for _, key := range banned {
 			x.Banned(key)

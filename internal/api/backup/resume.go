@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -19,12 +20,11 @@ var ErrFileChanged = errors.New("the file does not begin with the rows that --sk
 	"put those back as they were and edit only later ones, or start again")
 
 // ResumePoint is how far an import has got. Its text is one number: the count of rows done, twelve digits of their checksum, and
-// twenty of the Start if there is one. The checksum covers no later row, so a bad one can be mended. A shorter number is a bare count.
+// twenty for each time in its Start. The checksum covers no later row, so a bad one can be mended. A shorter number is a bare count.
 type ResumePoint struct {
 	Rows     int64
 	checksum string
-	// Start, unless zero, is when the import's first run began. No key that has been deleted since is written.
-	Start hlc.Timestamp
+	Start    admin.ImportStart
 }
 
 const checksumDigits, checksumModulus = 12, 1_000_000_000_000
@@ -35,10 +35,14 @@ const startDigits = 20
 func (p *ResumePoint) Checked() bool { return p.checksum != "" }
 
 func (p *ResumePoint) String() string {
-	if p.Start == 0 || p.Rows > 0 && !p.Checked() {
+	if p.Start.Run == 0 || p.Rows > 0 && !p.Checked() {
 		return strconv.FormatInt(p.Rows, 10) + p.checksum
 	}
-	return fmt.Sprintf("%d%0*s%0*d", p.Rows, checksumDigits, p.checksum, startDigits, uint64(p.Start))
+	text := fmt.Sprintf("%d%0*s%0*d", p.Rows, checksumDigits, p.checksum, startDigits, uint64(p.Start.Run))
+	if p.Start.First != 0 {
+		text += fmt.Sprintf("%0*d", startDigits, uint64(p.Start.First))
+	}
+	return text
 }
 
 // Type names the flag's value in a command's help.
@@ -46,9 +50,11 @@ func (p *ResumePoint) Type() string { return "number" }
 
 // Set parses what String returned.
 func (p *ResumePoint) Set(text string) error {
-	start := "0"
-	if cut := len(text) - startDigits; cut > checksumDigits {
-		text, start = text[:cut], text[cut:]
+	start, first := "0", "0"
+	for range 2 {
+		if cut := len(text) - startDigits; cut > checksumDigits {
+			text, start, first = text[:cut], text[cut:], start
+		}
 	}
 	count, checksum := text, ""
 	if cut := len(text) - checksumDigits; cut > 0 {
@@ -56,8 +62,9 @@ func (p *ResumePoint) Set(text string) error {
 	}
 	rows, err := strconv.ParseUint(count, 10, 63)
 	began, badStart := strconv.ParseUint(start, 10, 64)
-	*p = ResumePoint{int64(rows), checksum, hlc.Timestamp(began)}
-	return errors.Join(err, badStart)
+	firstBegan, badFirst := strconv.ParseUint(first, 10, 64)
+	*p = ResumePoint{int64(rows), checksum, admin.ImportStart{Run: hlc.Timestamp(began), First: hlc.Timestamp(firstBegan)}}
+	return errors.Join(err, badStart, badFirst)
 }
 
 // importProgress follows a file's rows from the goroutine that reads them to the one that writes them.

@@ -78,7 +78,7 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		err = d.checkSpelling(ctx)
 	}
 	if err == nil {
-		err = d.deletePages(ctx)
+		err = d.deletePages(gateway.WithCause(ctx, schema.ByFilter))
 	}
 	if err == nil && d.doubtful > 0 {
 		err = fmt.Errorf("%d matching rows that were written during the call are left, since an identical call ended first: %w", d.doubtful, d.overtaken)

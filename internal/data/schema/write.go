@@ -18,9 +18,10 @@ type DeleteCause uint8
 
 // The causes of a delete.
 const (
-	Takedown DeleteCause = iota // or a cause that was not recorded
+	Takedown DeleteCause = iota // by key, or a cause that was not recorded
 	Expiry                      // the purge of rows that a TTL had hidden
 	Truncate
+	ByFilter // or the drop of a partition: a takedown, or a way to clear rows before an import
 )
 
 // Tag names a cell of the sealed side.

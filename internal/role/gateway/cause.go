@@ -9,8 +9,11 @@ import (
 
 type causeKey struct{}
 
-// WithCause returns a context whose deletes are recorded with a cause.
+// WithCause returns a context whose deletes are recorded with a cause, unless it has one already.
 func WithCause(ctx context.Context, cause schema.DeleteCause) context.Context {
+	if ctx.Value(causeKey{}) != nil {
+		return ctx
+	}
 	return context.WithValue(ctx, causeKey{}, cause)
 }
 

@@ -66,7 +66,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
 	for done := len(def.DroppedPartitions) == 0; !done; {
 		var err error
-		if done, err = g.deleteAll(Decoded(ctx, def.Name, def), def, def.InDroppedPartitions()); err != nil {
+		if done, err = g.deleteAll(Decoded(WithCause(ctx, schema.ByFilter), def.Name, def), def, def.InDroppedPartitions()); err != nil {
 			return err
 		}
 	}

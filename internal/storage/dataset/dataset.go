@@ -6,6 +6,7 @@ package dataset
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -113,6 +114,22 @@ func (d *Dataset) Fingerprint() uint64 {
 		return nil
 	})
 	return hash.Sum64()
+}
+
+// Checksum covers every byte of the files, and all else that decides their rows. It does not cover their names.
+func (d *Dataset) Checksum() (uint64, error) {
+	hash := xxhash.New()
+	for _, f := range slices.Concat(d.tables, d.arrays) {
+		_, _ = fmt.Fprintln(hash, d.options, f.format, f.size, f.partition)
+		err := f.with(func(opened *os.File) error {
+			_, err := io.Copy(hash, opened)
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return hash.Sum64(), nil
 }
 
 // Columns returns the names in the first record, or nil if there is none.

@@ -24,7 +24,7 @@ import (
 const (
 	folder = "imports/"
 	// nameFormat lists the fields of a Run, in order.
-	nameFormat = folder + "%x-%d-%x-%d"
+	nameFormat = folder + "%x-%x-%d-%x-%d"
 	// An import waits for at most these times to read the record, and to change it.
 	listTimeout, changeTimeout = 5 * time.Second, 2 * time.Second
 	// A change that the store has not taken is repeated at this interval, for so long.
@@ -33,7 +33,8 @@ const (
 
 // Run is one run of an import.
 type Run struct {
-	Files      uint64 // a checksum of their first rows
+	FirstRows  uint64 // a checksum of its files' first rows
+	Input      uint64 // and one of all their bytes
 	Collection catalog.ID
 	Name       uint64 // the HashName of the name or alias that the run was given
 	Start      hlc.Timestamp
@@ -42,13 +43,14 @@ type Run struct {
 // HashName shortens a collection's name to fit in an object's.
 func HashName(name string) uint64 { return xxhash.Sum64String(name) }
 
-// Continues reports whether another run is an earlier one of the same import. The name may have moved, or the collection been renamed.
-func (r Run) Continues(other Run) bool {
-	return other.Start < r.Start && r.Files == other.Files && (r.Name == other.Name || r.Collection == other.Collection)
+// Resembles reports whether another run may be of the same import. The name may have moved, or the collection been renamed.
+// A resumed run has the start of the one that it resumes.
+func (r Run) Resembles(other Run) bool {
+	return (r.FirstRows == other.FirstRows || r.Start == other.Start) && (r.Name == other.Name || r.Collection == other.Collection)
 }
 
 func (r Run) object() string {
-	return fmt.Sprintf(nameFormat, r.Files, uint64(r.Collection), r.Name, uint64(r.Start))
+	return fmt.Sprintf(nameFormat, r.FirstRows, r.Input, uint64(r.Collection), r.Name, uint64(r.Start))
 }
 
 // Record is one gateway's access to the runs. The zero value is ready for use.
@@ -75,7 +77,7 @@ func (rec *Record) Unfinished(ctx context.Context, store blob.Store, after hlc.T
 	open := map[Run]bool{}
 	for _, object := range objects {
 		var r Run
-		if _, err := fmt.Sscanf(object.Name, nameFormat, &r.Files, &r.Collection, &r.Name, &r.Start); err == nil {
+		if _, err := fmt.Sscanf(object.Name, nameFormat, &r.FirstRows, &r.Input, &r.Collection, &r.Name, &r.Start); err == nil {
 			open[r] = true
 		}
 	}
