@@ -1,6 +1,6 @@
 # Bug 928: The `--skip` of a retried import loses the first run's start, and revives a deleted row
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of imports and bans.
 
@@ -10,11 +10,19 @@ An import failed, and a row was deleted. A plain second run left that row out, a
 The second run's `--skip` was refused, with another that "starts at the first row". That one brought the row back without a word.
 In 0f898bb2 the second run already brings it back.
 
-## Likely cause
+## Cause
 
 `Importer.Begin` returns the run's own start, though it continues an earlier one. Only the checksum of the first rows links the two, and the change alters it.
 Printing the first start would also count the truncates between the runs, which the second run ignored.
 
+## Fix
+
+A restart's `--skip` carries two times: the run's own start, and the first run's. Truncates between the two are ignored.
+
 ## Tests
 
-`test_skip_of_a_retried_import_keeps_the_first_runs_start`, expected to fail. Its control passes.
+`test_skip_of_a_retried_import_keeps_the_first_runs_start`.
+
+## Cost
+
+That number is 20 digits longer.

@@ -156,7 +156,7 @@ func (s *Server) beginImport(ctx context.Context, run importrun.Run, out reply) 
 		return nil
 	}
 	unfinished, err := s.imports.Unfinished(ctx, s.Store, run.Start.Add(-current.Horizon()))
-	earlier := earlierRuns{Runs: slices.DeleteFunc(unfinished, func(r importrun.Run) bool { return !run.Continues(r) })}
+	earlier := earlierRuns{Runs: slices.DeleteFunc(unfinished, func(r importrun.Run) bool { return r == run || !run.Resembles(r) })}
 	if err != nil { // The logs take writes while the store is down, and so an import goes on.
 		earlier.Unread = err.Error()
 	}
