@@ -41,7 +41,7 @@ def test_import_is_run_again_with_the_very_same_file(up, tmp_path, deleted_by):
     k, file = up(), tmp_path / "rows.jsonl"
     create(client := k.client())
     client.add_collection_field("c", "title", DataType.VARCHAR, max_length=1, nullable=True)
-    file.write_text("".join(json.dumps(row(key)) + "\n" for key in range(ROWS - 1)) + json.dumps(row(ROWS - 1, title="long")))
+    file.write_text("".join(json.dumps(row(key, source="feed")) + "\n" for key in range(ROWS - 1)) + json.dumps(row(ROWS - 1, title="long")))
     assert k.cli("import", "c", file, check=False).returncode and ids(client, among=[1]), "set-up: the import did not stop part way"
     client.alter_collection_field("c", "title", {"max_length": 9})
     if deleted_by == "partition":
