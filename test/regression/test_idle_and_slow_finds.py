@@ -43,6 +43,8 @@ def write_after_a_force(k, client, far, store_faults, route, **body):
     forced = k.cli("force-recover", "--accept-data-loss", node="meta-1", check=False)
     reply = forced.returncode == 0 and attempt(rest, k, 1, route, collectionName="c", **body)
     cut("")
+    if forced.returncode:  # It may have fenced the log first (bug 878).
+        k.cli("force-recover", "--accept-data-loss", node="meta-1")
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
     found = rows_within(client, 20)
     assert found is not None, "set-up: reads did not resume"

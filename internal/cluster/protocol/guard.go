@@ -95,6 +95,9 @@ type GuardFlags struct {
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
+	// Returned says that the write is a delete from a log that a forced recovery replaced. Its condition
+	// then counts no edit as a change, and reaches as far back as the durable record. It needs compat.Fenced.
+	Returned bool
 	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
 	// from passing it. It needs compat.Fenced.
 	Seen hlc.Timestamp
@@ -105,8 +108,8 @@ type GuardFlags struct {
 // Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
 const seenBit, causeShift = 1 << 31, 32
 
-func (f *GuardFlags) all() [10]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed}
+func (f *GuardFlags) all() [11]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
 }
 
 // Encode implements codec.Encoder.
