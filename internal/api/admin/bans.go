@@ -85,11 +85,7 @@ func (c Client) FindBans(ctx context.Context, collection string, keys []schema.K
 }
 
 func (s *Server) findBans(ctx context.Context, r banRequest, out reply) error {
-	snapshot, err := s.Gateway.Bans(ctx, r.Collection)
-	if err != nil {
-		return err
-	}
-	bans, err := snapshot.Find(ctx, r.Keys)
+	bans, err := s.Gateway.FindBans(ctx, r.Collection, r.Keys)
 	if err != nil {
 		return err
 	}
@@ -121,11 +117,8 @@ func (c Client) ListBans(ctx context.Context, collection string, visit func(ban.
 }
 
 func (s *Server) listBans(ctx context.Context, page banPage, out reply) error {
-	snapshot, err := s.Gateway.Bans(ctx, page.Collection)
-	if err != nil {
-		return err
-	}
-	page.Bans, page.After, err = snapshot.Page(ctx, page.After, listedKeys)
+	var err error
+	page.Bans, page.After, err = s.Gateway.ListBans(ctx, page.Collection, page.After, listedKeys)
 	if err != nil {
 		return err
 	}

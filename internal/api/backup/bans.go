@@ -265,29 +265,66 @@ func (j Job) countLastBans(ctx context.Context, def *catalog.Collection, p *Plan
 	return j.storeSettled(ctx, def, p)
 }
 
-// checkLedgers adds a gap for each related name that has fewer records than a backup left in the place.
-func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
-	expected := map[string]int{}
-	for _, m := range p.backups {
-		for name, records := range m.BanRecords {
-			expected[name] = max(expected[name], records)
+// namesWithBans returns the names from which banSources reads, each with its latest collection.
+func (p *Plan) namesWithBans() map[string]admin.Relative {
+	names := map[string]admin.Relative{p.target: {Name: p.target}}
+	for _, name := range append([]string{p.Collection.Name}, p.Collection.Naming.Aliases...) {
+		names[name] = p.subject()
+	}
+	for _, s := range p.sources.all {
+		if !s.superseded || s.latest.Name == p.Collection.Name || s.latest.Name == p.target {
+			names[s.latest.Name] = s.Relative
+		}
+		if !s.superseded && s.Root == p.subject().Root {
+			for _, alias := range s.latest.Aliases {
+				names[alias] = s.Relative
+			}
 		}
 	}
-	for _, s := range slices.Backward(p.sources.all) {
-		want := expected[s.latest.Name]
-		if want == 0 || s.superseded && s.latest.Name != p.Collection.Name && s.latest.Name != p.target {
-			continue
-		}
-		delete(expected, s.latest.Name)
-		found, err := ban.Concat(ban.NewLedger(p.store, s.latest.Name).Source(), j.Gateway.ReachableBansOf(s.latest.Name)).Load(ctx)
+	delete(names, "")
+	return names
+}
+
+// checkLedgers adds a gap for each related name that has fewer records than a backup or the cluster has counted.
+func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
+	names := p.namesWithBans()
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		var reason string
+		err := retryStep(ctx, func() (err error) {
+			reason, err = j.missingBans(ctx, p, name)
+			return err
+		})
 		if err != nil {
-			return fmt.Errorf("cannot read the bans of %q: %w", s.latest.Name, err)
+			return fmt.Errorf("cannot read the bans of %q: %w", name, err)
 		}
-		if found.Len() < want {
-			reason := fmt.Sprintf("a backup counted %d bans and lifts for %s%s in this place, but the place and the cluster have only %d; "+
-				"put that folder back, or sync the bans that the cluster had lost", want, ban.Folder, s.latest.Name, found.Len())
-			p.Gaps = append(p.Gaps, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
+		if reason != "" {
+			p.Gaps = append(p.Gaps, admin.Gap{Relative: names[name], Interval: takedown.Interval{Through: hlc.Max}, Reason: reason, OfBans: true})
 		}
 	}
 	return nil
+}
+
+// missingBans says what shows that a name has had bans which neither the place nor the cluster has now, if anything does.
+func (j Job) missingBans(ctx context.Context, p *Plan, name string) (reason string, err error) {
+	backedUp, loss := 0, new(ban.Loss)
+	for _, m := range p.backups {
+		backedUp = max(backedUp, m.BanRecords[name])
+	}
+	if err := j.Gateway.CheckBans(ctx, name); err != nil && !errors.As(err, &loss) {
+		return "", err
+	}
+	if backedUp == 0 && loss.Expected == 0 {
+		return "", nil
+	}
+	found, err := ban.Concat(ban.NewLedger(p.store, name).Source(), j.Gateway.ReachableBansOf(name)).Load(ctx)
+	switch {
+	case err != nil:
+		return "", err
+	case found.Len() < backedUp:
+		return fmt.Sprintf("a backup counted %d bans and lifts for %s%s in this place, but the place and the cluster have only %d; "+
+			"put that folder back, or sync the bans that the cluster had lost", backedUp, ban.Folder, name, found.Len()), nil
+	case found.Len() < loss.Expected:
+		return loss.Error(), nil
+	}
+	return "", nil
 }

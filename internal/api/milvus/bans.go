@@ -161,13 +161,9 @@ func (s *server) restGetBans(ctx context.Context, r keysRequest) (restReply, err
 	if err != nil {
 		return restReply{}, err
 	}
-	snapshot, err := s.gateway.Bans(ctx, c.fullName)
+	bans, err := s.gateway.FindBans(ctx, c.fullName, keys)
 	if err != nil {
 		return restReply{}, err
-	}
-	bans, err := snapshot.Find(ctx, keys)
-	if err != nil {
-		return restReply{}, failure.Unavailable.Errorf("cannot read the bans: %v", err)
 	}
 	return restReply{Data: describeBans(ctx, keys, bans)}, nil
 }
@@ -193,13 +189,9 @@ func (s *server) restListBans(ctx context.Context, r struct {
 	if _, err := s.beginReadOfBans(ctx, r.CollectionName, limit); err != nil {
 		return restReply{}, err
 	}
-	snapshot, err := s.gateway.Bans(ctx, fullName(ctx, r.CollectionName))
+	bans, next, err := s.gateway.ListBans(ctx, fullName(ctx, r.CollectionName), after, limit)
 	if err != nil {
 		return restReply{}, err
-	}
-	bans, next, err := snapshot.Page(ctx, after, limit)
-	if err != nil {
-		return restReply{}, failure.Unavailable.Errorf("cannot read the bans: %v", err)
 	}
 	described, speller := make([]ban.Description, len(bans)), spellerOf(ctx)
 	for i, b := range bans {

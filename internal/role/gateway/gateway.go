@@ -27,6 +27,7 @@ type Gateway struct {
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
 	handovers   sync.Map // an *unattended by the IDs of its two collections
+	wholeBans   sync.Map // has, by a ledger's name, the fingerprint with which it last passed CheckBans
 	lodged      lodgedRequests
 
 	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter

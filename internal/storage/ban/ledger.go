@@ -41,13 +41,13 @@ func NewLedger(store blob.Store, collection string) Ledger {
 	return Ledger{store, Folder + collection + "/"}
 }
 
-// Names returns the names that have a ledger in a store, in order.
+// Names returns the names that have a ledger in a store, in order. One that has lost all its files counts.
 func Names(ctx context.Context, store blob.Store) ([]string, error) {
 	objects, err := store.List(ctx, Folder)
 	var names []string
 	for _, object := range objects {
 		name, rest, _ := strings.Cut(strings.TrimPrefix(object.Name, Folder), "/")
-		if _, ok := parseName(rest); ok || isLink(rest) {
+		if _, ok := parseName(rest); ok || isLink(rest) || strings.HasPrefix(rest, tallyFolder) {
 			names = append(names, name)
 		}
 	}

@@ -2,6 +2,7 @@ package ban
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
@@ -105,6 +106,16 @@ func (l Ledger) CheckWithin(ctx context.Context, source Source) error {
 		return nil
 	}
 	return &Loss{l.folder, set.Len(), set.Len() + lost}
+}
+
+// Fingerprint changes whenever a file or a tally comes or goes.
+func (l Ledger) Fingerprint(ctx context.Context) (string, error) {
+	objects, err := l.store.List(ctx, l.folder)
+	sum := sha256.New()
+	for _, object := range objects {
+		sum.Write([]byte(object.Name + "\n"))
+	}
+	return fmt.Sprintf("%s%x", l.folder, sum.Sum(nil)), err
 }
 
 // Tally notes that a range has at least so many records, all of which have been stored.
