@@ -660,12 +660,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
 | [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
 | [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | fixed |
-| [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | open |
-| [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | open |
-| [842](bug-842-lookup-misses-a-lost-file-of-bans.md) |  | A lookup says that a banned key has no ban if its file is lost | open |
+| [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | fixed |
+| [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | fixed |
+| [842](bug-842-lookup-misses-a-lost-file-of-bans.md) |  | A lookup says that a banned key has no ban if its file is lost | fixed |
 | [843](bug-843-copy-of-a-copy-is-not-checked.md) |  | A switch from a copy's copy that replaced the original shows takedowns again | open |
 | [844](bug-844-drop-lets-a-name-pass-to-a-lapsed-successor.md) |  | Dropping a restored collection lets its name pass to a successor that missed its takedowns | open |
-| [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | open |
+| [845](bug-845-import-just-after-a-ttl-is-removed.md) |  | An import that begins just after a TTL is removed revives deleted rows | fixed |
 | [846](bug-846-restore-through-an-old-gateway.md) |  | The new program cannot restore through a gateway of 9c5d3a5 | fixed |
 | [847](bug-847-switch-fails-a-delete-by-filter.md) |  | A switch fails a delete by filter that is under way | open |
 | [848](bug-848-purge-refuses-a-new-write.md) |  | The purge of an expired row can refuse a new write of its key | open |
@@ -686,6 +686,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
 | [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
 | [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
+| [920](bug-920-sync-skips-a-name-that-lost-its-bans.md) |  | A sync of all names skips a dropped name that has lost all its bans | fixed |
+| [921](bug-921-restore-fails-with-the-creating-gateway.md) |  | A restore fails if its gateway stops while it creates the collection | fixed |
 
 ### Known items with no number
 

@@ -4,7 +4,7 @@ import json
 import pytest
 
 import restores
-from conftest import attempt, bug, create, eventually, ids, row
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import await_release, live, rest_call
 from test_market_finds import FORWARD
 from test_replaced_collections_finds import TTL, drop
@@ -38,6 +38,39 @@ def test_second_restore_keeps_the_live_rows_that_a_filter_spared(up, tmp_path, w
     assert ids(client) == [1, 2, 3, 4, 5], "the restore exited with 0, and left out rows that were live when c was dropped"
 
 
+@bug(840)
+@pytest.mark.parametrize("first_copy", ["live", "sealed_and_dropped"])
+def test_filter_covers_only_the_held_rows_that_had_not_been_listed_again(up, tmp_path, first_copy):
+    k, place = up(), tmp_path / "backups"
+    client = k.client()
+    filled(client, "c")
+    k.cli("backup", "c", place)
+    k.cli("restore", "c", place, "--as", "staging")
+    client.delete("staging", ids=[1, 3])
+    drop(k, "c")
+    restores.restore_holding(k, "c", place)
+    client.upsert("c", [row(1, seller=0)])
+    client.delete("c", filter="seller == 1")
+    if first_copy != "live":
+        client.flush("c")
+        drop(k, "c")
+    k.cli("restore", "c", place, "--as", "again", "--ignore-deletes-in", "staging")
+    assert ids(client, "again") == [0, 1, 2, 4], "the filter covers row 3, which was held, and not row 1, which had changed hands"
+
+
+@bug(921)
+def test_restore_outlasts_the_gateway_that_created_its_collection(up, tmp_path):
+    k, place = up(), tmp_path / "backups"
+    filled(k.client(), "c")
+    k.cli("backup", "c", place)
+    k.failpoint(["gateway-1"], "restore/created", "sleep 60s")  # The command uses the first gateway.
+    job = k.spawn([BINARY, "restore", "c", place, "--as", "copy", "--node", k.dir])
+    assert eventually(lambda: "RESTORING" in k.cli("status", check=False).stdout), "set-up: the collection was not created"
+    k.kill("gateway-1")
+    assert job.wait(120) == 0, "the restore failed, though another gateway was running"
+    assert ids(k.client(1), "copy") == list(range(6)), "the copy lacks rows"
+
+
 def seal_a_ban(k, lost):
     """Bans key 1 of c, waits until the log has let go of that, and then removes both copies of its file if asked to."""
     ledger = k.dir / "store/bans/c"
@@ -64,6 +97,19 @@ def test_restore_notices_that_bans_made_since_its_backup_are_lost(up, tmp_path, 
     done = k.cli("restore", "c", place, "--as", target, check=not lost)
     written = rest_call(k, "entities/upsert", collectionName=target, data=[row(1)])["code"] == 0
     assert done.returncode or not written, "the restore asked for no consent, and a banned key can be written"
+    if lost:
+        assert "has lost a file" in done.stdout, f"the restore does not say why it stopped: {done.stdout}"
+        k.cli("restore", "c", place, "--as", target, "--accept-missing-takedowns")
+
+
+@bug(920)
+def test_sync_of_all_names_notices_that_a_dropped_name_has_lost_its_only_file(up, tmp_path):
+    k = up()
+    filled(k.client(), "c")
+    seal_a_ban(k, lost=True)
+    drop(k, "c")
+    done = k.cli("bans", "sync", tmp_path, check=False)
+    assert done.returncode and "has lost a file" in done.stdout, f"the sync passed over the name: {done.stdout}"
 
 
 @bug(842)
@@ -128,6 +174,7 @@ def test_resumed_import_leaves_out_a_row_that_was_deleted_after_a_ttl_was_remove
     create(client)
     client.insert("c", [row(last)])
     if had_ttl:
+        k.failpoint(k.nodes, "gateway/purge", "fail")  # The end of the purge would hide the bug.
         client.alter_collection_properties("c", {TTL: 9999})
         client.drop_collection_properties("c", [TTL])
     good = "".join(json.dumps(row(key)) + "\n" for key in range(last + 1))

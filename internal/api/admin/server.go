@@ -103,6 +103,7 @@ func (s *Server) Handler() http.Handler {
 	route("store-settled", s.Gateway != nil, decoded(s.storeSettled))
 	route("settled", s.Gateway != nil, decoded(s.settled))
 	route("filters", s.Gateway != nil, decoded(s.filters))
+	route("writes", s.Gateway != nil, decoded(s.writes))
 	route("changes", s.Gateway != nil, decoded(s.changes))
 	route("release", s.Gateway != nil, decoded(s.release))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))

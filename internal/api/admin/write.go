@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -42,17 +43,32 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 		if err != nil {
 			return nil, err
 		}
+		like.Origin = new(*origin)
+		like.Origin.Nonce = rand.Text()
 		if cmp.Or(v.Active, v.Possible()) < compat.Fenced { // An older gateway refuses fields that it does not know.
 			like.Origin = beforeFenced(*origin)
 		}
 	}
-	err = c.call(ctx, "create", like, &def, nil)
+	create := func(ctx context.Context) error { return c.call(ctx, "create", like, &def, nil) }
+	if nonceOf(&like) == "" {
+		err = create(ctx)
+	} else {
+		err = persist(ctx, create)
+	}
 	return def, err
+}
+
+// nonceOf returns the nonce of the restore that is filling a collection, if there is one.
+func nonceOf(def *catalog.Collection) string {
+	if def == nil || !def.Restoring() {
+		return ""
+	}
+	return def.Origin.Nonce
 }
 
 // beforeFenced returns an origin without the fields that need compat.Fenced.
 func beforeFenced(o catalog.Origin) *catalog.Origin {
-	o.LapsedSuccessor, o.Beside, o.GivenTTL = "", 0, catalog.GivenTTL{}
+	o.LapsedSuccessor, o.Beside, o.GivenTTL, o.Nonce = "", 0, catalog.GivenTTL{}, ""
 	return &o
 }
 
@@ -66,6 +82,14 @@ func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) 
 	}
 	if err == nil {
 		err = s.Gateway.Create(ctx, def, len(def.Shards))
+	}
+	if errors.Is(err, failure.Exists) && nonceOf(&def) != "" {
+		if existing, unknown := s.Gateway.Describe(ctx, def.Name); unknown != nil || nonceOf(existing) == nonceOf(&def) {
+			err = unknown
+		}
+	}
+	if err == nil {
+		err = failpoint.Hit("restore/created")
 	}
 	if err != nil {
 		return err

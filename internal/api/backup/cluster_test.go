@@ -180,6 +180,10 @@ func (c *fakeCluster) Settled(_ context.Context, id catalog.ID, visit func([]byt
 	return 0, nil
 }
 
+func (c *fakeCluster) Writes(context.Context, catalog.ID, func([]takedown.Entry) error) error {
+	return nil // They matter only to filters.
+}
+
 func (w *world) sorted(keys []int64) *keySorter {
 	var rows schema.Rows
 	for _, key := range keys {

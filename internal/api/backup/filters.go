@@ -45,6 +45,10 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 	if err != nil || len(filters) == 0 {
 		return err
 	}
+	arrived, err := p.readArrivals(ctx, s, lacked)
+	if err != nil {
+		return err
+	}
 	add, next := p.adder(s, collectionOf(s.Relative)), uint64(0)
 	return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
 		first := next
@@ -54,7 +58,7 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 				continue
 			}
 			earliest := slices.IndexFunc(filters, func(f gateway.DeleteByFilter) bool { return f.Filter.Match(key, rows.Attrs[i]) })
-			if earliest < 0 {
+			if earliest < 0 || arrived.before(first+uint64(i), filters[earliest].Time) {
 				continue
 			}
 			if err := add(takedown.Entry{Key: takedown.DigestOf(key), Time: filters[earliest].Time}); err != nil {

@@ -19,6 +19,7 @@ import (
 // records is the part of admin.Client that tells of a cluster's deletes.
 type records interface {
 	Relatives(ctx context.Context, of admin.Snapshot) (cluster string, relatives []admin.Relative, err error)
+	Writes(ctx context.Context, id catalog.ID, visit func([]takedown.Entry) error) error
 	Forgotten(ctx context.Context) (hlc.Timestamp, error)
 	Takedowns(ctx context.Context, id catalog.ID, after hlc.Timestamp, visit func([]takedown.Entry) error) (admin.Reading, error)
 	Filters(ctx context.Context, id catalog.ID) (calls []gateway.DeleteByFilter, whole bool, err error)

@@ -61,6 +61,8 @@ type Gateway interface {
 	BanGuarded(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order, retry shardclient.Retry) (hlc.Timestamp, error)
 	Lift(ctx context.Context, def *catalog.Collection, keys []schema.Key, ids []ban.ID, note ban.Note) ([][]ban.Ban, error)
 	Bans(ctx context.Context, name string) (ban.Snapshot, error)
+	FindBans(ctx context.Context, name string, keys []schema.Key) ([][]ban.Ban, error)
+	ListBans(ctx context.Context, name string, after ban.Digest, limit int) ([]ban.Ban, ban.Digest, error)
 	TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int64) (int64, hlc.Timestamp, error)
 	Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound
 	Read(ctx context.Context, id catalog.ID, q gateway.Query) (gateway.Answer, error)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -151,5 +152,23 @@ func (r *runner) recordTail(ctx context.Context, floor hlc.Timestamp, changes []
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err
 	}
-	return takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(blob.UsingReserve(ctx), r.id.Index, floor, takedowns(changes))
+	unrecorded := r.recordLastKeys(ctx, floor, changes)
+	err := takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(blob.UsingReserve(ctx), r.id.Index, floor, takedowns(changes))
+	if err != nil || unrecorded == nil {
+		return err
+	}
+	// A store that was merely down takes them now. A drop may be the only way to free one that is full.
+	if err := r.recordLastKeys(ctx, floor, changes); err != nil {
+		r.server.Log.Warn("cannot record the last writes of a dropped collection, so a later restore may hold their rows", "shard", r.id, "error", err)
+	}
+	return ctx.Err()
+}
+
+// recordLastKeys completes a restored collection's record of writes, which tells later restores what its deletes by filter could find.
+func (r *runner) recordLastKeys(ctx context.Context, floor hlc.Timestamp, changes []*growing.Change) error {
+	current := r.server.State.Catalog()
+	if def := current.Get(r.id.Collection); def == nil || def.Origin == nil || def.Restoring() || !current.Allows(compat.Fenced) {
+		return nil
+	}
+	return takedown.NewWriteRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, floor, writtenKeys(changes))
 }
