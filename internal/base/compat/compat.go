@@ -31,7 +31,7 @@ const (
 	Extensible
 
 	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
-	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
+	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.Nonce, Origin.GivenTTL
 	//     and the notes "redefined:FIELD". An index has Nested.
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
 	//   - A write's guard has the flag Lapsed.
