@@ -604,7 +604,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [725](bug-725-restart-hides-a-clocks-jump.md) |  | A gateway follows stream nodes whose clocks jumped, once they restart | fixed |
 | [726](bug-726-unchecked-slow-clock-loses-rows.md) |  | A slow gateway that cannot hold a vote writes rows that have already expired | fixed |
 | [720](bug-720-forwarding-has-no-record.md) |  | a change of where takedowns are forwarded had no record of its own | fixed |
-| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | open |
+| [730](bug-730-returning-takedown-is-spared.md) |  | A returning replica's takedown is dropped, though its key was not listed again | fixed |
 | [731](bug-731-slow-file-is-called-damaged.md) |  | A file that is slow to read is called damaged, and its backup fails | fixed |
 | [732](bug-732-slow-store-stops-a-majority.md) |  | A slow store and one dead follower stop a shard's takedowns | fixed |
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
@@ -630,7 +630,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [770](bug-770-backup-and-sync-miss-lost-bans.md) |  | A backup or a sync does not notice that a file of bans is lost | fixed |
 | [800](bug-800-contains-all-outruns-the-limit.md) |  | `json_contains_all` takes far more processor time than a filter is allowed | fixed |
 | [801](bug-801-described-before-a-repeat.md) |  | The Go SDK's struct loses an added field if the application describes the collection after a lost reply | open |
-| [802](bug-802-slow-since-the-start.md) |  | A gateway that started while every clock was slow, and is mended last, writes rows that expire early | open |
+| [802](bug-802-slow-since-the-start.md) |  | A gateway that started while every clock was slow, and is mended last, writes rows that expire early | fixed |
 | [803](bug-803-relisted-row-is-held.md) |  | A restore holds a row that was listed again in a related collection | open |
 | [804](bug-804-rollback-before-any-backup.md) |  | A restore does not warn of a takedown that a rollback lost before any backup recorded it | open |
 | [805](bug-805-last-moments-of-a-restore.md) |  | A restore misses the takedowns of its last few milliseconds | open |
@@ -650,14 +650,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [884](bug-884-resent-append-fails.md) | K37 | a resent append fails although it applied | open |
 | [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
 | [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | open |
-| [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | open |
+| [811](bug-811-gateway-slightly-off-follows-a-jump.md) |  | A gateway whose clock is 0.3 s off follows a jump of the stream nodes' clocks | fixed |
 | [812](bug-812-resent-takedown-called-refused.md) |  | A truncate or a delete that applied is still called refused after two kinds of change | fixed |
 | [813](bug-813-switch-to-a-shorter-ttl.md) |  | A switch to a collection with a shorter TTL is refused, and copying does not help | open |
 | [814](bug-814-switch-loses-an-added-fields-values.md) |  | A switch loses the values of a field that was added to the new collection as it asked | open |
 | [815](bug-815-copy-drops-a-field-it-leaves-out.md) |  | A copy silently loses a field that it leaves out, if the new schema declares that differently | open |
 | [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | open |
 | [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | open |
-| [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | open |
+| [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | fixed |
 | [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
 | [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | fixed |
 | [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | fixed |
@@ -686,6 +686,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
 | [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
 | [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
+| [875](bug-875-replicas-cut-off-from-the-cluster.md) |  | Replicas that are cut off from the store and the other stream nodes go on after force-recover | fixed |
+| [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
+| [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
+| [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | open |
 | [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | open |
 | [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
 | [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | open |
@@ -751,7 +755,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 - 775 and 776 have had no attempt. Refusing 775's deletes would break a documented rule, and refuse some takedowns.
 - 620 needs a mark that tells expiry's deletes from takedowns. 498 and 627 remain for a run without `--skip`, and a killed import prints none.
-- 572 and 730: a returning replica's inserts are lost, and its takedown of a row that was edited since.
+- 572 and 877: a returning replica's inserts are lost, and so is its takedown if the record of written keys has a gap.
 - 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
 - 488 needs a choice, since its case contradicts P128.
 
@@ -761,9 +765,9 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 **Limits of bugs that are marked fixed**
 
-- 679: stored filters are redacted, but keep bounds, shapes and member names. That is a new exception to P51, so the promise is weaker than in 9c5d3a5.
-- 427 and 760: a delete's filter is lost if its gateway stops before the store has it.
-- 603: if the store fails while a TTL is being raised, rows expire by the old one until it returns.
+- 679: filters are erased within the limit, so a later release needs consent.
+- 427 and 760: a delete's filter is lost if neither the store nor any stream node takes it, and its gateway stops.
+- 603: if the store fails while a TTL is being raised, and every gateway that knew of that stops, rows expire by the old one until it returns.
 - 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
 - 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges.
 
@@ -771,7 +775,6 @@ An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 5
 
 - **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
 - [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
-- A returning replica's ban may delete a relisting, after the operator has repeated and lifted that ban.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 

@@ -2,6 +2,7 @@ package wallclock
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ func TestTheTimeIsRightThoughSomeClocksAreNot(t *testing.T) {
 	// Each step of a story has the errors of the gateway's clock and of three voters'.
 	for name, story := range map[string][][4]time.Duration{
 		"the gateway jumps and is mended":      {{}, {hour}, {-hour}, {}},
+		"it is a little off when voters jump":  {{}, {-time.Second}, {-time.Second, -hour, -hour, -hour}, {0, -hour, -hour, -hour}, {}},
+		"it starts off, and voters jump":       {{time.Second}, {time.Second, down, down, down}, {time.Second}, {time.Second, hour, hour, hour}, {time.Second}},
 		"the gateway starts wrong":             {{-hour}, {-hour, silent}, {-hour, silent, silent, hour}},
 		"one voter starts wrong":               {{0, hour}, {0, hour, silent}, {0, -hour, silent}, {0, hour, silent, silent}},
 		"the voters jump and are mended":       {{}, {0, hour, hour, hour}, {0, -hour, -hour, -hour}, {}},
@@ -61,6 +64,33 @@ func TestTheTimeIsRightThoughSomeClocksAreNot(t *testing.T) {
 				if wrong == all(wrong[0]) {
 					shared = wrong[0]
 				}
+			}
+		}
+	}
+}
+
+func TestAStepAheadThatOthersShareIsDoubted(t *testing.T) {
+	// The voters are a, b and c. The witnesses are the gateway g, and x, y and z.
+	for stepped, doubted := range map[string]bool{"abc": false, "abcx": false, "gxyz": false, "abcg": true, "abcxy": true, "abgxyz": true} {
+		for _, step := range []time.Duration{time.Hour, -time.Hour} {
+			var made time.Duration
+			c := Clock{
+				Own:       func() protocol.ClockReading { return protocol.ClockReading{Wall: 9 * time.Hour} },
+				Voters:    func() []transport.Addr { return []transport.Addr{"a", "b", "c"} },
+				Witnesses: func() (_, _ []transport.Addr) { return []transport.Addr{"g"}, []transport.Addr{"x", "y", "z"} },
+				Ask: func(_ context.Context, node transport.Addr) (protocol.ClockReading, error) {
+					return protocol.ClockReading{Wall: 9*time.Hour + made*time.Duration(strings.Count(stepped, string(node)))}, nil
+				},
+			}
+			c.Vote()
+			made = step
+			c.Vote()
+			var want time.Duration
+			if doubted {
+				want = max(step, 0)
+			}
+			if now, _ := c.Now(); c.Doubt() != want || now.UnixNano() != int64(9*time.Hour) {
+				t.Errorf("after %s stepped by %v, the time is %v with a doubt of %v, not %v", stepped, step, now, c.Doubt(), want)
 			}
 		}
 	}

@@ -28,6 +28,7 @@ type Gateway struct {
 	challenges  ChallengeTable
 	handovers   sync.Map // an *unattended by the IDs of its two collections
 	wholeBans   sync.Map // has, by a ledger's name, the fingerprint with which it last passed CheckBans
+	ttlEnds     sync.Map // a collection's last ttlEnd, by its ID
 	lodged      lodgedRequests
 
 	unstoredFilterBytes atomic.Int64 // see NoteDeleteByFilter
