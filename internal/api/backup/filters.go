@@ -30,7 +30,8 @@ func (p *Plan) readFilters(ctx context.Context) error {
 }
 
 func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
-	lacked, found, loadsSome, err := p.heldAt(s.Since)
+	arrived := arrivals{loaded: newRowSet(p.keys.rows)}
+	lacked, found, loadsSome, err := p.heldAt(s.Since, arrived.loaded)
 	if err != nil || !found {
 		return err
 	}
@@ -39,6 +40,15 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 		kept, err = p.records.Filters(ctx, s.ID)
 	}
 	filters := kept.Calls
+	if err == nil && (len(filters) > 0 || kept.Erased.Through != 0) {
+		arrived, err = p.readArrivals(ctx, s, lacked)
+		if err == nil {
+			lacked, found, loadsSome, err = p.heldAt(s.Since, arrived.loaded)
+		}
+		if err != nil || !found {
+			return err
+		}
+	}
 	if kept.Erased.Through != 0 {
 		gap := erasedGap(s.Relative, kept.Erased)
 		p.erasedFilters = append(p.erasedFilters, gap)
@@ -51,10 +61,6 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 		p.unreadFilters = append(p.unreadFilters, admin.Gap{Relative: s.Relative, Interval: takedown.Interval{After: s.Since, Through: hlc.Max}, Reason: reason})
 	}
 	if err != nil || len(filters) == 0 {
-		return err
-	}
-	arrived, err := p.readArrivals(ctx, s, lacked)
-	if err != nil {
 		return err
 	}
 	add, next := p.adder(s, collectionOf(s.Relative)), uint64(0)
@@ -101,14 +107,14 @@ func (l *HeldList) erasedGaps(ctx context.Context, choice Choice) (gaps []admin.
 	return append(gaps, erasedGap(admin.Relative{Cluster: l.plan.cluster, ID: l.Target.ID}.Named(l.Target), own.Erased)), true, nil
 }
 
-// heldAt returns the rows that a restore which opened at some time may have held, less those that this one has as taken down anyway.
-// It reports whether there are any, and whether this restore would load some.
-func (p *Plan) heldAt(opened hlc.Timestamp) (rows rowSet, found, loadsSome bool, err error) {
+// heldAt returns the rows that a restore which opened at some time may have held, less those that it is known to have loaded
+// and those that this one has as taken down anyway. It reports whether there are any, and whether this restore would load some.
+func (p *Plan) heldAt(opened hlc.Timestamp, loaded rowSet) (rows rowSet, found, loadsSome bool, err error) {
 	rows = newRowSet(p.keys.rows)
 	earlier := func(x deletion) bool { return x.time <= opened && !x.flags.has(known|banned) }
 	takenDown := func(x deletion) bool { return p.holds(x) && p.isTakedownSince(x) }
 	err = p.deletes.each(func(r row, deletions []deletion) error {
-		if slices.ContainsFunc(deletions, earlier) && !slices.ContainsFunc(deletions, takenDown) {
+		if !loaded.has(r.number) && slices.ContainsFunc(deletions, earlier) && !slices.ContainsFunc(deletions, takenDown) {
 			rows.add(r.number)
 			found, loadsSome = true, loadsSome || !slices.ContainsFunc(deletions, p.holds)
 		}
