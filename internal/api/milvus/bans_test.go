@@ -28,6 +28,14 @@ func (*stub) Bans(_ context.Context, name string) (ban.Snapshot, error) {
 	return ban.Snapshot{Ledger: ban.NewLedger(blob.NewMemory(), name)}, nil
 }
 
+func (*stub) FindBans(_ context.Context, _ string, keys []schema.Key) ([][]ban.Ban, error) {
+	return make([][]ban.Ban, len(keys)), nil
+}
+
+func (*stub) ListBans(context.Context, string, ban.Digest, int) ([]ban.Ban, ban.Digest, error) {
+	return nil, ban.Digest{}, nil
+}
+
 func TestABanThatStopsAPartlyAppliedCallListsItsKeys(t *testing.T) {
 	call := writeCall{progress: &progress{}}
 	call.challenge.Partial = true
