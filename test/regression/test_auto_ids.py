@@ -164,7 +164,7 @@ def test_auto_id_inserts_go_on_without_the_query_nodes(up):
 def test_gateway_that_starts_without_the_query_nodes_gives_out_auto_ids(up, key_type):
     """Rows are upserted into the blocks of IDs that will be reserved next, in two seals. Both query nodes die, and a gateway restarts.
     It takes an insert with auto IDs, and gives out none of those keys."""
-    k = up()
+    k = up(**{"read-replica": "local"})  # A stateless gateway's restart reserves no new block.
     insert, client, upserted = with_auto_ids(k, key_type), k.client(1), set()
     last = max(insert("fresh", 10))
     for offset in 0, 100:
