@@ -714,8 +714,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K15 | When a kind becomes harder, recall dips for 1,000 to 20,000 searches. The metric hides hard queries. Under IP, long rows missed k = 1 and 0.99. | open, with no case |
 | K26 | Every log write would fail on a file system whose `O_DIRECT` needs blocks over 4 KiB. | fixed as bug 691 |
 | K27 | Tokens cover every collection and database, with no quotas. A write token can make bans, which take memory for ever. There is no audit log. | a missing feature |
-| K28 | Connection floods delay nodes' own connections. Its other parts are bugs 700 and 881. | open, with no case |
-| K30 | The new, own gRPC server has not been run behind Envoy. [h2spec](../testing/h2spec.md) found it lenient in places. | open, with no case |
+| K28 | Connection floods delay nodes' own connections. Its other parts are bugs 700 and 881. | slow readers are fixed as bug 881; floods of connections are open, with no case |
+| K30 | The new, own gRPC server has not been run behind Envoy. [h2spec](../testing/h2spec.md) found it lenient in places. | [h2spec ran once](../testing/h2spec.md); Envoy and a flood of frames have not |
 | K31 | Nothing warns before the nodes' certificate expires. Revoking a token needs every node restarted. Whoever can write to the store controls the cluster. | a missing feature |
 | K32 | The brief's load never passed under steady compaction. The p99 was 126 ms on 600 machines; nothing ran on 1,000. Distant filters miss their rate. All figures are of earlier builds. | speed work |
 | K38 | An insert by Go SDK 2.4 never applied while its reply was withheld, with stateless gateways. | not explained yet |
@@ -723,7 +723,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K40 | `stateless-catalog`, seed 270314: calls took 8 s or failed while index nodes were dead, and for 45 s after. | not explained yet |
 | K41 | `s3-paused` failed at 3a818702 (seed 15257675477774033579). Its history was not judged. | not explained yet |
 | K44 | `takedowns`, seed 153372: a new, dated REST drop was refused. The guide allows that only for undated calls. | not explained yet |
-| K45 | No whole fault suite is recorded since c40d27d. Of the last 36 promise runs, 11 could not judge times and 3 failed. `late` was not run. Promises 12 to 14 and 17 have no planted bugs. | not explained yet |
+| K45 | No whole fault suite is recorded since c40d27d. Of the last 36 promise runs, 11 could not judge times and 3 failed. `late` was not run. Promises 12 to 14 and 17 have no planted bugs. | [the suite has run](../testing/fault-suite.md#after-the-fixes-that-follow-9c5d3a5), but not in one piece on an idle machine; the other gaps remain |
 | K46 | `query(limit=10)` took 29 s at 360M rows. A lead sat on a starved machine for 4.3 s. Reads lost their snapshot in a pause of S3. | not explained, and not tried again; each sighting was a delay or a failed read, and none lost data |
 | K47 | Two calls were refused with "guarantee timestamp is later than any that this collection has issued". | bug 487 gave this error and is fixed; whether the first sighting had that cause is unknown |
 | K48 | A leader without the store may fail every pymilvus write once its tables overflow. A gateway cut from etcd may miss iterators' snapshots. | neither was reproduced in one run: writes worked after 800,000 deletes under such a leader, and an iterator went on through a gateway that had lacked etcd for 15 s |
@@ -739,7 +739,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K58 | `TestPausedGatewayDoesNotUndoDeletes` is known to fail with stateless gateways, and was left so. | undone: it runs in both layouts |
 | K59 | test/sdk/retry_test.go leaves out the delayed upsert for Go SDK 2.4. | undone: it runs, and is expected to fail as bug 40 |
 | K60 | 6f3a62ed and fedaf834 repeat renames, switches and creates until they pass. The Python form swallows any error for 30 s. | undone with bug 474 |
-| K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | not undone yet |
+| K61 | 01a96beb: `flood` sends 96 rows a call, not 128, to avoid pacing. | undone; see bug 495 |
 | K62 | dfcd1a78: any failed story counts as catching a planted bug. Two had been removed as survivors, and are back. | undone: those two must fail the story of tickets |
 | K63 | The recall test of 305 averages eight seeds that its record calls "lucky". | undone: it runs 100 seeds, of which two may fall short. One does, at 0.948, where 44 did |
 | K64 | 67d46653: restore tests that required a relisted row now release it by hand first. | not undone; the case of bug 803 requires the row with no release, and is expected to fail |
@@ -757,38 +757,45 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 **Lost data and wrong answers with a fix left to try**
 
-- 775 and 776 have had no attempt. Refusing 775's deletes would break a documented rule, and refuse some takedowns.
-- 620 needs a mark that tells expiry's deletes from takedowns. 498 and 627 remain for a run without `--skip`, and a killed import prints none.
-- 572 and 877: a returning replica's inserts are lost, and so is its takedown if the record of written keys has a gap.
-- 424 has two designs and no code. 497's count lags. 493, 571 and 697 have untried parts. 801 to 807 have cases, and no attempt.
-- 488 needs a choice, since its case contradicts P128.
+- 803 to 805 have cases, and no attempt. 803's case contradicts `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease`, 804 leaves no trace, and 805 needs takedowns to be held up or forwarded.
+- 860: an import that is restarted in an outage of the store, after its gateway is lost, revives rows.
+- 572 and 877: a cut-off shard goes on if it misses hardly any stream node, and its takedown can be dropped on its return.
+- 911 needs a record of which name wrote each row. 807 needs a change to the log, after one attempt lost relistings.
+- 424, 493, 571, 697, 801 and 905 are narrowed, and have untried parts.
+- 488 and 775 need a choice. Each is what 9c5d3a5 documents, and a fix would undo a ban or refuse some takedowns.
 
-An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697.
+An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697. Nobody has reviewed those of 752, 806 and 905.
 
-**Outages with no real attempt:** 156, 176, 184, 194, 301, 495 and 702. 309 is a shortage of processor time. K24, the rest of K28, K30, K36 and K37 have no case.
+**Outages and refusals.** Attempts at 156 and 848 failed. 176, 184, 301, 878, 884 and 885 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
+K15, K24's restarts, K28's floods of connections and K30 have no case.
 
-**Limits of bugs that are marked fixed**
+**Limits of bugs that are marked fixed.** None has a case.
 
-- 679: filters are erased within the limit, so a later release needs consent.
-- 427 and 760: a delete's filter is lost if neither the store nor any stream node takes it, and its gateway stops.
-- 603: if the store fails while a TTL is being raised, and every gateway that knew of that stops, rows expire by the old one until it returns.
+- 869: an iterator that begins while a partition is being dropped can still show a dropped version. Closing that window made iterators skip live rows (912).
+- 498: after an unfinished import, a job that clears its rows by key and imports the very same file gets them left out. It is told so, but exits with 0.
+- 814: a switch misses fields that 9c5d3a5 added. 815: a partial copy can keep a dynamic field's old value. 844: the refusal lasts only while the catalog lists that drop.
+- 840: a live row is held if the record of writes is lost. 841: unrelated bans in the backups can hide a loss. 842: `status` does not notice one.
+- 875: after 8 s without the store, two further losses stop every shard, so P58 holds in fewer cases than in 9c5d3a5.
+- 730: a returning delete also removes a later conditional upsert. 802: if the stream nodes' clocks and one gateway's jump ahead together, rows outlive their TTL.
 - 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
-- 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges.
+- 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges. 880: the catalog's history is smaller, but still quadratic until it is first pruned.
 
 **Leads with no case**
 
-- **First:** [three tests failed](../testing/flaky-tests.md) in the last `make test`, and their causes are unknown.
-- [Nine failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained or not mended. In one, a stalled insert undid a delete.
-- Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes.
+- [Some failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained.
+- Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
+- Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
 
 **Tests**
 
-- Four rolling upgrades from 9c5d3a5 to 49bffbee under load lost nothing, but each failed calls (678, and 358 in the old program). Two failed calls were not traced, and the first switch afterwards needed a second backfill. None has run since.
-- No independent test has tried the fixes of 645 to 647, 657 to 659, 663 to 665, 678, 679, 720, 725, 726, 731 to 733, 740 to 745, 750 to 752, 760 to 765, 770, 778, 785, 786, 795 or 800.
-  Those of 240, 262, 332, 342, 347, 447, 449, 455, 538, 552, 557, 601, 655, 687, 691 to 694, 700, 701 and 710 were at most read.
+- [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
+- [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
+- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945 or 946.
+  Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
-- Many new Go tests were never run without their fixes. K61 and K70 are not undone. K38 to K41, K44, K45 and K51 to K55 are not explained.
+- Many new Go tests were never run without their fixes. K70 is not undone. K38 to K41, K44 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
-- Not done: the whole fault suite, changes of definition in the simulator, 30 runs of K42 and K43, and the regression tests with stateless gateways. The cost at 10M rows must be measured again after the last fix, under heavier compaction.
+- CI takes over 45 minutes. Two cores for each regression case would save about ten, but an independent reader found that weaker, since races get less room.
+- Not done: the whole fault suite in one run on an idle machine, and 30 runs of K42 and K43. The cost at 10M rows must be measured again after the last fix, under heavier compaction.
