@@ -484,7 +484,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [492](bug-492-ready-before-a-file-is-mended.md) | K43 | A node that had borrowed a region was ready before its file was mended | fixed |
 | [493](bug-493-held-rest-insert-undo-takedown.md) | K9 | A held REST insert can undo a takedown if its clock is fast or its link steadily slow | open |
 | [494](bug-494-cut-off-gateway-only-idle.md) | K25 | A cut-off gateway with only idle collections stays ready, and commands find no gateway without etcd | fixed |
-| [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | fixed |
+| [495](bug-495-no-index-node-inserts-100.md) | K35 | With no index node, inserts of 100 rows or more fall to 0.7 MB a second | open |
 | [496](bug-496-last-copy-given-up-before-mending.md) | K19 | The last copy of a region can go before its file is mended | fixed |
 | [497](bug-497-bans-vanish-unnoticed-if-both.md) | K11 | Bans vanish unnoticed if both copies of an older file of their ledger are lost | fixed |
 | [498](bug-498-restarted-import-revives-rows-were.md) | K20 | A restarted import revives rows that were deleted since its first run | fixed |
@@ -770,7 +770,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697. Nobody has reviewed those of 752, 806 and 905.
 
-**Outages and refusals.** Attempts at 156 and 848 failed. 176, 184, 301, 878, 884 and 885 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
+**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884 and 885 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 **Limits of bugs that are marked fixed.** None has a case.

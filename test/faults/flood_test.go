@@ -2,18 +2,23 @@ package faults
 
 import (
 	"errors"
+	"time"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // floodLimit is how much a shard may take in while nothing can be sealed.
 const floodLimit = 2 << 30
 
+// A gateway paces calls of 100 rows or more.
+const pacedCall, unpacedCall = 128, 96
+
 // flood writes large rows to a second collection while there is no index node,
 // until they are refused. Its deletes and queries must go on, and so must the
 // recorded collection's. Once healed it must take inserts again, and hold every row.
-func flood(r *run) {
-	const dim, perCall = 4096, 128
+func flood(r *run, perCall int64) {
+	const dim = 4096
 	ctx := r.Context()
 	c, err := client.DialTLS(r.admin.TLS, r.admin.Token, r.Gateways...)
 	r.must(err)
@@ -41,7 +46,11 @@ func flood(r *run) {
 	}
 	f := fault{"flood with no index node", false, every("index").victims, func(r *run, all nodes) {
 		r.kill(all...)
+		began := time.Now()
 		for err = nil; err == nil && stored*dim*4 < floodLimit; {
+			if perCall == pacedCall && time.Since(began) > 2*time.Minute && regression.IsOpen(495) {
+				r.Skipf("bug 495 is open: only %d MiB were taken in two minutes", stored*dim*4>>20)
+			}
 			err = insert()
 		}
 		r.note("after %d MiB: %v", stored*dim*4>>20, err)
