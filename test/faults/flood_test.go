@@ -48,8 +48,8 @@ func flood(r *run, perCall int64) {
 		r.kill(all...)
 		began := time.Now()
 		for err = nil; err == nil && stored*dim*4 < floodLimit; {
-			if perCall == pacedCall && time.Since(began) > 2*time.Minute && regression.IsOpen(495) {
-				r.Skipf("bug 495 is open: only %d MiB were taken in two minutes", stored*dim*4>>20)
+			if perCall == pacedCall && time.Since(began) > 2*time.Minute {
+				regression.Fatalf(r.T, 495, "only %d MiB were taken in two minutes", stored*dim*4>>20)
 			}
 			err = insert()
 		}
