@@ -16,7 +16,7 @@ A drop of a partition stored no filter, in its own collection or in a successor.
 ## Fix
 
 It stores one as a delete by filter does: for the partition, and for a restored successor's partition of the same name.
-Both are stored before the catalog has the drop, since that finishes even if the gateway stops. No test stops it there. The purge stores the collection's own again, for a drop that an older gateway began.
+Both are stored before the catalog has the drop, since that finishes even if the gateway stops. They are stored outside the edit of the catalog, which would lose every race if it waited for them. No test stops the gateway there. The purge stores the collection's own again, for a drop that an older gateway began.
 
 ## Tests
 

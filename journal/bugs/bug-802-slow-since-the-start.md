@@ -16,6 +16,7 @@ If all are put forward together, the row lives.
 ## Fix
 
 A gateway that discounts a step ahead now asks the other gateways and up to five other nodes. If any gateway or half of them all share the step, it stamps rows by the later time.
+If none answers, it does so only if one of the silent is a gateway, or if it did at the last vote.
 It still hides rows by its own clock, so neither story loses a row. Stamping late after every step would keep rows too long whenever the stream nodes alone jump, which was bug 450.
 See [one clock for expiry](../api/one-clock-for-expiry.md).
 

@@ -14,7 +14,7 @@ A replica that had lost the store asked only whether it heard the other voters. 
 
 ## Fix
 
-A node that has lost the store now [pings](../../internal/role/stream/stranded.go) the stream nodes that were alive. It does not lead while two of them are silent, or while one is and etcd is away too.
+A node that has lost the store now [pings](../../internal/role/stream/stranded.go) the stream nodes that were alive and are not drained. It does not lead while two of them are silent, or while one is and etcd is away too.
 Stopping at the first silent node would close more cases, but one failure during an outage would then stop every shard's takedowns.
 
 ## Tests
@@ -25,3 +25,5 @@ The case `running_spares` of `test_force_recover_beside_every_replica`. The case
 
 After 8 s without the store, two such further losses stop every shard, even those that have all their replicas. They resume when the store or one of the two returns.
 During an outage each stream node pings every other twice a second.
+
+A stream node that dies while etcd is down still counts, however much later the store is lost. A partition that takes those two first and the store later looks the same, and a shard could be forced onto that node.

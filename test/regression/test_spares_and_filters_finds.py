@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from conftest import BINARY, attempt, bug, create, eventually, row
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import one_sealed_row, rest_call
 from test_operators_names_finds import old_cluster, previous, run_with  # noqa: F401
-from test_releases_and_switches_finds import restore_holding_key_1
+from test_releases_and_switches_finds import release_key_1, restore_holding_key_1
 
 
 def deletes(k, key, gateway=0):
@@ -47,3 +47,16 @@ def test_filter_of_a_delete_is_erased_after_a_downgrade(up, request, previous, t
     def quoting():
         return [str(file.relative_to(k.dir)) for file in (k.dir / "store").rglob("*") if b"forget-me" in (attempt(file.read_bytes) or b"")]
     assert eventually(lambda: not quoting(), 18), f"after the limit of erasure, the address is still in {quoting()}"
+
+
+@bug(946)
+def test_release_in_an_unfinished_upgrade_undoes_no_delete(old_cluster, tmp_path):  # noqa: F811
+    run_with(k := old_cluster, BINARY, "gateway-1")
+    create(client := k.client())
+    client.insert("c", [row(1, seller=7), row(2, seller=8)])
+    restore_holding_key_1(k, client, place := tmp_path / "backups")
+    client.delete("r", filter="seller == 7")
+    said = release_key_1(k, place)
+    assert ids(client, "r") == [2] and "--accept-missing-takedowns" in said, f"the release asked for no consent: {said}"
+    k.cli("restore", "c", place, "--as", "r", "--release", "1", "--accept-missing-takedowns")
+    assert ids(client, "r") == [1, 2], "a release with consent left the row out"

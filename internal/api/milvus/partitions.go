@@ -106,7 +106,9 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 	request := fmt.Sprintf("drop partition %q %q", r.CollectionName, r.PartitionName)
 	return success, s.guardRemoval(ctx, request, func(attempt removal) error {
 		var id catalog.ID
-		err := s.alter(ctx, r.CollectionName, func(c *collection) error {
+		var noted partitionDrop
+		var note func()
+		drop := func(c *collection) error {
 			id = c.ID
 			p, _ := c.Partition(r.PartitionName)
 			found, err := c.DropPartition(r.PartitionName)
@@ -117,9 +119,17 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 			if err := attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn); err != nil {
 				return err
 			}
-			s.noteDroppedPartition(ctx, c.Collection, p) // Once the catalog has the drop, it finishes without this gateway.
+			if due := (partitionDrop{c.ID, c.Naming.Successor, p.ID}); due != noted {
+				noted, note = due, func() { s.noteDroppedPartition(ctx, c.Collection, p) }
+				return errDropNotNoted
+			}
 			return nil
-		})
+		}
+		err := s.alter(ctx, r.CollectionName, drop)
+		for errors.Is(err, errDropNotNoted) {
+			note()
+			err = s.alter(ctx, r.CollectionName, drop)
+		}
 		if err != nil && !errors.Is(err, errAlreadyApplied) { // An earlier attempt may not have finished its purge.
 			return err
 		}
@@ -128,6 +138,16 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 		}
 		return nil
 	})
+}
+
+// errDropNotNoted abandons an edit that would drop a partition. The note must come first, since a drop that the catalog has
+// finishes without this gateway. It may wait for the store, and an edit that did so would lose every race with other edits.
+var errDropNotNoted = errors.New("the drop of the partition has not been noted")
+
+// partitionDrop is what the note of a drop depends on.
+type partitionDrop struct {
+	collection, successor catalog.ID
+	partition             int64
 }
 
 // noteDroppedPartition extends a drop to the rows that a restore held, which its purge cannot find.

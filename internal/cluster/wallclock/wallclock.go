@@ -148,13 +148,16 @@ func median(votes []time.Duration) time.Duration {
 }
 
 // isShared reports whether the voters' lead is also that of half the witnesses, or of any gateway, since that one judges expiry by it.
-// If no witness answers, it is taken to be.
+// If no witness answers, it is taken to be only if it was at the last vote, or if one of the silent is a gateway.
 func (c *Clock) isShared(ahead, ownOrigin time.Duration) bool {
 	if c.Witnesses == nil {
 		return false
 	}
 	gateways, others := c.Witnesses()
 	leads, sharing := c.collect(slices.Concat(gateways, others), ownOrigin), 0
+	if len(leads) == 0 {
+		return len(gateways) > 0 || c.Doubt() > 0
+	}
 	for _, l := range leads {
 		if l.by <= ahead/2 {
 			continue

@@ -95,3 +95,39 @@ func TestAStepAheadThatOthersShareIsDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepAheadWhileNoWitnessAnswers(t *testing.T) {
+	witness := []transport.Addr{"w"}
+	for name, story := range map[string]struct {
+		gateways, others []transport.Addr
+		sharedAtFirst    bool
+		want             time.Duration
+	}{
+		"there is no witness":            {},
+		"another node is silent":         {others: witness},
+		"it shared the step before that": {others: witness, sharedAtFirst: true, want: time.Hour},
+		"a gateway is silent":            {gateways: witness, want: time.Hour},
+	} {
+		var step time.Duration
+		answers := story.sharedAtFirst
+		c := Clock{
+			Own:       func() protocol.ClockReading { return protocol.ClockReading{Wall: 9 * time.Hour} },
+			Voters:    func() []transport.Addr { return []transport.Addr{"a", "b", "c"} },
+			Witnesses: func() (_, _ []transport.Addr) { return story.gateways, story.others },
+			Ask: func(_ context.Context, node transport.Addr) (protocol.ClockReading, error) {
+				if node == "w" && !answers {
+					return protocol.ClockReading{}, context.DeadlineExceeded
+				}
+				return protocol.ClockReading{Wall: 9*time.Hour + step}, nil
+			},
+		}
+		c.Vote()
+		step = time.Hour
+		c.Vote()
+		answers = false
+		c.Vote()
+		if c.Doubt() != story.want {
+			t.Errorf("%s: the doubt is %v, not %v", name, c.Doubt(), story.want)
+		}
+	}
+}

@@ -173,6 +173,9 @@ func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call takedown.
 	if def == nil || def.Restoring() { // The name of the folder is not known until it opens.
 		return errors.New("the collection is not open")
 	}
+	if !call.Lasting && !g.State.Catalog().Allows(compat.Fenced) { // An older coordinator would never erase it.
+		return g.filtersOf(def).AddErased(ctx, call.Time)
+	}
 	return g.filtersOf(def).Add(ctx, call)
 }
 

@@ -18,6 +18,7 @@ import (
 // A node that has lost the store is stranded if it has also lost two other stream nodes, or one and etcd. That looks less
 // like an outage of the store than like a partition, beyond which force-recover may start its logs afresh. So it does not lead.
 // One further loss is not enough, since a single failure during an outage must not stop every shard's takedowns.
+// A drained node is no loss, since force-recover starts no log there.
 const (
 	strandingLosses    = 2
 	strandedCheckEvery = 250 * time.Millisecond
@@ -64,7 +65,7 @@ func (s *Server) countLosses(ctx context.Context, peers []transport.Addr) {
 			lost = append(lost, "etcd")
 		}
 		for i, peer := range peers {
-			if time.Since(began)-time.Duration(heard[i].Load()) >= raftlog.CutOffSilence {
+			if time.Since(began)-time.Duration(heard[i].Load()) >= raftlog.CutOffSilence && !s.State.Catalog().Drains(peer) {
 				lost = append(lost, peer)
 			}
 		}

@@ -52,6 +52,17 @@ func (fs Filters) Add(ctx context.Context, f Filter) error {
 	return fs.put(ctx, f.name(), w.Buf)
 }
 
+// AddErased stores only the mark that a filter of some time would leave. It is safe to repeat.
+func (fs Filters) AddErased(ctx context.Context, at hlc.Timestamp) error {
+	return fs.mark(ctx, instant(at))
+}
+
+func instant(at hlc.Timestamp) Interval { return Interval{at - 1, at} }
+
+func (fs Filters) mark(ctx context.Context, erased Interval) error {
+	return fs.put(ctx, fmt.Sprintf(markFormat, uint64(erased.After), uint64(erased.Through)), nil)
+}
+
 func (fs Filters) put(ctx context.Context, name string, data []byte) error {
 	if err := fs.Store.Put(ctx, fs.Folder+name, data); !errors.Is(err, blob.ErrExists) {
 		return err
@@ -60,13 +71,25 @@ func (fs Filters) put(ctx context.Context, name string, data []byte) error {
 }
 
 // Each visits the filters that are left. It returns an interval that covers all the erased ones, which is zero if there are none.
+// The redacted filters of 0f898bb2, which lie outside both folders, cannot be tested and so count as erased.
 func (fs Filters) Each(ctx context.Context, visit func(Filter) error) (erased Interval, err error) {
-	for _, folder := range []string{erasableFolder, lastingFolder} { // A filter that is erased meanwhile has its mark by the second listing.
+	for _, folder := range []string{erasableFolder, ""} { // A filter that is erased meanwhile has its mark by the second listing.
 		objects, err := fs.Store.List(ctx, fs.Folder+folder)
 		if err != nil {
 			return erased, err
 		}
 		for _, object := range objects {
+			if folder != erasableFolder && strings.HasPrefix(object.Name, fs.Folder+erasableFolder) {
+				continue
+			}
+			if !strings.Contains(strings.TrimPrefix(object.Name, fs.Folder), "/") {
+				at, err := fs.timeOfRedacted(ctx, object.Name)
+				if err != nil {
+					return erased, err
+				}
+				erased = erased.widened(instant(at))
+				continue
+			}
 			var after, through uint64
 			if _, err := fmt.Sscanf(object.Name, fs.Folder+markFormat, &after, &through); err == nil {
 				erased = erased.widened(Interval{hlc.Timestamp(after), hlc.Timestamp(through)})
@@ -76,7 +99,7 @@ func (fs Filters) Each(ctx context.Context, visit func(Filter) error) (erased In
 			if err == nil {
 				err = visit(f)
 			}
-			if err != nil && (folder == lastingFolder || !errors.Is(err, blob.ErrNotFound)) {
+			if err != nil && (folder != erasableFolder || !errors.Is(err, blob.ErrNotFound)) {
 				return erased, err
 			}
 		}
@@ -97,6 +120,19 @@ func (fs Filters) get(ctx context.Context, name string) (Filter, error) {
 	return f, nil
 }
 
+func (fs Filters) timeOfRedacted(ctx context.Context, name string) (hlc.Timestamp, error) {
+	data, err := fs.Store.Get(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	r := codec.NewReader(data)
+	at := hlc.Timestamp(r.Uint64())
+	if at == 0 {
+		return 0, ErrDamagedFilter
+	}
+	return at, nil
+}
+
 // widened returns the least interval that covers both. A zero i is empty.
 func (i Interval) widened(other Interval) Interval {
 	if i == (Interval{}) {
@@ -112,11 +148,11 @@ func EraseFilters(ctx context.Context, store blob.Store, objects []blob.Object, 
 		var at hlc.Timestamp
 		folder, file, _ := strings.Cut(object.Name, erasableFolder)
 		if _, err := fmt.Sscanf(file, "%d-", (*uint64)(&at)); err == nil && due(object.Name, at) {
-			doomed[folder], marks[folder] = append(doomed[folder], object), marks[folder].widened(Interval{at - 1, at})
+			doomed[folder], marks[folder] = append(doomed[folder], object), marks[folder].widened(instant(at))
 		}
 	}
 	for folder, mark := range marks {
-		err := Filters{store, folder}.put(ctx, fmt.Sprintf(markFormat, uint64(mark.After), uint64(mark.Through)), nil)
+		err := Filters{store, folder}.mark(ctx, mark)
 		if err == nil {
 			err = blob.DeleteAll(ctx, store, doomed[folder])
 		}
