@@ -112,7 +112,8 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 	if err := r.bans.ledger.Add(blob.UsingReserve(ctx), records); err != nil {
 		return fmt.Errorf("storing bans: %w", err)
 	}
-	recount := r.report().loadingBans
+	last := r.report()
+	recount := last.loadingBans || last.segment == nil
 	if err := r.tallyBans(blob.UsingReserve(ctx), changes[len(changes)-1].Time); err != nil {
 		return fmt.Errorf("counting bans: %w", err)
 	}
@@ -131,6 +132,9 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 // A count of the ledger's own would take new records for the ones that it has lost.
 func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp) error {
 	last := r.report() // First, so that each later record that it counts is in the segment, unless it has been sealed.
+	if last.segment == nil {
+		return nil // The replica is not running.
+	}
 	records := last.banRecords - len(growing.Bans(last.segment.Since(through)))
 	if records <= 0 {
 		return nil
@@ -138,7 +142,7 @@ func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp) error {
 	return r.bans.ledger.Tally(ctx, r.bans.keys, records)
 }
 
-// recountBans stands in for tallyBans while the replica has yet to read the sealed records.
+// recountBans stands in for tallyBans while the replica is not running, or has yet to read the sealed records.
 func (r *runner) recountBans(ctx context.Context) error {
 	set, err := r.bans.ledger.LoadWhole(ctx, r.bans.keys)
 	if err != nil {
