@@ -296,3 +296,16 @@ They now ask as soon as they hear of one. Over eight restarts each, on a busy ma
 7. The closing check found that the record held no range search, no REST call and no delete whose filter names no
    key; that no scenario drained a node, or showed that regions merge; that inserts were excused while the store was
    away; and that a compaction which lost count failed nothing. All are now checked (db6b583, bf10836).
+
+## After the fixes that follow 9c5d3a5
+
+Every scenario but `slow-replica` ran once with seed 10563195909819868366, in two parts. Each part had cores of its own, but other work kept the machine's other cores and its disk busy. No reply was wrong.
+
+| Commit | Scenarios | Failed |
+|---|---|---|
+| 0f898bb2 | Those that run side by side, two at a time on six cores | `zone-isolated`, `zone-long-outage`, `zone-loss-machines` and `zones-added` broke promise 9. The violations that the checker printed were of up to 2.6 s |
+| ed4bcfd3 | 13 that run alone, and `flood` with 128 rows a call, on five cores | `flood`, which is [bug 495](../bugs/bug-495-no-index-node-inserts-100.md). `slow-machine` had a p99 of 203 ms for deletes while its leader lost packets, where 150 are allowed |
+
+During all four zone scenarios, syncing one byte took 140 to 310 ms. A failover needs five syncs in a row, so that is [bug 184](../bugs/bug-184-failover-on-slow-disks.md).
+To test that cause, they ran again at e62a8052 (`zone-isolated` at ed4bcfd3) with their folders in memory, and passed.
+So did `slow-machine`, on that code and on 9c5d3a5. **Its failure is not explained.**
