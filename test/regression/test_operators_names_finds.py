@@ -218,5 +218,5 @@ def test_status_fails_while_no_read_can_be_served(up, case):
     await_release(k)
     for node in ["query-1", "query-2"] if case == "query" else k.streams:
         k.kill(node)
-    assert live_keys(k) is None, "set-up: reads still work"
+    assert eventually(lambda: live_keys(k) is None), "set-up: reads still work"
     assert eventually(lambda: k.cli("status", check=False).returncode, 15, 1), "every query node is dead and reads fail, but status exits with 0"
