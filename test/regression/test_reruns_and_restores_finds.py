@@ -275,7 +275,7 @@ def test_import_goes_on_while_the_store_takes_no_writes(up, s3, tmp_path, case):
 @bug(770, case="backup")
 @bug(688, case="switch")
 def test_copy_of_bans_notices_that_a_file_of_them_is_lost(up, tmp_path, case):
-    k = up()
+    k = up(**{"read-replica": "local"})  # A remote read replica would still have the ban.
     client, ledger = k.client(), k.dir / "store/bans/c"
     for name in "c", "next":
         create(client, name, shards=1)

@@ -88,7 +88,7 @@ def seal_a_ban(k, lost):
 @pytest.mark.parametrize("target", ["c", "copy"])
 @pytest.mark.parametrize("lost", [True, False], ids=["lost", "control"])
 def test_restore_notices_that_bans_made_since_its_backup_are_lost(up, tmp_path, lost, target):
-    k, place = up(), tmp_path / "backups"
+    k, place = up(**{"read-replica": "local"}), tmp_path / "backups"  # A remote read replica would still have the ban.
     filled(k.client(), "c")
     k.cli("backup", "c", place)
     seal_a_ban(k, lost)
