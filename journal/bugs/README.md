@@ -697,6 +697,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | open |
 | [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | open |
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | open |
+| [955](bug-955-null-becomes-a-default-of-another-type.md) |  | A switch is refused if a null became the default of a widened field | open |
+| [956](bug-956-switch-loses-a-dynamic-time.md) |  | A switch loses a dynamic time that the new collection declared after the copy | open |
+| [957](bug-957-switch-back-after-a-rename.md) |  | A switch back is not recognised after a rename, so the next switch loses fields | open |
+| [958](bug-958-switch-restores-a-removed-dynamic-field.md) |  | A switch brings back a removed dynamic field that the new collection declares | open |
 
 ### Known items with no number
 
