@@ -704,8 +704,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [920](bug-920-sync-skips-a-name-that-lost-its-bans.md) |  | A sync of all names skips a dropped name that has lost all its bans | fixed |
 | [921](bug-921-restore-fails-with-the-creating-gateway.md) |  | A restore fails if its gateway stops while it creates the collection | fixed |
 | [955](bug-955-null-becomes-a-default-of-another-type.md) |  | A switch is refused if a null became the default of a widened field | open |
-| [956](bug-956-switch-loses-a-dynamic-time.md) |  | A switch loses a dynamic time that the new collection declared after the copy | open |
-| [957](bug-957-switch-back-after-a-rename.md) |  | A switch back is not recognised after a rename, so the next switch loses fields | open |
+| [956](bug-956-switch-loses-a-dynamic-time.md) |  | A switch loses a dynamic time that the new collection declared after the copy | fixed |
+| [957](bug-957-switch-back-after-a-rename.md) |  | A switch back is not recognised after a rename, so the next switch loses fields | fixed |
 | [958](bug-958-switch-restores-a-removed-dynamic-field.md) |  | A switch brings back a removed dynamic field that the new collection declares | open |
 
 ### Known items with no number

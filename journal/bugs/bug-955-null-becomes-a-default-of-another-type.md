@@ -13,6 +13,10 @@ That breaks the steps of the guide to aliases.
 
 `sameField` now compares fields of different types, and does not allow for the default that a null turns into.
 
+## Why it is open
+
+No fix has been tried. `schema.Field` does not hold the default of a field that a collection was created with. Accepting any copy of a null would let a removed value come back.
+
 ## Tests
 
 `test_switch_accepts_a_null_that_became_the_default_of_a_widened_field`.

@@ -13,6 +13,10 @@ That breaks the guide's rule that every field is then compared, declared or dyna
 
 `sameField` accepts any copy if the original lacks the dynamic field.
 
+## Why it is open
+
+No fix has been tried. The two rows look the same as when the application fills a field that only the new collection has, and a switch must accept that.
+
 ## Tests
 
 `test_switch_finds_the_removal_of_a_dynamic_field_that_the_successor_declares`.

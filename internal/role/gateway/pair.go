@@ -167,7 +167,8 @@ func (p *pair) sameFields(original, copied *schema.Row) bool {
 	return sameValue(p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b))
 }
 
-// sameField also returns true if a row has no such field, or if only the application can convert the original's value.
+// sameField also returns true if a row has no such field.
+// If only the application can convert the original's value, any copy will do that could set the field.
 func (p *pair) sameField(original, copied *schema.Row, name string) bool {
 	was, from := p.old.named(original, name)
 	is, to := p.next.named(copied, name)
@@ -175,7 +176,10 @@ func (p *pair) sameField(original, copied *schema.Row, name string) bool {
 		return true
 	}
 	forth, converts := to.Convert(was, from)
-	if !converts || sameValue(to.Filled(forth), is) {
+	if !converts {
+		return !p.next.mayPredate(copied, name)
+	}
+	if sameValue(to.Filled(forth), is) {
 		return true
 	}
 	back, convertsBack := from.Convert(is, to) // A client may have read a Float with more digits, or fewer.

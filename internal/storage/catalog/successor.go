@@ -63,8 +63,14 @@ func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 
 // NoteSwitch follows the passing of a name. If that was a switch back, the next switch is checked as the first was.
 // It was none if the successor keeps another name that it took over, since the application may be using that.
+// Copies are then ordinary edits, which take nothing from their originals, so a matching version no longer vouches for one.
 func (c *Catalog) NoteSwitch(from, to ID) {
-	if def := c.Get(to); def != nil && def.Naming.Successor == from && !c.keepsNameOf(c.Get(from), def) {
+	def, next := c.Get(to), c.Get(from)
+	switch {
+	case def == nil || def.Naming.Successor != from:
+	case c.keepsNameOf(next, def):
+		def.Naming.VersionField, next.Naming.VersionField = "", ""
+	default:
 		def.Naming.SwitchOwed = c.Allows(compat.Fenced)
 	}
 }
