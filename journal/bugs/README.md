@@ -690,6 +690,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
 | [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
 | [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | open |
+| [890](bug-890-stateless-read-waits-for-a-silent-owner.md) |  | A stateless gateway's read can wait for a silent owner after the other has come back | open |
 | [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | fixed |
 | [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
 | [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | fixed |
@@ -765,12 +766,13 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 - 860: an import that is restarted in an outage of the store, after its gateway is lost, revives rows.
 - 572 and 877: a cut-off shard goes on if it misses hardly any stream node, and its takedown can be dropped on its return.
 - 911 needs a record of which name wrote each row. 807 needs a change to the log, after one attempt lost relistings.
+- 958 and 955: a switch misjudges a field that the new collection declares differently. 955 is a refusal that came with the fix of 815.
 - 424, 493, 571, 697, 801 and 905 are narrowed, and have untried parts.
 - 488 and 775 need a choice. Each is what 9c5d3a5 documents, and a fix would undo a ban or refuse some takedowns.
 
 An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697. Nobody has reviewed those of 752, 806 and 905.
 
-**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884 and 885 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
+**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884, 885 and 890 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 **Limits of bugs that are marked fixed.** None has a case.
@@ -787,6 +789,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 **Leads with no case**
 
 - [Some failures on an overloaded machine](../testing/flaky-tests.md#failures-on-an-overloaded-machine) are not explained.
+- A switch back from a collection with a shorter TTL may delete rows that are live in the old one (813). Restoring and dropping an old backup may block a later rename (844).
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
 - Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
 - [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
@@ -794,8 +797,9 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 **Tests**
 
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
+- `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and six of those now ask for it.
 - [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
-- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945 or 946.
+- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945, 946, 956 or 957.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.

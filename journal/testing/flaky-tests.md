@@ -133,3 +133,9 @@ Three tests were wrong in their set-up, and keep their assertions.
 - The test of brief stalls waits for its gateway to stop. In one traced failure of four, the gateway had read the insert after SIGSTOP was sent, and the two calls merely raced.
 
 Two can still fail on a starved machine, where the product does as documented. An insert is refused if it stalls until a delete has been acknowledged, and a gateway that lacks processor time sheds calls.
+
+## A crash of the race detector
+
+`make race` once ended `internal/lab/bench` with `SIGSEGV` in the runtime, on `goroutine 0 [idle, synctest bubble 28]`, during `TestFullReadsAreTimedAndChecked`.
+Go 1.26 gives all of a bubble's timers one context of the detector, and that package's tests fire thousands from many threads. golang/go#78156 reports a similar crash. We did not reproduce it, so that cause is likely and not proved.
+Under the detector, the package now runs on one thread.

@@ -25,7 +25,7 @@ def test_sync_frees_the_name_of_a_renamed_collection_that_lost_bans_before_its_d
 
 @bug(497)
 def test_loss_of_a_few_bans_among_many_is_noticed(up, tmp_path):
-    k = up()
+    k = up(**{"read-replica": "local"})  # A remote read replica would still have the ban.
     client, ledger = k.client(), k.dir / "store/bans/c"
     create(client, shards=1)
     for first in range(0, 70_000, 10_000):
@@ -41,7 +41,7 @@ def test_loss_of_a_few_bans_among_many_is_noticed(up, tmp_path):
 
 @bug(497)
 def test_new_bans_do_not_hide_the_loss_of_older_ones(up, tmp_path):
-    k = up()
+    k = up(**{"read-replica": "local"})  # A remote read replica would still have the ban.
     client, ledger = k.client(), k.dir / "store/bans/c"
     create(client, shards=1)
     k.cli("ban", "c", "1", "--reason", "counterfeit")

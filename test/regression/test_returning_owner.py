@@ -3,15 +3,18 @@ import signal, time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from conftest import attempt, bug, create, eventually
 
 
-@bug(183)
-def test_read_turns_to_an_owner_that_has_come_back(up):
+@pytest.mark.parametrize("layout", ["local", "remote"])
+@bug(183, case="local")
+@bug(890, case="remote")
+def test_read_turns_to_an_owner_that_has_come_back(up, layout):
     """P54. One query node of two is cut off. The other is paused, and a second later the first comes back. Counts that were sent
     in that second may fail, but those that are still waiting must end within a second of the first new count that succeeds."""
-    k = up(query=2)
+    k = up(query=2, **{"read-replica": layout})
     create(k.client(), dimension=16)
     k.load("c", np.random.default_rng(0).random((2000, 16)))
 
