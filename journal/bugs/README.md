@@ -770,7 +770,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 - 424, 493, 571, 697, 801 and 905 are narrowed, and have untried parts.
 - 488 and 775 need a choice. Each is what 9c5d3a5 documents, and a fix would undo a ban or refuse some takedowns.
 
-An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662 and 696, and those for parts of 510, 695 and 697. Nobody has reviewed those of 752, 806 and 905.
+An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662, 696 and 752, and those for parts of 510, 695, 697, 806 and 905.
 
 **Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884, 885 and 890 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.
@@ -797,12 +797,13 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 **Tests**
 
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
-- `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and six of those now ask for it.
+- `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and now ask for it. They have no stateless form.
 - [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
 - No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945, 946, 956 or 957.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
+  The cases that import a changed file again now accept a refusal (925), and the benchmark's tests have one thread under the race detector.
 - Many new Go tests were never run without their fixes. K70 is not undone. K38 to K41, K44 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
 - CI takes over 45 minutes. Two cores for each regression case would save about ten, but an independent reader found that weaker, since races get less room.

@@ -33,7 +33,7 @@ We also ran a real cluster once, on two cores, with no index node and a slow lin
 `flood` sends 128 rows a call again (K61), and took 192 and 327 s over 256 MiB, in two runs on five cores. With no index node the unsealed rows pile up, so reads probably keep getting slower than the note.
 In both runs the gateways ran out of processor time by the end, and queries stopped for 4 and 22 s. So a long loss of every index node can break P58 on few cores, which may also explain K40.
 
-While this bug is open, `flood` gives up after two minutes, as an expected failure. `flood-unpaced` makes the same checks with 96 rows a call, and must pass.
+While this bug is open, a `flood` that takes over two minutes ends as an expected failure, before its history is judged. `flood-unpaced` makes the same checks with 96 rows a call, and must pass.
 
 ## Cost
 

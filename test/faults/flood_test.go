@@ -26,6 +26,7 @@ func flood(r *run, perCall int64) {
 	big, err := client.Create[int64](ctx, c, client.Spec{Name: "flood", Dim: dim, Shards: 1})
 	r.must(err)
 	var stored int64
+	var took time.Duration
 	insert := func() error {
 		rows := make([]client.Row[int64], perCall)
 		for i := range rows {
@@ -48,11 +49,9 @@ func flood(r *run, perCall int64) {
 		r.kill(all...)
 		began := time.Now()
 		for err = nil; err == nil && stored*dim*4 < floodLimit; {
-			if perCall == pacedCall && time.Since(began) > 2*time.Minute {
-				regression.Fatalf(r.T, 495, "only %d MiB were taken in two minutes", stored*dim*4>>20)
-			}
 			err = insert()
 		}
+		took = time.Since(began)
 		r.note("after %d MiB: %v", stored*dim*4>>20, err)
 		if !errors.Is(err, client.ErrRefused) {
 			r.Fatalf("BROKEN back-pressure: inserts were not refused: %v", err)
@@ -67,4 +66,7 @@ func flood(r *run, perCall int64) {
 	r.await("inserts to be taken again", func() bool { return insert() == nil })
 	checkCount()
 	r.must(c.Drop(ctx, "flood"))
+	if perCall == pacedCall && took > 2*time.Minute {
+		regression.Fatalf(r.T, 495, "the shard took %v to fill", took.Round(time.Second))
+	}
 }

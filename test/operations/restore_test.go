@@ -425,11 +425,11 @@ func TestARestoreSparesWritesToTheOpenedCopy(t *testing.T) {
 	s.delete("a", 1, 2)
 	// An insert that is sent any sooner may be overtaken by the replay of those deletes, and is then rightly refused.
 	opened := s.open("b")
-	for len(done) == 0 {
-		if _, err := opened.Get(t.Context(), []int64{1}, client.Options{}); err == nil {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := opened.Get(t.Context(), []int64{1}, client.Options{}); err == nil || time.Since(began) > patience {
+			s.check(err)
 			break
 		}
-		time.Sleep(10 * time.Millisecond)
 	}
 	_, err := opened.Insert(t.Context(), row(1, 5))
 	s.check(err)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymilvus import DataType, MilvusException
 
-from conftest import attempt, bug, create, eventually, ids, row
+from conftest import OPEN_BUGS, attempt, bug, create, eventually, ids, row
 from scenarios import background, bare_schema, live, one_sealed_row, rest, restart, rows_within
 from test_log import set_links
 from test_retries import Relay
@@ -44,11 +44,13 @@ def write_after_a_force(k, client, far, store_faults, route, **body):
     reply = forced.returncode == 0 and attempt(rest, k, 1, route, collectionName="c", **body)
     cut("")
     fenced = any("was forced to go on" in log.read_text() for log in k.dir.glob("logs/stream-*.log"))
-    if forced.returncode and fenced and rows_within(client, 10) is None:
-        pytest.xfail("bug 878 is open: the command was refused after it had fenced the log")
+    if stalled := 878 in OPEN_BUGS and forced.returncode and fenced and rows_within(client, 10) is None:
+        k.cli("force-recover", "--accept-data-loss", node="meta-1")
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
     found = rows_within(client, 20)
     assert found is not None, "set-up: reads did not resume"
+    if stalled:
+        pytest.xfail("bug 878 is open: the command was refused after it had fenced the log")
     return bool(reply) and reply["code"] == 0, found
 
 

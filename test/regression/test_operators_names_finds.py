@@ -211,12 +211,12 @@ def test_javas_resent_delete_spares_a_row_listed_after_an_unban(up, case):
 @bug(569)
 def test_status_fails_while_no_read_can_be_served(up, case):
     """The control loses every stream node instead."""
-    k = up()
+    k = up(**{"read-replica": "local"})  # A remote read replica would still have the rows.
     client = k.client()
     filled(client, "c")
     client.flush("c")
     await_release(k)
     for node in ["query-1", "query-2"] if case == "query" else k.streams:
         k.kill(node)
-    assert eventually(lambda: live_keys(k) is None), "set-up: reads still work"
+    assert live_keys(k) is None, "set-up: reads still work"
     assert eventually(lambda: k.cli("status", check=False).returncode, 15, 1), "every query node is dead and reads fail, but status exits with 0"
