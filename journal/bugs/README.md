@@ -792,7 +792,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - A switch back from a collection with a shorter TTL may delete rows that are live in the old one (813). Restoring and dropping an old backup may block a later rename (844).
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
 - Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
-- [A benchmark's queries timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) on a busy host. The soak failed once on shared cores.
+- **First:** [a benchmark's queries have twice timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) near saturation, where 9c5d3a5's did not, and the cost of a query has risen again. The soak failed once on shared cores.
 
 **Tests**
 

@@ -1,6 +1,6 @@
 # What the fixes after 9c5d3a5 cost
 
-At 10M rows, a query takes 13% more processor time, and its p99 is two to two and a half times as long.
+At 10M rows, a query now takes 22% more processor time. At a rate that 9c5d3a5 takes easily, two runs of three missed the p99 of 80 ms.
 
 ## At 10M rows
 
@@ -22,6 +22,23 @@ We alternated 9c5d3a5 and ad84059c three times, on a virtual AMD EPYC with 32 co
 No call failed, and every p99 was within its limit. No run is a formal pass, since each rewrote only 0.76 to 0.84 rows for each one inserted, so this is no steady state.
 The query nodes went from 2.42 cores to 3.18. That fits the margin of recall, but we did not isolate it.
 
+The same command later alternated 9c5d3a5 and 79e74303, with seed 20270110:
+
+| | 9c5d3a5 | 79e74303 |
+|---|---|---|
+| Processor time a query, in µs | 1,050, 959, 1,010 | 1,188, 1,377, 1,237 |
+| Strong p99, in ms | 31.9, 21.2, 23.7 | 50.5, **199.7**, **92.3** |
+| Session p99 | 26.2, 15.1, 18.0 | 47.4, **193.7**, **90.4** |
+| Bounded p99 | 26.3, 15.4, 18.1 | 46.9, **201.2**, **94.3** |
+| Insert p99 | 29.7, 23.3, 24.9 | 40.2, 74.6, 55.2 |
+| Delete p99 | 36.7, 29.0, 30.3 | 50.1, 96.6, 70.3 |
+| Recall | 0.969, 0.967, 0.964 | 0.985, 0.986, 0.986 |
+| Failed calls | 0, 0, 0 | 0, **777**, 0 |
+| Waited for the host, in s | 21.0, 1.2, 3.7 | 5.9, 10.5, 0.8 |
+
+Compaction was again below the standard, at 0.71 to 0.82. The new code kept 6.5 to 7.6 of the 8 cores busy, which may explain its latencies.
+The failed calls were all queries, and that run's p99.9 was their timeout of 5 s. An overloaded cluster should refuse them sooner, so that is a lead. We did not find out which fixes added to the cost.
+
 ## At 1M rows
 
 An earlier comparison ran on a virtual machine whose host was busy, so its latencies show the host.
@@ -35,7 +52,7 @@ The wait is summed over the machine's 32 virtual cores, in runs of 58 to 79 s.
 | 2622e776 | 244, 74, 253 | 154, 44, 5,001 | 187, 49, 251 | 865, 833, 824 | 0.985, 0.984, 0.988 |
 
 By the medians, a query takes about 11% more processor time. The likely cause is the margin of recall (bugs 332 and 455), which probes 45 to 58% more cells in replays.
-In the last run, queries reached their timeout of 5 s. Nothing shows that the host alone caused that, so it is a lead. It did not recur at 10M rows.
+In the last run, queries reached their timeout of 5 s. Nothing shows that the host alone caused that, so it is a lead.
 
 ## Other costs
 
