@@ -139,3 +139,9 @@ Two can still fail on a starved machine, where the product does as documented. A
 `make race` once ended `internal/lab/bench` with `SIGSEGV` in the runtime, on `goroutine 0 [idle, synctest bubble 28]`, during `TestFullReadsAreTimedAndChecked`.
 Go 1.26 gives all of a bubble's timers one context of the detector, and that package's tests fire thousands from many threads. golang/go#78156 reports a similar crash. We did not reproduce it, so that cause is likely and not proved.
 Under the detector, the package now runs on one thread.
+
+## Two threads with one child
+
+CI refused 2e07c86e for two failures. One was [the soak](the-soak-that-failed.md). In the other, `test_calls_that_are_older_than_65_s` read `o\n` from a Node program that prints `ok\n`.
+The harness added each new process to a list, closed its log, and returned the list's last entry. That case starts six at once, so two threads could be given one process, and share its bytes.
+Six threads met that in 118 of 1,000 rounds, and in none once each was given its own. Three other places had the same mistake. `test_each_thread_gets_the_process_that_it_started` shows it.

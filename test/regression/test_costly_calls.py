@@ -135,8 +135,8 @@ def stub(k, level, gateway=0):
     credentials = grpc.composite_channel_credentials(
         grpc.ssl_channel_credentials(Path(k.ca).read_bytes()), grpc.metadata_call_credentials(lambda _, reply: reply(token, None)))
     options = [("grpc.max_receive_message_length", -1), ("grpc.use_local_subchannel_pool", 1)]
-    k.channels.append(grpc.secure_channel(k.gateways[gateway], credentials, options))
-    return milvus_pb2_grpc.MilvusServiceStub(k.channels[-1])
+    k.channels.append(channel := grpc.secure_channel(k.gateways[gateway], credentials, options))
+    return milvus_pb2_grpc.MilvusServiceStub(channel)
 
 
 def search_request(vectors=1, where="", limit=1, **fields):
