@@ -21,18 +21,22 @@ import (
 )
 
 var (
-	duration = flag.Duration("duration", 90*time.Second, "how long to churn")
+	duration = flag.Duration("duration", 90*time.Second, "how long to churn, at full pace; a slow machine takes longer over the same rows")
 	horizon  = flag.Duration("horizon", 10*time.Second, "the cluster's horizon; with one longer than the run, the test must fail")
 )
 
 const (
 	// Every batchEvery, a batch of new rows replaces the oldest.
 	liveRows, batchRows, batchEvery = 20_000, 500, 100 * time.Millisecond
-	scratchEvery, sampleEvery       = 2 * time.Second, 2 * time.Second
+	scratchEvery, batchesPerSample  = 2 * time.Second, 20
 	// Whatever grows steadily from nothing is 1.67 times as large in the last third of a run as in the second.
 	maxGrowth = 1.3
 	// tablesFullAfter is when a replica's bounded table of recent deletes stops growing, at this rate.
 	tablesFullAfter = 150 * time.Second
+	// A query node keeps a region for about queryKeeps after it is replaced, and the store keeps a record for about storeKeeps beyond the horizon.
+	queryKeeps, storeKeeps = 5 * time.Second, 5 * time.Second
+	// A file is old once it has outlived the horizon by oldAfter, counted in batches.
+	oldAfter = 20 * time.Second
 )
 
 func TestSpaceLevelsOffUnderChurn(t *testing.T) {
@@ -53,39 +57,66 @@ func TestSpaceLevelsOffUnderChurn(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	var samples []usage
-	group, ctx := errgroup.WithContext(t.Context())
-	repeat := func(every time.Duration, work func(round int) error) {
-		group.Go(func() error {
-			ticks := time.Tick(every)
-			for round, began := 0, time.Now(); time.Since(began) < *duration && ctx.Err() == nil; round++ {
-				if err := work(round); err != nil {
-					return err
-				}
-				<-ticks
-			}
-			return nil
-		})
-	}
-	batches := 0
-	repeat(batchEvery, func(round int) error {
-		batches++
-		return replaceOldest(ctx, listings, round)
-	})
-	repeat(scratchEvery, func(round int) error { return useAndDrop(ctx, db, round) })
-	repeat(sampleEvery, func(int) error {
-		sample, err := measure(ctx, cluster)
-		samples = append(samples, sample)
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	t.Logf("%d rows were written", batches*batchRows)
+	samples := churn(t, cluster, db, listings)
 	if live, err := listings.Count(t.Context(), client.Options{Level: client.Strong}); err != nil || live.Count != liveRows {
 		t.Errorf("%d rows are live, want %d: %v", live.Count, liveRows, err)
 	}
 	checkLevel(t, samples)
+}
+
+// churn writes a fixed number of batches, and measures the cluster after every batchesPerSample.
+// Whatever grows with the rows written is thus sampled alike, however the machine stalls.
+func churn(t *testing.T, cluster *local.Cluster, db *client.Client, listings *client.Collection[int64]) (samples []usage) {
+	batches, began := int(*duration/batchEvery), time.Now()
+	written, finished := make(chan time.Time, batches), make(chan struct{})
+	group, ctx := errgroup.WithContext(t.Context())
+	group.Go(func() error {
+		defer close(finished)
+		defer close(written)
+		ticks := time.Tick(batchEvery)
+		for round := range batches {
+			if err := replaceOldest(ctx, listings, round); err != nil {
+				return err
+			}
+			written <- time.Now()
+			<-ticks
+		}
+		return nil
+	})
+	group.Go(func() error {
+		ticks := time.Tick(scratchEvery)
+		for round := 0; ; round++ {
+			if err := useAndDrop(ctx, db, round); err != nil {
+				return err
+			}
+			select {
+			case <-ticks:
+			case <-finished:
+				return nil
+			}
+		}
+	})
+	group.Go(func() error {
+		m, due := meter{cluster: cluster, firstSeen: map[string]int{}}, 0
+		for at := range written {
+			m.batches = append(m.batches, at)
+			if len(m.batches) <= due || len(written) > 0 {
+				continue
+			}
+			due += batchesPerSample
+			sample, err := m.measure(ctx)
+			if err != nil {
+				return err
+			}
+			samples = append(samples, sample)
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d rows were written in %v", batches*batchRows, time.Since(began).Round(time.Second))
+	return samples
 }
 
 func keysFrom(first, n int) (keys []int64) {
@@ -153,15 +184,37 @@ func checkLevel(t *testing.T, samples []usage) {
 		return sum
 	}
 	for _, name := range slices.Sorted(maps.Keys(samples[len(samples)-1])) {
-		line := fmt.Sprintf("%-28s", name)
+		line := fmt.Sprintf("%-32s", name)
 		for part := range 6 {
 			line += fmt.Sprintf(" %9.0f", mean(name, part, 6))
 		}
-		t.Log(line)
-		if before, after := mean(name, 1, 3), mean(name, 2, 3); after > maxGrowth*before+noise(name) {
+		if strings.HasPrefix(name, "pace") {
+			t.Log(line)
+			continue
+		}
+		speedup := 1.0
+		if pace := paceOf(name); pace != "" {
+			speedup = max(1, mean(pace, 2, 3)/mean(pace, 1, 3))
+		}
+		before, after := mean(name, 1, 3), mean(name, 2, 3)
+		limit := maxGrowth*speedup*before + noise(name)
+		t.Logf("%s   last third %.0f, limit %.0f", line, after, limit)
+		if after > limit {
 			t.Errorf("%s grew from %.0f to %.0f", name, before, after)
 		}
 	}
+}
+
+// paceOf names the pace that a measure follows, if any. What is kept for a fixed time after it is replaced is in proportion
+// to the latest writes, and so is smaller in a third in which the machine held the writer up. The old files get no such allowance.
+func paceOf(name string) string {
+	switch {
+	case strings.HasPrefix(name, "store"):
+		return "pace: store"
+	case name == "disk KB: query", name == "heap KB: query":
+		return "pace: query"
+	}
+	return ""
 }
 
 // noise returns how much a measure may rise for reasons that are bounded, such as a file that is only deleted whole.
@@ -175,6 +228,10 @@ func noise(name string) float64 {
 		return 256
 	case name == "store KB: catalog":
 		return 1000
+	case name == "store objects: collections": // Views are pruned in blocks of 64. The old objects and the bases are held to 8.
+		return 64 + 8
+	case name == "old store KB: collections", name == "old disk KB: query": // One region's files.
+		return 500
 	}
 	return 8
 }

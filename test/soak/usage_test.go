@@ -7,7 +7,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -21,16 +23,50 @@ import (
 // usage is what a cluster holds at one moment: heaps and disks by role, the store by folder, and etcd.
 type usage map[string]float64
 
-func measure(ctx context.Context, cluster *local.Cluster) (usage, error) {
-	u := usage{}
+// meter measures a cluster, from one goroutine.
+type meter struct {
+	cluster   *local.Cluster
+	batches   []time.Time    // when each was written
+	firstSeen map[string]int // how many batches had been written when each file was first seen
+}
+
+// pace returns how many batches were written in the span that ends with the latest.
+func (m *meter) pace(span time.Duration) float64 {
+	first, _ := slices.BinarySearchFunc(m.batches, m.batches[len(m.batches)-1].Add(-span), time.Time.Compare)
+	return float64(len(m.batches) - first)
+}
+
+// see notes that a file exists, and reports whether the churn should have removed it by now.
+func (m *meter) see(path string) (old bool) {
+	if _, seen := m.firstSeen[path]; !seen {
+		m.firstSeen[path] = len(m.batches)
+	}
+	return len(m.batches)-m.firstSeen[path] > int((*horizon+oldAfter)/batchEvery)
+}
+
+func (m *meter) measure(ctx context.Context) (usage, error) {
+	cluster := m.cluster
+	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(*horizon + storeKeeps)}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
 		u["store KB: "+folder] += kb
 		u["store objects: "+folder]++
+		if strings.HasSuffix(path, ".base") {
+			u["store objects: bases"]++
+		}
+		if m.see(path) && folder != "catalog" { // That is pruned by count, and not by age.
+			u["old store KB: "+folder] += kb
+			u["old store objects: "+folder]++
+		}
 	})
 	for _, node := range cluster.Nodes {
 		role := node.Roles[0]
-		eachFile(node.Dir, func(_ string, kb float64) { u["disk KB: "+role] += kb })
+		eachFile(node.Dir, func(path string, kb float64) {
+			u["disk KB: "+role] += kb
+			if role == "query" && m.see(filepath.Join(node.Dir, path)) {
+				u["old disk KB: query"] += kb
+			}
+		})
 		u["disk KB: "+role] += unlinkedKB(node.PID)
 		if _, err := localtest.Get(node, "/debug/pprof/heap?gc=1"); err != nil {
 			return nil, err
