@@ -2,6 +2,7 @@
 package soak
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -37,6 +38,8 @@ const (
 	queryKeeps, storeKeeps = 5 * time.Second, 5 * time.Second
 	// A file is old once it has outlived the horizon by oldAfter, counted in batches.
 	oldAfter = 20 * time.Second
+	// viewBlock is how many views are pruned at a time. Fewer may stay for any length of time.
+	viewBlock = 64
 )
 
 func TestSpaceLevelsOffUnderChurn(t *testing.T) {
@@ -183,6 +186,10 @@ func checkLevel(t *testing.T, samples []usage) {
 		}
 		return sum
 	}
+	least := func(name string, part, parts int) float64 {
+		some := samples[part*len(samples)/parts : (part+1)*len(samples)/parts]
+		return slices.MinFunc(some, func(a, b usage) int { return cmp.Compare(a[name], b[name]) })[name]
+	}
 	for _, name := range slices.Sorted(maps.Keys(samples[len(samples)-1])) {
 		line := fmt.Sprintf("%-32s", name)
 		for part := range 6 {
@@ -192,11 +199,14 @@ func checkLevel(t *testing.T, samples []usage) {
 			t.Log(line)
 			continue
 		}
-		speedup := 1.0
+		before, after, speedup := mean(name, 1, 3), mean(name, 2, 3), 1.0
 		if pace := paceOf(name); pace != "" {
 			speedup = max(1, mean(pace, 2, 3)/mean(pace, 1, 3))
 		}
-		before, after := mean(name, 1, 3), mean(name, 2, 3)
+		if name == "heap KB: index" {
+			// A job takes several times an idle node's heap, and more samples fall in one on a crowded machine. A leak raises the least too.
+			before, after = least(name, 1, 3), least(name, 2, 3)
+		}
 		limit := maxGrowth*speedup*before + noise(name)
 		t.Logf("%s   last third %.0f, limit %.0f", line, after, limit)
 		if after > limit {
@@ -228,9 +238,9 @@ func noise(name string) float64 {
 		return 256
 	case name == "store KB: catalog":
 		return 1000
-	case name == "store objects: collections": // Views are pruned in blocks of 64. The old objects and the bases are held to 8.
-		return 64 + 8
-	case name == "old store KB: collections", name == "old disk KB: query": // One region's files.
+	case name == "store objects: collections": // The old objects and the bases are held to 8.
+		return viewBlock + 8
+	case strings.HasPrefix(name, "old store KB"), name == "old disk KB: query": // One region's files, or one run of a record.
 		return 500
 	}
 	return 8

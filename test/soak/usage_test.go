@@ -45,7 +45,7 @@ func (m *meter) see(path string) (old bool) {
 }
 
 func (m *meter) measure(ctx context.Context) (usage, error) {
-	cluster := m.cluster
+	cluster, oldViews := m.cluster, 0
 	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(*horizon + storeKeeps)}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
@@ -54,7 +54,12 @@ func (m *meter) measure(ctx context.Context) (usage, error) {
 		if strings.HasSuffix(path, ".base") {
 			u["store objects: bases"]++
 		}
-		if m.see(path) && folder != "catalog" { // That is pruned by count, and not by age.
+		old := m.see(path) && folder != "catalog" // That is pruned by count, and not by age.
+		if old && strings.Contains(path, "/views/records/") {
+			oldViews++
+			old = oldViews > viewBlock
+		}
+		if old {
 			u["old store KB: "+folder] += kb
 			u["old store objects: "+folder]++
 		}
