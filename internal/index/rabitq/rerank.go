@@ -58,6 +58,7 @@ func (s *Searcher) rerankWaiting() {
 			s.best.addScanned(c, w.bound)
 		}
 	}
+	clear(s.scanner.waiting) // or they would keep closed indexes in memory
 	s.scanner.waiting = s.scanner.waiting[:0]
 }
 

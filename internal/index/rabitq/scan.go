@@ -43,7 +43,9 @@ func (s *Searcher) scanProbes() {
 		return
 	}
 	sc := &s.scanner
+	earlier := sc.blocks
 	sc.blocks = s.listBlocks(sc.blocks[:0])
+	clear(earlier[min(len(earlier), len(sc.blocks)):]) // or they would keep closed indexes in memory
 	blocks := sc.blocks
 	sc.pending.reset()
 	for i := range s.probes {
