@@ -30,6 +30,9 @@ type meter struct {
 	firstSeen map[string]int // how many batches had been written when each file was first seen
 }
 
+// allowedHorizon is how much of the horizon the checks allow for. One that is long for the run must fail it.
+func allowedHorizon() time.Duration { return min(*horizon, *duration/9) }
+
 // pace returns how many batches were written in the span that ends with the latest.
 func (m *meter) pace(span time.Duration) float64 {
 	first, _ := slices.BinarySearchFunc(m.batches, m.batches[len(m.batches)-1].Add(-span), time.Time.Compare)
@@ -41,12 +44,12 @@ func (m *meter) see(path string) (old bool) {
 	if _, seen := m.firstSeen[path]; !seen {
 		m.firstSeen[path] = len(m.batches)
 	}
-	return len(m.batches)-m.firstSeen[path] > int((*horizon+oldAfter)/batchEvery)
+	return len(m.batches)-m.firstSeen[path] > int((allowedHorizon()+oldAfter)/batchEvery)
 }
 
 func (m *meter) measure(ctx context.Context) (usage, error) {
 	cluster, oldViews := m.cluster, 0
-	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(*horizon + storeKeeps)}
+	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(allowedHorizon() + storeKeeps)}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
 		u["store KB: "+folder] += kb
