@@ -240,8 +240,8 @@ func noise(name string) float64 {
 		return 1000
 	case name == "store objects: collections": // The old objects and the bases are held to 8.
 		return viewBlock + 8
-	case strings.HasPrefix(name, "old store KB"), name == "old disk KB: query": // One region's files, or one run of a record.
-		return 500
+	case strings.HasPrefix(name, "old store KB") && name != "old store KB: .drafts", name == "old disk KB: query":
+		return 500 // One region's files, or one run of a record.
 	}
 	return 8
 }

@@ -52,8 +52,10 @@ func (m *meter) measure(ctx context.Context) (usage, error) {
 	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(allowedHorizon() + storeKeeps)}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
-		u["store KB: "+folder] += kb
-		u["store objects: "+folder]++
+		if folder != ".drafts" { // A sample meets a put that is under way only by chance. A draft counts once it is old.
+			u["store KB: "+folder] += kb
+			u["store objects: "+folder]++
+		}
 		if strings.HasSuffix(path, ".base") {
 			u["store objects: bases"]++
 		}
