@@ -691,6 +691,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
 | [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | open |
 | [890](bug-890-stateless-read-waits-for-a-silent-owner.md) |  | A stateless gateway's read can wait for a silent owner after the other has come back | open |
+| [891](bug-891-searchers-keep-closed-indexes.md) |  | A query node's searchers keep the codes of closed indexes in memory | fixed |
 | [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | fixed |
 | [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
 | [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | fixed |
