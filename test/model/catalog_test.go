@@ -266,7 +266,7 @@ func TestCatalogChangesWithoutALogMajority(t *testing.T) {
 	nodes, first, second := startWithRow(t, 3)
 	paused := nodes.WithRole(meta.StreamRole)[:2]
 	for _, n := range paused {
-		n.Signal(syscall.SIGSTOP)
+		n.Pause()
 	}
 	dropErr, alterErr := first.drop("c"), first.setMetric("c", "IP")
 	for _, n := range paused {

@@ -125,7 +125,7 @@ func pauseGatewayDuringDeletes(t *testing.T, layout string) {
 		sellers = append(sellers, newSeller(t, nodes.Gateways, name, drivers[name]))
 	}
 	s, overREST := sellers[0], make(chan struct{})
-	paused.Signal(syscall.SIGSTOP)
+	paused.Pause()
 	for _, s := range sellers {
 		s.sendHeld("insert", 1)
 		s.relay.release(requests)
