@@ -163,6 +163,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The API fuzzer](testing/api-fuzzer.md)
 - [Fuzzing the limits](testing/fuzzing-the-limits.md)
 - [Tests that failed now and then](testing/flaky-tests.md)
+- [Races in the regression cases](testing/races-in-the-regression-cases.md)
 - [Four leads that nobody had reproduced](testing/leads.md)
 - [The fault scenarios on S3](testing/fault-suite-on-s3.md)
 - [What a fresh pair of eyes found](reviews/review.md)

@@ -1,5 +1,5 @@
 """The parts of scenarios that tests of several subjects share."""
-import base64, hashlib, http.server, json, os, random, re, shutil, socket, subprocess, threading, time, urllib.parse
+import base64, hashlib, http.server, json, os, re, shutil, subprocess, threading, time, urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import parse_qs, urlsplit
 from xml.sax.saxutils import escape
@@ -163,10 +163,7 @@ def set_flag(k, node, flag, value):
 
 
 def give_new_address(k, node):
-    for _ in range(1000):
-        port = random.randrange(7600, 10000, 4)
-        if all(attempt(lambda: socket.create_server(("127.0.0.1", p)).close()) for p in range(port, port + 4)):
-            break
+    port = free_ports(4)
     set_flag(k, node, "--addr", f"127.0.0.1:{port}")
     k.nodes[node]["status_url"] = f"http://127.0.0.1:{port + 1}/status"
 

@@ -1,5 +1,5 @@
 """One slow or broken part does not stop the cluster."""
-import collections, itertools, os, random, re, shutil, signal, socket, subprocess, threading, time
+import collections, itertools, os, random, re, shutil, signal, subprocess, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import common_pb2, milvus_pb2, milvus_pb2_grpc, schema_pb2
 
-from conftest import BINARY, attempt, bug, create, eventually, ids, row
+from conftest import BINARY, attempt, bug, create, eventually, free_ports, ids, row
 from scenarios import plain_channel, S3Request, background, bare_schema, count, last_warning, metric, restart, rows, s3, stub_of
 
 pytestmark = pytest.mark.cores(6)
@@ -60,8 +60,7 @@ def test_gateways_survive(up, change):
 
 def machines(k, n):
     """Starts n nodes that each have every role, with no zones, as docs/deployment.md does."""
-    free = lambda base: all(attempt(lambda: socket.create_server(("127.0.0.1", p)).close()) for p in range(base, base + 6))
-    k.nodes, bases = {}, list(filter(free, random.sample(range(5000, 7000, 10), 20)))[:n]
+    k.nodes, bases = {}, [free_ports(6) for _ in range(n)]
     k.gateways = [f"127.0.0.1:{base + 5}" for base in bases]
     k.urls = ["http://" + address for address in k.gateways]
     k.spawn(["sleep", "600"])  # The first process is taken for `tidewater up`.
