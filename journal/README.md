@@ -165,6 +165,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Tests that failed now and then](testing/flaky-tests.md)
 - [The soak that failed](testing/the-soak-that-failed.md)
 - [Races in the Go tests](testing/races-in-the-go-tests.md)
+- [Races in the regression cases](testing/races-in-the-regression-cases.md)
 - [Four leads that nobody had reproduced](testing/leads.md)
 - [The fault scenarios on S3](testing/fault-suite-on-s3.md)
 - [What a fresh pair of eyes found](reviews/review.md)
