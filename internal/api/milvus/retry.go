@@ -195,6 +195,11 @@ func (c *writeCall) verified() shardclient.Retry {
 			// up, and the takedown wins. Only a clock that was set back makes them later than any retry.
 			retry.Earliest = retry.Earliest.Add(-slack)
 		}
+		if c.challenge.Answers > 0 {
+			// Its send time dates it late by its client's quickest transit, so it may have waited for more of a stall than that shows.
+			unseen := retry.Earliest.Sub(c.Arrived.Add(-c.absence - c.challenge.Elapsed))
+			retry.Earliest = retry.Earliest.Add(-min(max(unseen, 0), protocol.MinStall))
+		}
 		return retry
 	}
 	sent, late := c.firstSent()
