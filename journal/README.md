@@ -176,6 +176,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The gRPC server under h2spec](testing/h2spec.md)
 - [Runs of the promise check](testing/promise-checks.md)
 - [The promises, checked on 0f898bb2](testing/promises-checked-on-0f898bb2.md)
+- [The promises, checked on 2e07c86e](testing/promises-checked-on-2e07c86e.md)
 - [Rolling upgrades from 9c5d3a5](testing/rolling-upgrades.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)

@@ -798,7 +798,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
 - `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and now ask for it. They have no stateless form.
-- [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
+- [The last check of the promises](../testing/promises-checked-on-2e07c86e.md) left 14 unchecked, and four more cannot be checked on one machine. It found that a saturated gateway's refusals are late (P75), which has no case yet.
 - No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945, 946, 956 or 957.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
