@@ -1,0 +1,22 @@
+# Bug 993: After a canary, the last switch undoes edits that were copied
+
+State: open
+
+Found by: an independent test of the operator's tools.
+
+## How it showed
+
+A canary alias was switched. One row then lost a dynamic field and was copied whole. Another was marked as sold, and copied with only its key, vector and version.
+The last switch passed, and both edits were undone. They stay if there is no canary. That breaks P28. 0f898bb2 does the same.
+
+## Cause
+
+After the first switch a copy is an ordinary partial update, but `sameFields` still trusts its version, as in bug 957.
+
+## Fix
+
+None yet. A version could excuse other fields only while `onlyCopies` holds.
+
+## Tests
+
+`test_last_switch_keeps_the_edits_that_were_copied`.

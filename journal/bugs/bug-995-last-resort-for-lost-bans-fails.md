@@ -1,0 +1,22 @@
+# Bug 995: The steps that an error gives for a lost file of bans fail if it was the newest
+
+State: open
+
+Found by: an independent test of the operator's tools.
+
+## How it showed
+
+Both copies of a shard's newest file of bans were lost. The error says to restart the stream nodes, delete the tallies and repeat the bans.
+Done at once, that left listings failing, and after the next restart the shard took no rows. Done 100 s later, it left the shard taking no rows until the steps were repeated. For an older file it worked.
+
+## Cause
+
+A replica that still has the lost ban in its log counts it again in `tallyBans`. One that has it in its snapshot expects it in `loadBans`, whatever the tallies say.
+
+## Fix
+
+None yet. The error could say to repeat the bans first, and to restart only when the log has dropped the lost ones.
+
+## Tests
+
+`test_the_last_resort_for_a_lost_file_of_bans_works`.
