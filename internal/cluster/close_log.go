@@ -49,7 +49,7 @@ func (n Node) fenceUnlessBroken(ctx context.Context, def *catalog.Collection, in
 
 // isBroken reports whether some replica of a shard keeps panicking, and enough of them answer to close its log.
 func (n Node) isBroken(ctx context.Context, def *catalog.Collection, index int) bool {
-	if !n.State.Catalog().Allows(compat.Fenced) {
+	if !n.State.Catalog().Allows(compat.Attributed) {
 		return false
 	}
 	id, members := catalog.ShardID{Collection: def.ID, Index: index}, def.Shards[index].Members

@@ -711,8 +711,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [993](bug-993-last-switch-undoes-copied-edits.md) |  | After a canary, the last switch undoes edits that were copied | open |
 | [994](bug-994-no-release-after-force-recover.md) |  | No held row can be released after force-recover leaves one stream node of three | open |
 | [995](bug-995-last-resort-for-lost-bans-fails.md) |  | The steps that an error gives for a lost file of bans fail if it was the newest | open |
-| [996](bug-996-upgrade-from-0f898bb2-deletes-every-collection.md) |  | A rolling upgrade from 0f898bb2 deletes every collection's rows if the catalog is large | open |
-| [997](bug-997-restore-beside-0f898bb2.md) |  | A restore fails through a gateway of 0f898bb2, or stops its nodes from changing the catalog | open |
+| [996](bug-996-upgrade-from-0f898bb2-deletes-every-collection.md) |  | A rolling upgrade from 0f898bb2 deletes every collection's rows if the catalog is large | fixed |
+| [997](bug-997-restore-beside-0f898bb2.md) |  | A restore fails through a gateway of 0f898bb2, or stops its nodes from changing the catalog | fixed |
 
 ### Known items with no number
 

@@ -1,6 +1,6 @@
 # Bug 996: A rolling upgrade from 0f898bb2 deletes every collection's rows if the catalog is large
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -15,8 +15,18 @@ The fix of bug 880 compresses a catalog of 128 KiB or more, under the same forma
 
 ## Fix
 
-None yet. `Catalog.encode` must not compress under a version that 0f898bb2 supports.
+Cluster version 35, `compat.Attributed`, now has the formats and messages that were added after 0f898bb2. Its comment lists them.
+Three had waited for no version at all: `Drop.LapsedSuccessor`, a guard's `Returned`, and asking nodes other than stream nodes for the time.
+Below 35, a returned replica's deletes are judged by `deleteLate` again, as in 0f898bb2.
+
+A compressed record also has format 3, so an older program would refuse it even under a version that it supports.
+
+## Cost
+
+A cluster of 0f898bb2 gets the fixes that need those formats only after `cluster-version --raise`.
+Until then a new gateway stores a mark in place of a delete's filter, so a release of held rows needs consent, and an old gateway refuses it.
 
 ## Tests
 
 `test_no_catalog_looks_empty_to_0f898bb2` checks the stored records, since the suite does not build that program.
+`TestNoRecordIsCompressedBeforeTheUpgradeIsFinished`, `TestAnOlderProgramRefusesACompressedRecordByItsFormat` and `TestADropKeepsNoLapsedSuccessorBeforeTheUpgradeIsFinished` cover version 34.

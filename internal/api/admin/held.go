@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,6 +75,25 @@ type KeptFilters struct {
 	Erased takedown.Interval
 	// Whole says that there were no others. Stalled says that some may be on stream nodes which did not answer.
 	Whole, Stalled bool
+}
+
+// keptFields is KeptFilters without its methods.
+type keptFields KeptFilters
+
+// MarshalJSON gives Whole alone if that says everything. It is the only form that a program from before compat.Attributed reads.
+func (k KeptFilters) MarshalJSON() ([]byte, error) {
+	if k.Erased == (takedown.Interval{}) && !k.Stalled {
+		return json.Marshal(k.Whole)
+	}
+	return json.Marshal(keptFields(k))
+}
+
+// UnmarshalJSON reads either form.
+func (k *KeptFilters) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, &k.Whole) == nil {
+		return nil
+	}
+	return json.Unmarshal(data, (*keptFields)(k))
 }
 
 // Filters returns the deletes by filter of a restored collection, which may have been dropped.

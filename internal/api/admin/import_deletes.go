@@ -170,7 +170,7 @@ func (s *Server) earlierHoldersDeletes(ctx context.Context, holder *catalog.Coll
 // does not tell from takedowns. An import must write the rows that have only expired.
 func (s *Server) hasUnmarkedPurges(def *catalog.Collection) bool {
 	expires := def.Properties.TTL != catalog.TTL{} || def.EndingTTL != catalog.TTL{} || len(def.Expired) > 0
-	return expires && !s.State.Catalog().Allows(compat.Fenced)
+	return expires && !s.State.Catalog().Allows(compat.Attributed)
 }
 
 // clientsAfter moves a time past the deletes that a collection's restore replayed.

@@ -152,7 +152,7 @@ func (x *Importer) callIfKnown(ctx context.Context, route string, request, answe
 
 func (s *Server) beginImport(ctx context.Context, run importrun.Run, out reply) error {
 	current := s.State.Catalog()
-	if !current.Allows(compat.Fenced) {
+	if !current.Allows(compat.Attributed) {
 		return nil
 	}
 	unfinished, err := s.imports.Unfinished(ctx, s.Store, run.Start.Add(-current.Horizon()))
@@ -165,7 +165,7 @@ func (s *Server) beginImport(ctx context.Context, run importrun.Run, out reply) 
 }
 
 func (s *Server) endImport(ctx context.Context, runs []importrun.Run, _ reply) error {
-	if s.State.Catalog().Allows(compat.Fenced) {
+	if s.State.Catalog().Allows(compat.Attributed) {
 		s.imports.End(ctx, s.Store, runs)
 	}
 	return nil

@@ -45,9 +45,7 @@ func (c Client) Create(ctx context.Context, name string, like catalog.Collection
 		}
 		like.Origin = new(*origin)
 		like.Origin.Nonce = rand.Text()
-		if cmp.Or(v.Active, v.Possible()) < compat.Fenced { // An older gateway refuses fields that it does not know.
-			like.Origin = beforeFenced(*origin)
-		}
+		like.Origin = originAt(*like.Origin, cmp.Or(v.Active, v.Possible())) // An older gateway refuses fields that it does not know.
 	}
 	create := func(ctx context.Context) error { return c.call(ctx, "create", like, &def, nil) }
 	if nonceOf(&like) == "" {
@@ -66,15 +64,20 @@ func nonceOf(def *catalog.Collection) string {
 	return def.Origin.Nonce
 }
 
-// beforeFenced returns an origin without the fields that need compat.Fenced.
-func beforeFenced(o catalog.Origin) *catalog.Origin {
-	o.LapsedSuccessor, o.Beside, o.GivenTTL, o.Nonce = "", 0, catalog.GivenTTL{}, ""
+// originAt returns an origin without the fields that need a later version than the active one.
+func originAt(o catalog.Origin, active compat.Version) *catalog.Origin {
+	if active < compat.Fenced {
+		o.LapsedSuccessor, o.Beside, o.GivenTTL = "", 0, catalog.GivenTTL{}
+	}
+	if active < compat.Attributed {
+		o.Nonce = ""
+	}
 	return &o
 }
 
 func (s *Server) create(ctx context.Context, def catalog.Collection, out reply) error {
-	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 && !current.Allows(compat.Fenced) {
-		def.Origin = beforeFenced(*def.Origin)
+	if current := s.State.Catalog(); def.Origin != nil && current.Version > 0 {
+		def.Origin = originAt(*def.Origin, current.ClusterVersion)
 	}
 	err := catalog.CheckName(def.Name)
 	if err == nil {
@@ -205,7 +208,7 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		// No client can write until every batch has applied, and from then on its ID stops a late copy.
 		return write(r.Retry)
 	}
-	if s.State.Catalog().Allows(compat.Fenced) {
+	if s.State.Catalog().Allows(compat.Attributed) {
 		r.Retry.Seen = r.Seen
 	}
 	return r.writeImported(ctx, write)

@@ -69,7 +69,7 @@ func (s *server) addIndexes(c *collection, requests ...*milvuspb.CreateIndexRequ
 		}
 		params["index_type"] = strings.ToUpper(cmp.Or(params["index_type"], "AUTOINDEX"))
 		x := catalog.Index{Field: r.FieldName, Params: params}
-		if s.gateway.Allows(compat.Fenced) {
+		if s.gateway.Allows(compat.Attributed) {
 			x.Nested, _ = propertyIn(r.ExtraParams, "params")
 		}
 		if err := c.addIndex(cmp.Or(r.IndexName, c.indexNameFor(r.FieldName, params["json_path"])), x); err != nil {

@@ -36,7 +36,7 @@ func (c *writeCall) watchForStall(target *collection) {
 	}
 	received := earlier(c.Received, c.opened)
 	c.Earliest = earlier(c.Earliest, received)
-	if stateless || !g.Allows(compat.Fenced) {
+	if stateless || !g.Allows(compat.Attributed) {
 		c.StallsAt = received.Add(protocol.MinStall)
 	} else {
 		c.LapsesAt = received.Add(protocol.MinStall)

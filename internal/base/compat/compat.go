@@ -16,7 +16,7 @@ import (
 // Version is a cluster version.
 type Version uint8
 
-// The versions, in order. Once a version is released its formats never change. To change one, add a
+// The versions, in order. Once a version is on main its formats never change. To change one, add a
 // version here, say what it changes, and write the new format only if catalog.Catalog.Allows it.
 const (
 	// Unversioned stands for the releases up to ef1d3e8. They had no active version, and needed every
@@ -30,19 +30,25 @@ const (
 	//   - The catalog (format 2) holds the active version.
 	Extensible
 
-	// Fenced follows 9c5d3a5. An operator raises a cluster to it, and a new cluster starts with it.
-	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.Nonce, Origin.GivenTTL
-	//     and the notes "redefined:FIELD". An index has Nested, and a Drop has LapsedSuccessor.
+	// Fenced follows 9c5d3a5. An operator raises a cluster to it.
+	//   - The catalog has Move.Unfenced, Move.Taken, Collection.EndingTTL, Origin.LapsedSuccessor, Origin.Beside, Origin.GivenTTL
+	//     and the notes "redefined:FIELD".
 	//   - A call's fingerprint does not depend on its collection's time zone or partitions.
-	//   - A write's guard has the flag Lapsed.
-	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
-	//   - A large record of the catalog is compressed.
-	//   - Gateways ask other nodes for the time, by protocol.ClockMethod.
+	//   - Gateways ask stream nodes for the time, by protocol.ClockMethod.
 	//   - Stream nodes pass gateways the takedowns of a replaced log, by protocol.SupersededMethod.
-	//     For those, log entries and the record of last writes tell edits from other writes, and a guard may be Returned.
-	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod.
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
+
+	// Attributed follows 0f898bb2. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - Guards, log entries, feeds and the record of takedowns (format 3) give a delete's cause.
+	//   - Log entries and the record of last writes tell edits from other writes.
+	//   - A write's guard has Lapsed, Returned and Seen.
+	//   - The catalog has Origin.Nonce, Index.Nested, Drop.LapsedSuccessor and the dates of dropped partitions.
+	//     A large record of it is compressed (format 3).
+	//   - The store has the unfinished imports, the filters that must be erased, and a dropped copy's last writes.
+	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
+	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod, and ask nodes of any role for the time.
+	Attributed
 
 	// Add new versions above this line.
 

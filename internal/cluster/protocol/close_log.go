@@ -13,7 +13,7 @@ const (
 	KindRecordClosed transport.Kind = 182
 )
 
-// The calls to stream nodes that drop a shard whose replicas keep panicking. They are safe to repeat, and need compat.Fenced.
+// The calls to stream nodes that drop a shard whose replicas keep panicking. They are safe to repeat, and need compat.Attributed.
 var (
 	// BrokenMethod reports whether the replica keeps panicking, or has been closed.
 	BrokenMethod = Control[catalog.ShardID, bool](KindAskBroken)

@@ -11,7 +11,7 @@ const (
 	KindStoreFilters transport.Kind = 88
 )
 
-// Both methods are from a gateway to a stream node. They are safe to repeat, and need compat.Fenced.
+// Both methods are from a gateway to a stream node. They are safe to repeat, and need compat.Attributed.
 var (
 	// LodgeFilterMethod has the node keep a delete's filter on its disk until the object store has taken it.
 	LodgeFilterMethod = Control[LodgedFilter, struct{}](KindLodgeFilter)

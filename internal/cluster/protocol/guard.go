@@ -60,7 +60,7 @@ type GuardFlags struct {
 	// under way only briefly is concurrent with the deletes that overtook it.
 	Strict bool
 	// Lapsed says that the write has stalled in a gateway whose lease may have lapsed. It is Strict, except that a
-	// delete which has yet to be acknowledged only races it. It needs compat.Fenced.
+	// delete which has yet to be acknowledged only races it. It needs compat.Attributed.
 	Lapsed bool
 	// Late says that the attempt may have been held up, so that its caller may have moved on. It implies Strict.
 	Late bool
@@ -96,10 +96,10 @@ type GuardFlags struct {
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
 	// Returned says that the write is a delete from a log that a forced recovery replaced. Its condition
-	// then counts no edit as a change, and reaches as far back as the durable record. It needs compat.Fenced.
+	// then counts no edit as a change, and reaches as far back as the durable record. It needs compat.Attributed.
 	Returned bool
 	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
-	// from passing it. It needs compat.Fenced.
+	// from passing it. It needs compat.Attributed.
 	Seen hlc.Timestamp
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause

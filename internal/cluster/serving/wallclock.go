@@ -71,6 +71,9 @@ func (h *Host) clockVoters() (voters []transport.Addr) {
 }
 
 func (h *Host) clockWitnesses() (gateways, others []transport.Addr) {
+	if !h.State.Catalog().Allows(compat.Attributed) {
+		return nil, nil
+	}
 	for _, m := range h.Meta.Members() {
 		switch {
 		case !m.Alive || m.Addr == h.Net.Self():

@@ -12,7 +12,7 @@ type Write struct {
 	Tags []Tag
 }
 
-// DeleteCause says why keys were deleted. Logs and the record of takedowns store it, from compat.Fenced on.
+// DeleteCause says why keys were deleted. Logs and the record of takedowns store it, from compat.Attributed on.
 // Only imports and switches treat the causes differently.
 type DeleteCause uint8
 

@@ -18,7 +18,7 @@ func WithCause(ctx context.Context, cause schema.DeleteCause) context.Context {
 }
 
 func (g *Gateway) causeOf(ctx context.Context) schema.DeleteCause {
-	if cause, set := ctx.Value(causeKey{}).(schema.DeleteCause); set && g.State.Catalog().Allows(compat.Fenced) {
+	if cause, set := ctx.Value(causeKey{}).(schema.DeleteCause); set && g.State.Catalog().Allows(compat.Attributed) {
 		return cause
 	}
 	return schema.Takedown

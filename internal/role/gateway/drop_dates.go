@@ -17,7 +17,7 @@ const dateDropsWait = 2 * time.Second
 func (g *Gateway) dateDrops(ctx context.Context, id catalog.ID) error {
 	current := g.State.Catalog()
 	def := current.Get(id)
-	if def == nil || len(def.UndatedDrops()) == 0 || !current.Allows(compat.Fenced) {
+	if def == nil || len(def.UndatedDrops()) == 0 || !current.Allows(compat.Attributed) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, dateDropsWait)

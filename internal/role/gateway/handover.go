@@ -134,6 +134,8 @@ type handover struct {
 	scanned    bool
 	pausedIn   uint64
 	comparedAt hlc.Timestamp // a snapshot of to, from before the name moved
+
+	knowsCauses bool // every delete since it began has recorded its cause
 }
 
 func (h *handover) prepare(ctx context.Context) (err error) {
@@ -319,8 +321,8 @@ func (h *handover) finish(ctx context.Context) error {
 	if err := h.g.fenceChanged(ctx, h.from); err != nil {
 		return err
 	}
-	if h.earlier.Version != 0 && h.pausedIn == 0 {
-		return nil // Before compat.Fenced a purge looks like a takedown, and the successor may have renewed its row.
+	if h.earlier.Version != 0 && !h.knowsCauses {
+		return nil // Before compat.Attributed a purge looks like a takedown, and the successor may have renewed its row.
 	}
 	keys, err := h.changed[0].takeTakedowns(ctx)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -36,7 +37,7 @@ func (g *Gateway) takeHandover(ctx context.Context, from, to catalog.ID) (*hando
 	}
 	following, cancel := context.WithCancel(context.Background())
 	var followers sync.WaitGroup
-	h := &handover{g: g, from: from, to: to, differing: map[schema.Key]bool{}, close: func() {
+	h := &handover{g: g, from: from, to: to, knowsCauses: g.Allows(compat.Attributed), differing: map[schema.Key]bool{}, close: func() {
 		cancel()
 		followers.Wait()
 	}}

@@ -97,7 +97,7 @@ func (g *Gateway) NoteDeleteByFilter(ctx context.Context, def *catalog.Collectio
 // lodgeFilter puts a filter on the disks of most replicas of a collection's first shard, in case this gateway stops.
 func (g *Gateway) lodgeFilter(ctx context.Context, id catalog.ID, call takedown.Filter) error {
 	def := g.State.Catalog().Get(id)
-	if def == nil || def.Restoring() || !g.State.Catalog().Allows(compat.Fenced) {
+	if def == nil || def.Restoring() || !g.State.Catalog().Allows(compat.Attributed) {
 		return errors.New("the collection is not open, or the upgrade of the cluster has not been finished")
 	}
 	members := def.Shards[0].Members
@@ -127,7 +127,7 @@ func (g *Gateway) lodgeFilter(ctx context.Context, id catalog.ID, call takedown.
 // CollectFilters has the running stream nodes store the filters that are lodged with them, since the store may only just have come back.
 // It reports whether most replicas of the collection's first shard have done so. A dropped collection has none to wait for.
 func (g *Gateway) CollectFilters(ctx context.Context, id catalog.ID) bool {
-	if !g.State.Catalog().Allows(compat.Fenced) {
+	if !g.State.Catalog().Allows(compat.Attributed) {
 		return true
 	}
 	var members []transport.Addr
@@ -173,7 +173,7 @@ func (g *Gateway) storeFilter(ctx context.Context, id catalog.ID, call takedown.
 	if def == nil || def.Restoring() { // The name of the folder is not known until it opens.
 		return errors.New("the collection is not open")
 	}
-	if !call.Lasting && !g.State.Catalog().Allows(compat.Fenced) { // An older coordinator would never erase it.
+	if !call.Lasting && !g.State.Catalog().Allows(compat.Attributed) { // An older coordinator would never erase it.
 		return g.filtersOf(def).AddErased(ctx, call.Time)
 	}
 	return g.filtersOf(def).Add(ctx, call)

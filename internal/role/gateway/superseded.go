@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -19,9 +22,13 @@ const (
 	maxSupersededCalls = 16
 	// maxLoggedKeys bounds the keys in one line of the log.
 	maxLoggedKeys = 100
+	// maxRelistedSearch bounds the time that one call spends on telling relisted keys from others, so that it ends before its deadline.
+	maxRelistedSearch = 15 * time.Second
 )
 
-var returnedDelete = shardclient.Retry{GuardFlags: protocol.GuardFlags{Returned: true}}
+func (g *Gateway) returnedDelete() shardclient.Retry {
+	return shardclient.Retry{GuardFlags: protocol.GuardFlags{Returned: g.Allows(compat.Attributed)}}
+}
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
 func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
@@ -38,6 +45,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 	heirs := g.banHeirsSince(def, lost[0].After)
 	var deletes int
 	var spared, unbanned, written []schema.Key
+	shardsSearch, searchEnds := g.Allows(compat.Attributed), time.Now().Add(maxRelistedSearch)
 	for _, w := range old.Writes {
 		if w.Time <= lost[0].After {
 			continue
@@ -48,6 +56,9 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		}
 		w.Bans = append(lifts, w.Bans...)
 		skipped, err := g.deleteAgain(ctx, id, w)
+		if err == nil && !shardsSearch {
+			skipped, err = g.deleteLate(ctx, id, skipped, w.Time, searchEnds)
+		}
 		if err == nil && len(w.Bans) > 0 {
 			err = g.banInHeirs(ctx, heirs, w)
 		} else if err == nil {
@@ -167,7 +178,7 @@ func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection
 	if i := slices.IndexFunc(moves, func(m catalog.Move) bool { return m.From == def.ID && p.next.HasName(m.Name) }); i >= 0 {
 		since = max(since, moves[i].At)
 	}
-	p.repeatGuard = returnedDelete
+	p.repeatGuard = g.returnedDelete()
 	return p.repeatDeletes(ctx, keys, since)
 }
 
@@ -180,7 +191,7 @@ func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.Mir
 	}
 	for keys := w.Deletes; len(keys) > 0; {
 		n := banBatch(keys)
-		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n], Retry: returnedDelete}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
+		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n], Retry: g.returnedDelete()}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
 		if err == nil && len(w.Bans) > 0 && len(skipped) > 0 {
 			_, err = g.DeleteIfBanned(ctx, id, skipped)
 		}
@@ -188,6 +199,36 @@ func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.Mir
 			return nil, err
 		}
 		keys, spared = keys[n:], append(spared, skipped...)
+	}
+	return spared, nil
+}
+
+// deleteLate deletes keys as a late call from some time does. Unlike a condition, its guard looks up the writes that
+// the shard has forgotten. It refuses all the keys if one has been written since, so they are then halved, until a deadline.
+// It stands in for returnedDelete before compat.Attributed.
+func (g *Gateway) deleteLate(ctx context.Context, id catalog.ID, keys []schema.Key, at hlc.Timestamp, until time.Time) (spared []schema.Key, err error) {
+	asked := time.Now()
+	if len(keys) == 0 || asked.After(until) {
+		return keys, nil
+	}
+	now, err := g.Now(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	late := shardclient.Retry{Earliest: asked.Add(at.Time().Sub(now.Time())), GuardFlags: protocol.GuardFlags{Late: true, Strict: true}}
+	_, _, err = g.WriteIf(ctx, id, Mutation{Deletes: keys, Retry: late}, protocol.Condition{})
+	if !errors.Is(err, shardclient.ErrSuperseded) {
+		return nil, err
+	}
+	if len(keys) == 1 {
+		return keys, nil
+	}
+	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
+		left, err := g.deleteLate(ctx, id, half, at, until)
+		if err != nil {
+			return nil, err
+		}
+		spared = append(spared, left...)
 	}
 	return spared, nil
 }

@@ -167,7 +167,7 @@ func (r *runner) recordTail(ctx context.Context, floor hlc.Timestamp, changes []
 // recordLastKeys completes a restored collection's record of writes, which tells later restores what its deletes by filter could find.
 func (r *runner) recordLastKeys(ctx context.Context, floor hlc.Timestamp, changes []*growing.Change) error {
 	current := r.server.State.Catalog()
-	if def := current.Get(r.id.Collection); def == nil || def.Origin == nil || def.Restoring() || !current.Allows(compat.Fenced) {
+	if def := current.Get(r.id.Collection); def == nil || def.Origin == nil || def.Restoring() || !current.Allows(compat.Attributed) {
 		return nil
 	}
 	return takedown.NewWriteRecord(r.server.Store, uint64(r.id.Collection)).AddTail(ctx, r.id.Index, floor, writtenKeys(changes))

@@ -152,7 +152,7 @@ type Origin struct {
 	Beside ID `json:"Beside,omitempty"`
 	// GivenTTL is zero if the restore took a TTL that was set after the backup. It needs compat.Fenced.
 	GivenTTL GivenTTL `json:"GivenTTL,omitzero"`
-	// Nonce is random, and tells a restore that repeats its call to create the collection from another restore. It needs compat.Fenced.
+	// Nonce is random, and tells a restore that repeats its call to create the collection from another restore. It needs compat.Attributed.
 	Nonce string `json:"Nonce,omitempty"`
 	// CatchUp is set from the opening until the deletes that were made before it are known to have been applied.
 	CatchUp *CatchUp `json:"CatchUp,omitempty"`

@@ -14,7 +14,7 @@ const compressFrom = 128 << 10
 type envelope struct {
 	Format         int            `json:"Format"`
 	ClusterVersion compat.Version `json:"ClusterVersion"`
-	// Zstd, if set, is the whole record, compressed. It needs compat.Fenced.
+	// Zstd, if set, is the whole record, compressed. It needs compat.Attributed.
 	Zstd []byte `json:"Zstd,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -52,7 +53,7 @@ func TestNoRecordIsCompressedBeforeTheUpgradeIsFinished(t *testing.T) {
 	ctx, store := t.Context(), blob.NewMemory()
 	declared := strings.Repeat("x", compressFrom)
 	_, err := NewLedger(store).Update(ctx, func(c *Catalog) error {
-		c.ClusterVersion, c.Collections = compat.Extensible, []*Collection{{ID: 1, Declared: declared}}
+		c.ClusterVersion, c.Collections = compat.Fenced, []*Collection{{ID: 1, Declared: declared}}
 		return nil
 	})
 	must(t, err)
@@ -60,5 +61,19 @@ func TestNoRecordIsCompressedBeforeTheUpgradeIsFinished(t *testing.T) {
 	must(t, err)
 	if !bytes.Contains(data, []byte(declared)) {
 		t.Error("the previous release could not read the record")
+	}
+}
+
+func TestAnOlderProgramRefusesACompressedRecordByItsFormat(t *testing.T) {
+	c := Catalog{ClusterVersion: compat.Attributed, Collections: []*Collection{{ID: 1, Declared: strings.Repeat("x", compressFrom)}}}
+	data, err := c.encode()
+	must(t, err)
+	var head envelope
+	must(t, json.Unmarshal(data, &head))
+	if head.Zstd == nil || head.Format <= 2 {
+		t.Errorf("the record has format %d, and %d compressed bytes", head.Format, len(head.Zstd))
+	}
+	if _, err := decode(1, fmt.Appendf(nil, `{"Format": %d, "ClusterVersion": %d}`, head.Format, head.ClusterVersion)); err == nil {
+		t.Error("an empty envelope was read as a catalog with no collections")
 	}
 }

@@ -12,7 +12,7 @@ type Index struct {
 	// Field is the name of a field, or of a member of the dynamic field.
 	Field  string            `json:"Field"`
 	Params map[string]string `json:"Params"`
-	// Nested is the JSON object in which the client gave some of the Params, if it did. It needs compat.Fenced.
+	// Nested is the JSON object in which the client gave some of the Params, if it did. It needs compat.Attributed.
 	Nested string `json:"Nested,omitempty"`
 }
 

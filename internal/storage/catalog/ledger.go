@@ -21,6 +21,8 @@ import (
 const (
 	unversionedFormat = 1
 	format            = 2
+	// compressedFormat keeps a program that cannot decompress a record from taking it for an empty one.
+	compressedFormat = 3
 )
 
 type record struct {
@@ -89,16 +91,16 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 		return nil, fmt.Errorf("catalog %d: %w", version, err)
 	case head.Format == unversionedFormat:
 		head.ClusterVersion = compat.Unversioned
-	case head.Format == format:
+	case head.Format == format || head.Format == compressedFormat:
 		err = compat.Supported().Check(head.ClusterVersion)
 	default:
-		err = fmt.Errorf("%w: catalog %d has format %d, and this program reads only up to %d", compat.ErrUnsupported, version, head.Format, format)
+		err = fmt.Errorf("%w: catalog %d has format %d, and this program reads only up to %d", compat.ErrUnsupported, version, head.Format, compressedFormat)
 	}
 	if err != nil {
 		return nil, err
 	}
 
-	if head.Zstd != nil {
+	if head.Format == compressedFormat || head.Zstd != nil {
 		if data, err = decompress(head.Zstd); err != nil {
 			return nil, fmt.Errorf("catalog %d: %w", version, err)
 		}
@@ -127,13 +129,13 @@ func (c *Catalog) encode() ([]byte, error) {
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
 	})
-	if err != nil || len(data) < compressFrom || !c.Allows(compat.Fenced) {
+	if err != nil || len(data) < compressFrom || !c.Allows(compat.Attributed) {
 		return data, err
 	}
 	if data, err = compress(data); err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{Format: format, ClusterVersion: c.ClusterVersion, Zstd: data})
+	return json.Marshal(envelope{Format: compressedFormat, ClusterVersion: c.ClusterVersion, Zstd: data})
 }
 
 // Update publishes the catalog that edit makes of the newest, starting again if

@@ -199,7 +199,7 @@ func (c *Catalog) lastDeparture(name string) *Drop {
 
 // LeaveLapse follows the record of def's drop. It leaves def's lapsed successor with each name that def was the last to give up.
 func (c *Catalog) LeaveLapse(def *Collection) {
-	if def.Origin == nil || c.IsSideCopy(def) {
+	if def.Origin == nil || c.IsSideCopy(def) || !c.Allows(compat.Attributed) {
 		return
 	}
 	for _, name := range def.allNames() {

@@ -25,7 +25,7 @@ type Change struct {
 	// Call, unless zero, is the fingerprint of the call that made the change. It is not encoded, so only replicas have it.
 	Call uint64
 	// Edit says that the rows are an edit's, which would have skipped a key that was taken down. It is not encoded either.
-	// It is never set before compat.Fenced.
+	// It is never set before compat.Attributed.
 	Edit bool
 	// Bans are the bans and lifts that the change records. Log entries and feeds encode them apart from the rest.
 	Bans []ban.Record

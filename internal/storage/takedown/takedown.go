@@ -23,7 +23,7 @@ const (
 	version = 1
 	// positionsVersion is no longer written. Its entries may have positions: see SkipPositions.
 	positionsVersion = 2
-	// causesVersion gives each entry its cause. It is written only for a file that needs it, and so from compat.Fenced on.
+	// causesVersion gives each entry its cause. It is written only for a file that needs it, and so from compat.Attributed on.
 	causesVersion = 3
 )
 

@@ -37,7 +37,7 @@ const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
 	writeCause     = codec.Tag(4)
-	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Fenced
+	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Attributed
 )
 
 // The extensions of a snapshot.

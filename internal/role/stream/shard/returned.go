@@ -12,7 +12,7 @@ import (
 
 // notesEdits reports whether every node can read a record that tells edits from listings.
 func (l *leader) notesEdits() bool {
-	return l.Allows != nil && l.Allows(compat.Fenced)
+	return l.Allows != nil && l.Allows(compat.Attributed)
 }
 
 // knowsListings reports whether the record's answer and the log together reach the next write.
