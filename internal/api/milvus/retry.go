@@ -198,7 +198,7 @@ func (c *writeCall) verified() shardclient.Retry {
 		if c.challenge.Answers > 0 {
 			// Its send time dates it late by its client's quickest transit, so it may have waited for more of a stall than that shows.
 			unseen := retry.Earliest.Sub(c.Arrived.Add(-c.absence - c.challenge.Elapsed))
-			retry.Earliest = retry.Earliest.Add(-min(max(unseen, 0), protocol.MinStall))
+			retry.Earliest = retry.Earliest.Add(-min(max(unseen, 0), protocol.RaceWindow))
 		}
 		return retry
 	}
