@@ -700,6 +700,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | fixed |
 | [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | open |
 | [906](bug-906-pymilvus-2-4-iterator-whose-last-key-is-taken-down.md) |  | An iterator of pymilvus 2.4 skips rows if its last key has quotes or a backslash and is taken down | fixed |
+| [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | open |
+| [986](bug-986-sample-ends-an-unfinished-import.md) |  | An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows | open |
 | [945](bug-945-stopped-drained-nodes-strand-every-shard.md) |  | Stopping two drained stream nodes stops every shard during an outage of the store | fixed |
 | [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | fixed |
 | [920](bug-920-sync-skips-a-name-that-lost-its-bans.md) |  | A sync of all names skips a dropped name that has lost all its bans | fixed |

@@ -5,7 +5,7 @@ import io.milvus.v2.service.vector.request.*;
 import io.milvus.v2.service.vector.request.data.*;
 import java.util.*;
 
-/** Prints, as JSON, the keys that the older search iterator gives for collection c, and its error. It stops after 20 pages. */
+/** Prints, as JSON, the keys that the older search iterator gives for collection c, and its error. It stops after 20 pages. A filter may follow the URL. */
 class OlderSearchIterator {
     public static void main(String[] args) {
         var client = new MilvusClientV2(ConnectConfig.builder().uri(args[0]).build());
@@ -13,6 +13,7 @@ class OlderSearchIterator {
         String error = null;
         try {
             var pages = client.searchIterator(SearchIteratorReq.builder().collectionName("c").vectorFieldName("vector").batchSize(2)
+                .expr(args.length > 1 ? args[1] : "")
                 .vectors(List.of(new FloatVec(new float[] {0, 0}))).metricType(IndexParam.MetricType.L2).consistencyLevel(ConsistencyLevel.STRONG).build());
             for (int i = 0; i < 20; i++) {
                 var page = pages.next();
