@@ -75,6 +75,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 		case meta.GatewayRole:
 			p.serving = serving.NewHost(env)
 			p.gateway = gateway.New(p.serving, n.LogReplicas)
+			p.gateway.Defaults = milvus.Defaults
 			operator.Gateway, p.gateway.CatchUp = p.gateway, operator.CatchUp
 			public := milvus.New(p.gateway, milvus.Config{
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,

@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType
 
 from conftest import BINARY, bug, create, eventually, ids, row
-from scenarios import s3  # noqa: F401
+from scenarios import S3Request, s3  # noqa: F401
 from test_reruns_and_restores_finds import import_and_mend, printed_skip, restart, total
 
 ROWS = 60_000  # more than one batch
@@ -103,6 +103,23 @@ def test_import_is_restarted_while_the_store_takes_no_writes(up, s3, tmp_path, c
         k.kill("gateway-1")
     restart(k, "c", file, node="gateway-2")
     assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+
+
+@bug(860)
+def test_import_is_restarted_at_another_gateway_while_its_runs_cannot_be_listed(up, s3, tmp_path, monkeypatch):  # noqa: F811
+    def get_unless_runs(request, get=S3Request.do_GET):
+        return request.refuse(403, "AccessDenied") if request.target()[1].get("prefix") == "imports/" else get(request)
+
+    k, file = up(store=s3.url), tmp_path / "rows.jsonl"
+    create(client := k.client(1))
+    import_and_mend(k, file, ROWS)
+    client.delete("c", [1])
+    k.kill("gateway-1")
+    monkeypatch.setattr(S3Request, "do_GET", get_unless_runs)
+    restart(k, "c", file, node="gateway-2")
+    assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
+    assert "WARNING" in k.cli("import", "c", file, node="gateway-2").stdout, "set-up: the runs could be listed"
+    assert ids(client, among=[1]), "a new import was taken for a restart"
 
 
 @bug(620)

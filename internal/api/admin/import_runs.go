@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -14,6 +16,13 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/importrun"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+const (
+	// importWitnesses is how many of the first gateways are told of each run, so that it outlasts its own in an outage of the store.
+	importWitnesses = 3
+	// The last two outlast a gateway's own waits for the store.
+	witnessProbeTimeout, witnessBeginTimeout, witnessEndTimeout = 2 * time.Second, 10 * time.Second, 3 * time.Second
 )
 
 // DoubtError stops a run that may be a restart or a new import, if some rows depend on which. Only its operator knows.
@@ -81,12 +90,29 @@ func (x *Importer) Begin(ctx context.Context, id catalog.ID, files ImportFiles, 
 // record puts a run on record, and returns the unfinished ones that it may continue.
 func (x *Importer) record(ctx context.Context, run importrun.Run, resumed bool) ([]importrun.Run, error) {
 	var earlier earlierRuns
-	if err := x.callIfKnown(ctx, "begin-import", run, &earlier); err != nil {
+	var witnessed [importWitnesses]earlierRuns
+	wait := x.atWitnesses(ctx, witnessBeginTimeout, func(ctx context.Context, i int, witness Client) {
+		brief, cancel := context.WithTimeout(ctx, witnessProbeTimeout)
+		defer cancel()
+		// This ends no run. A paused gateway must not be sent the start, which it might read after the end.
+		if witness.callOnce(brief, "end-import", []importrun.Run{}, nil, nil) == nil {
+			_ = witness.callOnce(ctx, "begin-import", run, &witnessed[i], nil)
+		}
+	})
+	err := x.callIfKnown(ctx, "begin-import", run, &earlier)
+	wait()
+	if err != nil {
 		return nil, err
+	}
+	for _, answer := range witnessed {
+		if answer.Unread != "" && earlier.Unread == "" {
+			continue // The store knows better than a witness, which may have missed an end.
+		}
+		earlier.Runs = append(earlier.Runs, slices.DeleteFunc(answer.Runs, func(r importrun.Run) bool { return slices.Contains(earlier.Runs, r) })...)
 	}
 	x.runs = []importrun.Run{run}
 	if x.New {
-		return nil, x.callIfKnown(ctx, "end-import", earlier.Runs, nil)
+		return nil, x.endRuns(ctx, earlier.Runs)
 	}
 	if earlier.Unread != "" && !resumed {
 		x.Unchecked(earlier.Unread)
@@ -134,11 +160,34 @@ func (x *Importer) CountDoubtful(rows *schema.Rows) (n int) {
 }
 
 // End records that every row is done, so that the next run with these files is a new import.
-func (x *Importer) End(ctx context.Context) error {
-	if len(x.runs) == 0 {
+func (x *Importer) End(ctx context.Context) error { return x.endRuns(ctx, x.runs) }
+
+func (x *Importer) endRuns(ctx context.Context, runs []importrun.Run) error {
+	if len(runs) == 0 {
 		return nil
 	}
-	return x.callIfKnown(ctx, "end-import", x.runs, nil)
+	wait := x.atWitnesses(ctx, witnessEndTimeout, func(ctx context.Context, _ int, witness Client) {
+		_ = witness.callOnce(ctx, "end-import", runs, nil, nil)
+	})
+	defer wait()
+	return x.callIfKnown(ctx, "end-import", runs, nil)
+}
+
+// atWitnesses starts a call at each witness but the gateway in use. An import goes on without those that fail.
+func (x *Importer) atWitnesses(ctx context.Context, timeout time.Duration, call func(context.Context, int, Client)) (wait func()) {
+	var calls sync.WaitGroup
+	all := x.Client.gateways
+	for i := 0; all != nil && i < min(importWitnesses, len(all.urls)); i++ {
+		if i == int(all.inUse.Load()) {
+			continue
+		}
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			call(ctx, i, x.Client.at(all.urls[i]))
+		})
+	}
+	return calls.Wait
 }
 
 // callIfKnown does nothing at a gateway that has yet to be upgraded.

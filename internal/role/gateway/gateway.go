@@ -15,11 +15,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // Gateway serves every collection. Its errors carry a failure.Code.
 type Gateway struct {
 	*serving.Host
+	// Defaults returns the default values of a collection's fields, which only the public API can read from its definition.
+	Defaults func(*catalog.Collection) (map[string]schema.Value, error)
 
 	logReplicas int
 	versions    versionHistory

@@ -25,6 +25,8 @@ type pair struct {
 	onlyCopies bool
 	// fields names those that either collection declares.
 	fields []string
+	// defaults has what next stores in place of a null, by field.
+	defaults map[string]schema.Value
 	// shorterLife, unless nil, passes the rows of next that its TTL has yet to expire. That TTL is shorter than old's.
 	shorterLife *filter.Expr
 	// partitions maps the IDs of old's partitions to those of the same names in next.
@@ -56,7 +58,11 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 		return nil, failure.NotFound.Errorf("%w", ErrDropped)
 	}
 	present := func(id catalog.ID) side { return sideOf(current.Get(id), g.ExpiryTime(current.Get(id))) }
-	p := &pair{g: g, old: present(old), next: present(next), partitions: map[int64]int64{}}
+	defaults, err := g.Defaults(current.Get(next))
+	if err != nil {
+		return nil, err
+	}
+	p := &pair{g: g, old: present(old), next: present(next), defaults: defaults, partitions: map[int64]int64{}}
 	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
 	for _, f := range slices.Concat(p.old.Schema.Attrs, p.next.Schema.Attrs) {
 		if !f.Hidden() && f.Name != schema.DynamicField && !slices.Contains(p.fields, f.Name) {
@@ -173,6 +179,9 @@ func (p *pair) sameField(original, copied *schema.Row, name string) bool {
 	was, from := p.old.named(original, name)
 	is, to := p.next.named(copied, name)
 	if from == nil || to == nil || was.Null() && !to.Nullable && from.Type != to.Type {
+		return true
+	}
+	if was.Null() && name != p.next.Properties.TTL.Field && sameValue(is, p.defaults[name]) { // A default expiry would end a row that had none.
 		return true
 	}
 	forth, converts := to.Convert(was, from)

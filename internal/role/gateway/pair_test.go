@@ -36,3 +36,27 @@ func TestWhichCopiesDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestANullIsCopiedOnlyAsItsFieldsDefault(t *testing.T) {
+	integer := func(n int64) schema.Value { return schema.Value{Type: schema.Int64, Int: n} }
+	row := func(v schema.Value) *schema.Row {
+		return &schema.Row{Attrs: schema.AppendAttrs(nil, []schema.Value{v})}
+	}
+	for name, c := range map[string]struct {
+		was, is  schema.Value
+		ttlField string
+		same     bool
+	}{
+		"the default":            {is: integer(1), same: true},
+		"a removed value":        {is: integer(2)},
+		"a value left out":       {was: integer(2), is: integer(1)},
+		"an expiry it never had": {is: integer(1), ttlField: "f"},
+	} {
+		both := side{Collection: &catalog.Collection{Schema: schema.Schema{Attrs: []schema.Field{{Name: "f", Type: schema.Int64, Nullable: true}}}}}
+		both.Properties.TTL.Field = c.ttlField
+		p := pair{old: both, next: both, defaults: map[string]schema.Value{"f": integer(1)}}
+		if got := p.sameField(row(c.was), row(c.is), "f"); got != c.same {
+			t.Errorf("%s: sameField is %t", name, got)
+		}
+	}
+}
