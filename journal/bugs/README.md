@@ -685,7 +685,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [871](bug-871-repeat-with-a-new-deadline.md) |  | An application's repeat of a write passes for the Go SDK's restart | fixed |
 | [872](bug-872-node-iterator-with-a-long-filter.md) |  | The Node SDK's iterator skips rows silently if its filter has over 1 KiB | fixed |
 | [873](bug-873-cursor-of-a-deleted-row.md) |  | pymilvus 2.4.0's iterator misreads its cursor if that row is deleted | fixed |
-| [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | open |
+| [860](bug-860-import-restarted-in-an-outage.md) |  | An import that is restarted at another gateway in an outage of the store revives deleted rows | fixed |
 | [875](bug-875-replicas-cut-off-from-the-cluster.md) |  | Replicas that are cut off from the store and the other stream nodes go on after force-recover | fixed |
 | [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
 | [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
@@ -704,7 +704,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | fixed |
 | [920](bug-920-sync-skips-a-name-that-lost-its-bans.md) |  | A sync of all names skips a dropped name that has lost all its bans | fixed |
 | [921](bug-921-restore-fails-with-the-creating-gateway.md) |  | A restore fails if its gateway stops while it creates the collection | fixed |
-| [955](bug-955-null-becomes-a-default-of-another-type.md) |  | A switch is refused if a null became the default of a widened field | open |
+| [955](bug-955-null-becomes-a-default-of-another-type.md) |  | A switch is refused if a null became the default of a widened field | fixed |
 | [956](bug-956-switch-loses-a-dynamic-time.md) |  | A switch loses a dynamic time that the new collection declared after the copy | fixed |
 | [957](bug-957-switch-back-after-a-rename.md) |  | A switch back is not recognised after a rename, so the next switch loses fields | fixed |
 | [958](bug-958-switch-restores-a-removed-dynamic-field.md) |  | A switch brings back a removed dynamic field that the new collection declares | open |
@@ -762,11 +762,10 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 **Lost data and wrong answers with a fix left to try**
 
-- 803 to 805 have cases, and no attempt. 803's case contradicts `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease`, 804 leaves no trace, and 805 needs takedowns to be held up or forwarded.
-- 860: an import that is restarted in an outage of the store, after its gateway is lost, revives rows.
+- Attempts at 803 and 805 failed, and 804 was only reasoned through. 803's case contradicts `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease`, 804 leaves no trace, and 805 needs takedowns to be held up or forwarded.
 - 572 and 877: a cut-off shard goes on if it misses hardly any stream node, and its takedown can be dropped on its return.
 - 911 needs a record of which name wrote each row. 807 needs a change to the log, after one attempt lost relistings.
-- 958 and 955: a switch misjudges a field that the new collection declares differently. 955 is a refusal that came with the fix of 815.
+- 958: a switch brings back a removed dynamic field that the new collection declares. Three attempts failed, and it needs the time of each key's last write.
 - 424, 493, 571, 697, 801 and 905 are narrowed, and have untried parts.
 - 488 and 775 need a choice. Each is what 9c5d3a5 documents, and a fix would undo a ban or refuse some takedowns.
 
@@ -779,6 +778,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 - 869: an iterator that begins while a partition is being dropped can still show a dropped version. Closing that window made iterators skip live rows (912).
 - 498: after an unfinished import, a job that clears its rows by key and imports the very same file gets them left out. It is told so, but exits with 0.
+- 860: an import's run is forgotten if every gateway that was told of it is lost during an outage of the store.
 - 814: a switch misses fields that 9c5d3a5 added. 815: a partial copy can keep a dynamic field's old value. 844: the refusal lasts only while the catalog lists that drop.
 - 840: a live row is held if the record of writes is lost. 841: unrelated bans in the backups can hide a loss. 842: `status` does not notice one.
 - 875: after 8 s without the store, two further losses stop every shard, so P58 holds in fewer cases than in 9c5d3a5.
@@ -799,7 +799,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
 - `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and now ask for it. They have no stateless form.
 - [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
-- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945, 946, 956 or 957.
+- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 860, 906, 920, 921, 925 to 928, 945, 946 or 955 to 957.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.

@@ -19,7 +19,7 @@ Rows that had only expired were left out (626), and an import came to need the s
 ## Fix
 
 The store again has an object for each unfinished run, and each of those faults has its own answer. See [the design](../handoff/restarted-imports.md).
-Bug 860 is what an outage of the store leaves.
+Bug 860 covers an outage of the store.
 
 ## Tests
 

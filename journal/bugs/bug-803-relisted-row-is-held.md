@@ -15,7 +15,10 @@ Under [the restore rule](../handoff/restore-rule.md), no write overrules another
 
 ## Fix
 
-None was tried since that rule. The design before it ordered such writes and deletes, and undid takedowns after rollbacks (bugs 246 and 247).
+One change was built and undone: hold no row for a delete that its backup knew of. This bug's case passed.
+But restores then brought back, with no warning, rows that had been taken down and never listed again. Both tests named `…IsHeldForRelease` failed.
+
+The design before the rule ordered such writes and deletes, and undid takedowns after rollbacks (bugs 246 and 247).
 
 A narrower rule was weighed, and not built: a backup could mark a delete as applied if the cluster's own record has a later write of its key.
 But an edit of the copy's old row looks the same as a relisting, and `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease` requires such a row to be held.

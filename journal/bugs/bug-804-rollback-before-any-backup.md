@@ -15,7 +15,11 @@ Neither the cluster nor the backups have any trace of the takedown. They are the
 
 ## Fix
 
-None was tried. It needs a record of takedowns that the rollback does not reach.
+None was built. These were only reasoned through:
+
+- **Detect the rollback.** A restore reads the disks, the store and the backups. Here those have the same bytes as after a plain stop, so any rule treats the two alike.
+- **Warn after every stop of the whole cluster.** That would pass the case, but the row would still come back, and the warning could name none.
+- **Write each takedown to the place of the backups before acknowledging it.** That closes the gap, but gateways do not know that place, and takedowns would be refused whenever it is down.
 
 ## Tests
 

@@ -14,7 +14,10 @@ The last replay of deletes ends at a timestamp, which the command prints. The re
 
 ## Fix
 
-None was tried. A further replay would have the same gap after it. Closing it means holding up the source's takedowns, or applying them to the copy after the command has ended.
+One change was built and undone: the gateway went on replaying deletes for 2 s after it had answered. The case passed in four runs of four.
+But a row that was deleted in the source just after the command had exited vanished from the copy too, though the command had said that it would not. A command that takes longer to exit would still have the gap.
+
+A further replay would have the same gap after it. Closing it means holding up the source's takedowns, or applying them to the copy after the command has ended.
 
 ## Tests
 

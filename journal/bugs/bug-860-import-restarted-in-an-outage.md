@@ -1,6 +1,6 @@
 # Bug 860: An import that is restarted at another gateway in an outage of the store revives deleted rows
 
-State: open
+State: fixed
 
 Found by: a test of the fix of bug 498.
 
@@ -14,9 +14,16 @@ Only that gateway knew of the first run. The same follows if the store has the r
 
 ## Fix
 
-A gateway remembers its own runs, and stores them when it can. That covers an outage alone, and the loss of a gateway alone.
+The command also tells the first three gateways by name of a run's start and end, and asks them for earlier runs. Each stores what it holds when it can. No message has changed.
 Waiting for the store was tried for bug 498, and stopped every import in an outage (bug 630). Recording the run in the collection's log was not tried.
 
 ## Tests
 
-The case `gateway_lost` of `test_import_is_restarted_while_the_store_takes_no_writes` is expected to fail.
+The case `gateway_lost` of `test_import_is_restarted_while_the_store_takes_no_writes`, and `test_import_is_restarted_at_another_gateway_while_its_runs_cannot_be_listed`.
+
+## Cost
+
+An import waits up to 5 s longer if one of those gateways is paused, and 9 s if one has lost the store.
+A gateway that holds a start in an outage, and is out of reach when the run ends, keeps that run unfinished. The next import of those files then counts as a restart, and names the rows that it leaves out.
+
+A run is still forgotten if every gateway that was told of it is lost or restarted, and the store lacks it or cannot be listed. That takes only one restart in a cluster with one gateway.

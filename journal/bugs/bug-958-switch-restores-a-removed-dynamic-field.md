@@ -15,7 +15,15 @@ That breaks the guide's rule that every field is then compared, declared or dyna
 
 ## Why it is open
 
-No fix has been tried. The two rows look the same as when the application fills a field that only the new collection has, and a switch must accept that.
+The two rows look the same as when the application fills a field that only the new collection has, and a switch must accept that. Three rules were built and run on a cluster, and none was kept.
+
+| Refuse a value that its original lacks | This bug's case | What went wrong |
+|---|---|---|
+| Always | Passes | It refuses a switch whose copies fill a new field |
+| If another original has that dynamic field | Fails, since it has one row | It refuses copies that fill the field in the rows that lack it |
+| If the original was written after the copy | Fails | It took the times from the mirrors and the record of writes. Only restored collections keep that record, so a seal loses them |
+
+The last rule is the most promising, since another copy would cure each refusal. It needs a new call that asks stream nodes for a key's last write, and would reach back only to the horizon. That was not built.
 
 ## Tests
 

@@ -25,6 +25,6 @@ The rows are hashed as they are read, so a new path or an added field does not m
 - A delete by filter, or a partition's drop, may be a mass takedown or a way to clear rows. It is marked too, and is doubtful even for the same bytes.
 - If any delete is doubtful, the run first reads all its rows. If some have such keys, it writes nothing, and prints their number, a `--skip` and `--new`.
 - A job that clears by a list of keys cannot be told from takedowns, since the SDKs send a delete by key as that filter.
-- A gateway waits 2 s for the store, and then keeps the note until it can be stored. [Bug 860](../bugs/bug-860-import-restarted-in-an-outage.md) is what that leaves.
+- A gateway waits 2 s for the store, and then keeps the note until it can be stored. Up to three gateways do so, in case one is lost ([bug 860](../bugs/bug-860-import-restarted-in-an-outage.md)).
 
 A run that leaves rows out names them and exits with 0. With another status, a loop that repeats a failed command would run a third time, and write them.
