@@ -28,6 +28,10 @@ def test_last_switch_keeps_the_edits_that_were_copied(up, canary):
     before = [fields(client, key) for key in (1, 2)]
     attempt(client.alter_alias, "v2", "c", timeout=20)
     assert [fields(client, key) for key in (1, 2)] == before, "the switch undid edits that had been copied"
+    if canary:
+        client.upsert("v2", [{**each, "vector": client.get("v2", [each["id"]], output_fields=["vector"])[0]["vector"]} for each in (row(1, version=2), row(2, version=2, state="sold"))])
+        client.alter_alias("v2", "c", timeout=20)
+        assert [fields(client, key) for key in (1, 2)] == before, "the switch changed rows that had been copied again whole"
 
 
 @bug(994)

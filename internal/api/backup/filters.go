@@ -97,14 +97,20 @@ func (l *HeldList) erasedGaps(ctx context.Context, choice Choice) (gaps []admin.
 		}
 	}
 	own, err := l.gateway.Filters(ctx, l.Target.ID)
+	target := admin.Relative{Cluster: l.plan.cluster, ID: l.Target.ID}.Named(l.Target)
 	if own.Stalled {
-		return nil, false, errors.New("nothing was released, because stream nodes that do not answer may hold the filters of deletes; try again")
+		const reason = "stream nodes that do not answer may hold the filters of deletes"
+		if !choice.AcceptGaps {
+			return nil, false, errors.New("nothing was released, because " + reason + "; try again, " +
+				"or if they are lost for good, give --accept-missing-takedowns and then repeat the deletes by filter")
+		}
+		gaps = append(gaps, admin.Gap{Relative: target, Interval: takedown.Interval{After: l.Target.Origin.Opened, Through: hlc.Max}, Reason: reason})
 	}
 	if err != nil || own.Erased.Through == 0 {
 		return gaps, false, err
 	}
 	own.Erased.Through = hlc.Max // More may be erased during the release.
-	return append(gaps, erasedGap(admin.Relative{Cluster: l.plan.cluster, ID: l.Target.ID}.Named(l.Target), own.Erased)), true, nil
+	return append(gaps, erasedGap(target, own.Erased)), true, nil
 }
 
 // heldAt returns the rows that a restore which opened at some time may have held, less those that it is known to have loaded

@@ -23,6 +23,8 @@ type pair struct {
 	old, next side
 	// onlyCopies says that the application does not use the successor yet, so its rows may be mended.
 	onlyCopies bool
+	// switched says that next has taken a name from old. Copies are since partial updates, so a version vouches for no other field.
+	switched bool
 	// fields names those that either collection declares.
 	fields []string
 	// defaults has what next stores in place of a null, by field.
@@ -64,6 +66,7 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 	}
 	p := &pair{g: g, old: present(old), next: present(next), defaults: defaults, partitions: map[int64]int64{}}
 	p.onlyCopies = current.OriginalOf(p.next.Collection) == p.old.Collection
+	p.switched = current.LastSwitch(p.old.Collection, p.next.Collection).Version != 0
 	for _, f := range slices.Concat(p.old.Schema.Attrs, p.next.Schema.Attrs) {
 		if !f.Hidden() && f.Name != schema.DynamicField && !slices.Contains(p.fields, f.Name) {
 			p.fields = append(p.fields, f.Name)
@@ -155,10 +158,10 @@ func (p *pair) sameFields(original, copied *schema.Row) bool {
 	}
 	version, known := p.old.version(original, p.versionField())
 	copiedVersion, alsoKnown := p.next.version(copied, p.versionField())
-	versioned := known && alsoKnown
-	if versioned && !sameValue(version, copiedVersion) {
+	if known && alsoKnown && !sameValue(version, copiedVersion) {
 		return false
 	}
+	versioned := known && alsoKnown && !p.switched
 	for _, name := range p.fields {
 		isExpiry := name == p.old.Properties.TTL.Field && name == p.next.Properties.TTL.Field
 		if (!versioned || isExpiry || p.next.mayPredate(copied, name)) && !p.sameField(original, copied, name) {
