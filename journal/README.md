@@ -143,6 +143,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## How fast it is
 
 - [What the fixes after 9c5d3a5 cost](performance/cost-of-the-fixes-after-9c5d3a5.md)
+- [Figures of earlier builds](performance/earlier-builds.md)
 - [A search with many vectors](performance/many-vectors.md)
 - [The benchmark](performance/benchmark.md)
 - [The marketplace workload, and real embeddings](performance/marketplace-workload.md)

@@ -692,6 +692,10 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | open |
 | [890](bug-890-stateless-read-waits-for-a-silent-owner.md) |  | A stateless gateway's read can wait for a silent owner after the other has come back | open |
 | [891](bug-891-searchers-keep-closed-indexes.md) |  | A query node's searchers keep the codes of closed indexes in memory | fixed |
+| [892](bug-892-challenged-node-insert-forgets-its-stall.md) |  | A stalled insert of the Node SDK undoes a delete if its client's earlier calls were slow to arrive | fixed |
+| [893](bug-893-busy-cluster-refuses-a-lone-writer.md) |  | A busy cluster can refuse an upsert by a key's only writer | open |
+| [897](bug-897-finished-import-looks-unfinished.md) |  | A finished import can look unfinished, so the next leaves out rows | open |
+| [898](bug-898-command-hangs-on-a-paused-node.md) |  | A command hangs if the node that it names is paused | open |
 | [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | fixed |
 | [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
 | [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | fixed |
@@ -701,7 +705,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | fixed |
 | [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | open |
 | [906](bug-906-pymilvus-2-4-iterator-whose-last-key-is-taken-down.md) |  | An iterator of pymilvus 2.4 skips rows if its last key has quotes or a backslash and is taken down | fixed |
-| [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | open |
+| [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | fixed |
 | [986](bug-986-sample-ends-an-unfinished-import.md) |  | An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows | open |
 | [945](bug-945-stopped-drained-nodes-strand-every-shard.md) |  | Stopping two drained stream nodes stops every shard during an outage of the store | fixed |
 | [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | fixed |
@@ -711,8 +715,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [956](bug-956-switch-loses-a-dynamic-time.md) |  | A switch loses a dynamic time that the new collection declared after the copy | fixed |
 | [957](bug-957-switch-back-after-a-rename.md) |  | A switch back is not recognised after a rename, so the next switch loses fields | fixed |
 | [958](bug-958-switch-restores-a-removed-dynamic-field.md) |  | A switch brings back a removed dynamic field that the new collection declares | open |
-| [993](bug-993-last-switch-undoes-copied-edits.md) |  | After a canary, the last switch undoes edits that were copied | open |
-| [994](bug-994-no-release-after-force-recover.md) |  | No held row can be released after force-recover leaves one stream node of three | open |
+| [993](bug-993-last-switch-undoes-copied-edits.md) |  | After a canary, the last switch undoes edits that were copied | fixed |
+| [994](bug-994-no-release-after-force-recover.md) |  | No held row can be released after force-recover leaves one stream node of three | fixed |
 | [995](bug-995-last-resort-for-lost-bans-fails.md) |  | The steps that an error gives for a lost file of bans fail if it was the newest | open |
 | [996](bug-996-upgrade-from-0f898bb2-deletes-every-collection.md) |  | A rolling upgrade from 0f898bb2 deletes every collection's rows if the catalog is large | fixed |
 | [997](bug-997-restore-beside-0f898bb2.md) |  | A restore fails through a gateway of 0f898bb2, or stops its nodes from changing the catalog | fixed |
@@ -779,7 +783,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 
 An independent reader accepted the same-bytes arguments of 265, 359, 493, 570, 576, 660 to 662, 696 and 752, and those for parts of 510, 695, 697, 806 and 905.
 
-**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884, 885 and 890 have had none. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
+**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 878, 884, 885, 890, 893, 898 and 995 have had none. The late refusals of a saturated gateway (975) have no case or file, since the shared machine was not ruled out. 819 and 883 are the cost of the fix of 131, and 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 **Limits of bugs that are marked fixed.** None has a case.
@@ -800,21 +804,21 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - A switch back from a collection with a shorter TTL may delete rows that are live in the old one (813). Restoring and dropping an old backup may block a later rename (844).
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
 - Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
-- **First:** [a benchmark's queries have twice timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) near saturation, where 9c5d3a5's did not, and the cost of a query has risen again. The soak failed once on shared cores.
+- [A benchmark's queries have twice timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) near saturation, where 9c5d3a5's did not. On a quiet host they did not.
+- `test_inserts_go_on_while_one_index_node_is_slow[slow_store]` failed once: sealing fell 23 s behind, and no insert was taken for 9 s. Java's `describeIndex` throws on a nested index parameter, which 0f898bb2 answered.
 
 **Tests**
 
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
 - `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and now ask for it. They have no stateless form.
 - [The last check of the promises](../testing/promises-checked-on-2e07c86e.md) left 14 unchecked, and four more cannot be checked on one machine. It found that a saturated gateway's refusals are late (P75), which has no case yet.
-- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 906, 920, 921, 925 to 928, 945, 946, 956 or 957.
-- [The last check of the promises](../testing/promises-checked-on-0f898bb2.md) left 40 unchecked.
-- No independent test has tried the fixes of 825, 827 to 831, 840 to 842, 845, 860, 906, 920, 921, 925 to 928, 945, 946 or 955 to 957.
+- No independent test has tried the fixes of 825, 827, 828, 830, 831, 892, 985, 993, 994, 996 or 997. For 845, 920, 945 and 946 one only ran their cases, and 891 was only read.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
   The cases that import a changed file again now accept a refusal (925), and the benchmark's tests have one thread under the race detector.
+- An independent reader found [the new soak](../testing/the-soak-that-failed.md#an-independent-reading) looser than the old in four places.
 - Many new Go tests were never run without their fixes. K70 is not undone. K38 to K41, K44 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
 - CI takes over 45 minutes. Two cores for each regression case would save about ten, but an independent reader found that weaker, since races get less room.
-- Not done: the whole fault suite in one run on an idle machine, and 30 runs of K42 and K43. The cost at 10M rows must be measured again after the last fix, under heavier compaction.
+- Not done: the whole fault suite in one run on an idle machine, and 30 runs of K42 and K43. The last check of the promises came before the last fixes, on a shared machine.

@@ -1,6 +1,6 @@
 # Bug 993: After a canary, the last switch undoes edits that were copied
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -15,8 +15,12 @@ After the first switch a copy is an ordinary partial update, but `sameFields` st
 
 ## Fix
 
-None yet. A version could excuse other fields only while `onlyCopies` holds.
+Once a name has been switched between the two collections, a matching version vouches for no other field.
 
 ## Tests
 
 `test_last_switch_keeps_the_edits_that_were_copied`.
+
+## Cost
+
+A later switch is refused if a copy has changed a field on purpose. A removed dynamic field needs a plain upsert.

@@ -1,6 +1,6 @@
 # Bug 994: No held row can be released after force-recover leaves one stream node of three
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -14,8 +14,12 @@ Two of three stream nodes were lost, and `force-recover --accept-data-loss` made
 
 ## Fix
 
-None yet. With consent, it could count as a gap.
+With `--accept-missing-takedowns`, stream nodes that do not answer count as a gap.
 
 ## Tests
 
 `test_release_works_after_force_recover`.
+
+## Cost
+
+An operator who consents must repeat the deletes by filter.

@@ -82,3 +82,14 @@ Each figure is the last third as a share of its limit. A measure that is perfect
 | Old files, and all others | 0.25 | 0.27 |
 
 In 21 runs of earlier versions, `store KB: collections` reached 0.86.
+
+## An independent reading
+
+A reader who had not written the new test found it looser in four places, not one. There was no time to measure these edits, so none is made.
+
+| Looser | Suggested edit |
+|---|---|
+| The allowance for pace has no cap, and scales the whole query heap. At a speed-up of 1.28, any steady leak there passes | Scale only the growth since the first sample, and not the catalog's series |
+| The 64 objects for a block of views cover every file of the collections | Count the views apart |
+| Young drafts are left out of the count of objects, though only their size flaked | Count them |
+| The index node's least heap misses memory that grows with each job | None was found that would not flake |
