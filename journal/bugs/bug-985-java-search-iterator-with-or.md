@@ -1,6 +1,6 @@
 # Bug 985: Java's older search iterator repeats rows, or never ends, if its filter has an `or`
 
-State: fixed
+State: open
 
 Found by: an independent test of the clients.
 
@@ -17,12 +17,8 @@ The SDK appends ` and id not in [...]` to its caller's filter, and adds no paren
 
 ## Fix
 
-On a later page, the gateway puts the caller's filter in parentheses before the excluded keys.
+None yet. One attempt had the gateway enclose the caller's filter on later pages. Both cases still failed, so it is undone. Put the filter in parentheses, or use `searchIteratorV2`.
 
 ## Tests
 
 `test_javas_older_search_iterator_with_an_or_in_its_filter`, which is expected to fail.
-
-## Cost
-
-None that we know of.

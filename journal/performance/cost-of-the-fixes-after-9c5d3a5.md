@@ -1,6 +1,6 @@
 # What the fixes after 9c5d3a5 cost
 
-At 10M rows, a query now takes 22% more processor time. At a rate that 9c5d3a5 takes easily, two runs of three missed the p99 of 80 ms.
+At 10M rows, a query takes 11 to 22% more processor time. In the worst comparison, two runs of three missed the p99 of 80 ms.
 
 ## At 10M rows
 
@@ -38,6 +38,21 @@ The same command later alternated 9c5d3a5 and 79e74303, with seed 20270110:
 
 Compaction was again below the standard, at 0.71 to 0.82. The new code kept 6.5 to 7.6 of the 8 cores busy, which may explain its latencies.
 The failed calls were all queries, and that run's p99.9 was their timeout of 5 s. An overloaded cluster should refuse them sooner, so that is a lead. We did not find out which fixes added to the cost.
+
+With `--duration 80s`, compaction reached the standard, at 1.09 to 1.14. Every run then met every condition, and no call failed:
+
+| | 9c5d3a5 | 2e07c86e |
+|---|---|---|
+| Processor time a query, in µs | 1,004, 1,049, 987 | 1,117, 1,132, 1,071 |
+| Strong p99, in ms | 22.8, 26.8, 23.1 | 37.3, 41.3, 32.1 |
+| Session p99 | 17.4, 21.8, 17.2 | 33.8, 36.7, 27.2 |
+| Bounded p99 | 17.0, 21.8, 17.6 | 33.3, 36.9, 27.5 |
+| Insert p99 | 22.2, 25.1, 21.8 | 30.5, 33.9, 28.2 |
+| Delete p99 | 27.1, 30.7, 27.3 | 37.2, 42.4, 33.8 |
+| Recall | 0.963, 0.975, 0.967 | 0.980, 0.983, 0.980 |
+| Waited for the host, in s | 0.7, 0.6, 0.6 | 0.6, 0.9, 0.8 |
+
+That is 11% by the medians, nearly all in the query nodes. The program is 79e74303's, so the host, or the shorter window, may explain its worse runs above.
 
 ## At 1M rows
 
