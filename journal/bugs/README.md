@@ -705,7 +705,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | fixed |
 | [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | open |
 | [906](bug-906-pymilvus-2-4-iterator-whose-last-key-is-taken-down.md) |  | An iterator of pymilvus 2.4 skips rows if its last key has quotes or a backslash and is taken down | fixed |
-| [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | open |
+| [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | fixed |
 | [986](bug-986-sample-ends-an-unfinished-import.md) |  | An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows | open |
 | [945](bug-945-stopped-drained-nodes-strand-every-shard.md) |  | Stopping two drained stream nodes stops every shard during an outage of the store | fixed |
 | [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | fixed |
@@ -775,7 +775,7 @@ The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [It
 **Lost data and wrong answers with a fix left to try**
 
 - Attempts at 803 and 805 failed, and 804 was only reasoned through. 803's case contradicts `TestARowThatWasWrittenAfterItsTakedownIsHeldForRelease`, 804 leaves no trace, and 805 needs takedowns to be held up or forwarded.
-- 985: one attempt failed. 986 needs a change to the record of imports. 897 came with the fix of 860, and has had no attempt.
+- 986 needs a change to the record of imports. 897 came with the fix of 860, and has had no attempt.
 - 572 and 877: a cut-off shard goes on if it misses hardly any stream node, and its takedown can be dropped on its return.
 - 911 needs a record of which name wrote each row. 807 needs a change to the log, after one attempt lost relistings.
 - 958: a switch brings back a removed dynamic field that the new collection declares. Three attempts failed, and it needs the time of each key's last write.
@@ -813,12 +813,13 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - [Rolling upgrades](../testing/rolling-upgrades.md) lost nothing, but failed 36 of 105,200 calls, most of them in the old program.
 - `TIDEWATER_READ_REPLICA=remote make regression` uses stateless gateways. 1,046 of 1,370 cases have run so, on two cores each, and ten failed. Two had met a fault that is now mended, and one is bug 890. Seven assumed the other layout in their set-up, and now ask for it. They have no stateless form.
 - [The last check of the promises](../testing/promises-checked-on-2e07c86e.md) left 14 unchecked, and four more cannot be checked on one machine. It found that a saturated gateway's refusals are late (P75), which has no case yet.
-- No independent test has tried the fixes of 825, 827, 828, 830, 831, 892, 993, 994, 996 or 997. For 845, 920, 945 and 946 one only ran their cases, and 891 was only read.
+- No independent test has tried the fixes of 825, 827, 828, 830, 831, 892, 985, 993, 994, 996 or 997. For 845, 920, 945 and 946 one only ran their cases, and 891 was only read.
   Those of 194, 240, 262, 332, 342, 347, 449, 455, 495, 497, 538, 550, 552, 557, 601, 603, 646, 655, 657, 659, 663, 665, 687, 691 to 694, 700, 701, 710, 720, 725, 726, 731, 733, 740, 741, 745, 751, 785, 795, 811, 812, 818, 820, 856, 857, 866 to 868, 871, 872 and 876 were at most read.
 - An independent reader compared every changed check with 9c5d3a5's, and these are still weaker. `TestRecallIsMetAtOnceAndThenWithLittleToSpare` allows more wasted probes (332). The stub in `TestAnAddedFieldIsNotConfusedWithADynamicOne` reports staleness itself.
   The checker's `switchAliases` deletes doubtful rows before each switch, and does not record that. `TestARestartedNodeBorrowsWithoutTheRegionsFiles` wipes the images first, and `TestARestartEmptiesADiskThatIsNearlyFull` no longer asks `HasImages` (496). `TestStagedInserts` may take more seeds to see one event.
   The cases that import a changed file again now accept a refusal (925), and the benchmark's tests have one thread under the race detector.
 - An independent reader found [the new soak](../testing/the-soak-that-failed.md#an-independent-reading) looser than the old in four places.
+- About 25 fixed bugs have no cost in their files, among them 447 to 458 and 580 to 587.
 - Many new Go tests were never run without their fixes. K70 is not undone. K38 to K41, K44 and K51 to K55 are not explained.
 - `test_damage.py` leaves out horizon marks and seal files, and checks that damaged records are served, but not that they are mended. `test_every_client.py` leaves out string keys, partitions, conditions and sealed rows. The fuzzer of limits uses only REST, and is not in CI.
 - CI takes over 45 minutes. Two cores for each regression case would save about ten, but an independent reader found that weaker, since races get less room.

@@ -1,6 +1,6 @@
 # Bug 985: Java's older search iterator repeats rows, or never ends, if its filter has an `or`
 
-State: open
+State: fixed
 
 Found by: an independent test of the clients.
 
@@ -17,8 +17,12 @@ The SDK appends ` and id not in [...]` to its caller's filter, and adds no paren
 
 ## Fix
 
-None yet. One attempt had the gateway enclose the caller's filter on later pages. Both cases still failed, so it is undone. Put the filter in parentheses, or use `searchIteratorV2`.
+On a later page, the gateway puts the caller's filter in parentheses before the excluded keys. A first try did nothing, because it looked for a later page after that page's radius had been replaced.
 
 ## Tests
 
 `test_javas_older_search_iterator_with_an_or_in_its_filter`, which is expected to fail.
+
+## Cost
+
+None that we know of.

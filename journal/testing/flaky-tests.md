@@ -145,3 +145,14 @@ Under the detector, the package now runs on one thread.
 CI refused 2e07c86e for two failures. One was [the soak](the-soak-that-failed.md). In the other, `test_calls_that_are_older_than_65_s` read `o\n` from a Node program that prints `ok\n`.
 The harness added each new process to a list, closed its log, and returned the list's last entry. That case starts six at once, so two threads could be given one process, and share its bytes.
 Six threads met that in 118 of 1,000 rounds, and in none once each was given its own. Three other places had the same mistake. `test_each_thread_gets_the_process_that_it_started` shows it.
+
+## Three more, on the way to the last commit
+
+`make test` on two cores failed once, and that was [bug 892](../bugs/bug-892-challenged-node-insert-forgets-its-stall.md). The control of bug 848's case failed once, and is now [an open bug's case](../bugs/bug-893-busy-cluster-refuses-a-lone-writer.md).
+
+`test_inserts_go_on_while_one_index_node_is_slow[slow_store]` failed once, in a run of about 800 cases:
+
+    sealing fell 23 s behind, and no insert was taken for 9 s: ['refused: overloaded: shard c/0 has more queued or unsealed writes than it may hold; ...']
+
+No node logged anything meanwhile, and the planner has not changed since 0f898bb2. The failure is not explained, and the test is unchanged.
+One guess is that `hedgeStraggler` found the healthy node busy, since it passes over a node whose own job is a quarter as old.

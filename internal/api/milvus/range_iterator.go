@@ -103,3 +103,18 @@ func (c *collection) cutExcludedKeys(source string, o *options) (callersFilter, 
 	callersFilter, joined := strings.CutSuffix(source[:i], " and ")
 	return callersFilter, source[i+len(start) : len(source)-1], joined || i == 0
 }
+
+// encloseCallersFilter adds the parentheses that some SDKs leave out of a later page. The excluded keys would bind only the end of an "or".
+func (c *collection) encloseCallersFilter(source string, o *options) string {
+	callersFilter, _, found := c.cutExcludedKeys(source, o)
+	if !found || strings.TrimSpace(callersFilter) == "" {
+		return source
+	}
+	return "(" + callersFilter + ")" + source[len(callersFilter):]
+}
+
+// isLaterJavaPage needs no memory of the first page, since only the later ones name a snapshot.
+func isLaterJavaPage(ctx context.Context, r *milvuspb.SearchRequest) bool {
+	const lastLevel = 2 // The lowest timestamps stand for levels of consistency.
+	return sdkretry.Of(ctx) == sdkretry.Java && r.GuaranteeTimestamp > lastLevel
+}

@@ -53,14 +53,18 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 		return nil, err
 	}
 	out.wantAttrs = out.wantAttrs || order != nil || len(o.groupBy) > 0
-	byRange, resumed := o.pagesByRange(ctx), false
+	byRange, resumed, source := o.pagesByRange(ctx), false, r.Dsl
 	if byRange {
 		if err := c.checkExcludedKeys(r.Dsl, &o); err != nil {
 			return nil, err
 		}
+		enclosed := c.encloseCallersFilter(source, &o) // A later page is known by its own radius, which is replaced next.
 		o.radius, resumed = s.ranges.resume(ctx, c, r, &o)
+		if resumed || isLaterJavaPage(ctx, r) {
+			source = enclosed
+		}
 	}
-	query, err := out.searchQuery(ctx, r, o)
+	query, err := out.searchQuery(ctx, r, source, o)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +116,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}, nil
 }
 
-func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o options) (q gateway.Query, err error) {
+func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, source string, o options) (q gateway.Query, err error) {
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
@@ -129,7 +133,7 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, o
 	if q.Freshness, err = out.freshness(r, o); err != nil {
 		return q, err
 	}
-	if request.Filter, err = out.filter(ctx, r.Dsl, r.ExprTemplateValues); err != nil {
+	if request.Filter, err = out.filter(ctx, source, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
 	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {
