@@ -789,6 +789,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 **Limits of bugs that are marked fixed.** None has a case.
 
+- 993: by reading, a first switch by a rename, or to a collection with its own alias, can still undo edits that a copy left out.
 - 869: an iterator that begins while a partition is being dropped can still show a dropped version. Closing that window made iterators skip live rows (912).
 - 498: after an unfinished import, a job that clears its rows by key and imports the very same file gets them left out. It is told so, but exits with 0.
 - 860: an import's run is forgotten if every gateway that was told of it is lost during an outage of the store.
