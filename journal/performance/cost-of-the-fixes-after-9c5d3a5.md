@@ -54,6 +54,19 @@ With `--duration 80s`, compaction reached the standard, at 1.09 to 1.14. Every r
 
 That is 11% by the medians, nearly all in the query nodes. The program is 79e74303's, so the host, or the shorter window, may explain its worse runs above.
 
+The same again for 6e3d82b4, which lacks only the working fix of 985, gave 13%. Every condition was met, and no call failed:
+
+| | 9c5d3a5 | 6e3d82b4 |
+|---|---|---|
+| Processor time a query, in µs | 977, 1,012, 1,038 | 1,142, 1,119, 1,169 |
+| Strong p99, in ms | 20.2, 23.9, 25.8 | 40.5, 38.8, 44.4 |
+| Session p99 | 14.3, 18.1, 19.2 | 36.4, 34.7, 42.6 |
+| Bounded p99 | 14.3, 18.2, 19.3 | 36.4, 35.1, 43.0 |
+| Insert p99 | 20.2, 23.4, 27.5 | 33.9, 32.2, 34.0 |
+| Delete p99 | 25.6, 29.5, 32.5 | 40.8, 40.1, 43.1 |
+| Recall | 0.960, 0.966, 0.967 | 0.983, 0.980, 0.986 |
+| Waited for the host, in s | 0.8, 2.3, 2.3 | 0.6, 1.2, 0.7 |
+
 ## At 1M rows
 
 An earlier comparison ran on a virtual machine whose host was busy, so its latencies show the host.
