@@ -17,13 +17,13 @@ var restElsewhere = regexp.MustCompile(`\nState: partly fixed.*bug \d+`)
 func TestEveryBugIsAccountedFor(t *testing.T) {
 	knownIssues := read(t, "docs/known-issues.md")
 	index := read(t, "journal/bugs/README.md")
-	names, err := fs.Glob(repository, "journal/bugs/bug-[0-9][0-9][0-9]-*.md")
+	names, err := fs.Glob(repository, "journal/bugs/bug-[0-9]*-*.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	hasFile := map[string]bool{}
 	for _, name := range names {
-		bug, _ := strconv.Atoi(name[len("journal/bugs/bug-"):][:3])
+		bug, _ := strconv.Atoi(strings.Split(name, "-")[1])
 		hasFile[strconv.Itoa(bug)] = true
 		// A bug that is partly fixed is closed if the rest has a number of its own.
 		open, fixed := regression.IsOpen(bug), strings.Contains(read(t, name), "\nState: fixed")

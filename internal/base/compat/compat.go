@@ -39,7 +39,7 @@ const (
 	//   - A definition says when each of its parts and aliases was last set, and when its first TTL was.
 	Fenced
 
-	// Attributed follows 0f898bb2. An operator raises a cluster to it, and a new cluster starts with it.
+	// Attributed follows 0f898bb2. An operator raises a cluster to it.
 	//   - Guards, log entries, feeds and the record of takedowns (format 3) give a delete's cause.
 	//   - Log entries and the record of last writes tell edits from other writes.
 	//   - A write's guard has Lapsed, Returned and Seen.
@@ -49,6 +49,9 @@ const (
 	//   - A drop closes a log whose replicas keep panicking, by protocol.CloseLogMethod.
 	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod, and ask nodes of any role for the time.
 	Attributed
+
+	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
+	Stamped
 
 	// Add new versions above this line.
 
