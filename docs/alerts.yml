@@ -204,6 +204,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has taken snapshots from long reads or iterators"}
 
+      - alert: CertificateExpiring
+        expr: tidewater_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within two weeks"}
+
       - alert: ErasureLate # rewriting begins at half the limit
         expr: tidewater_view_unerased_age_seconds > on (instance) group_left 0.75 * tidewater_coordinator_erase_within_seconds
         for: 1m

@@ -35,10 +35,9 @@ func forceCommand() *cobra.Command {
 		Long:    forceHelp,
 		Example: "  tidewater force-recover\n  tidewater force-recover listings/0 --accept-data-loss",
 	}
-	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has; no gain was
-	// measured. It is off because those acknowledged writes are then lost, and deleted rows can return. Give it only
-	// after reading what a run without it reports, and when the missing nodes are stopped for good. See
-	// journal/log/force-recover.md.
+	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has. It is off
+	// because those acknowledged writes are then lost, and deleted rows can return. Give it only after reading what a run
+	// without it reports, and when the missing nodes are stopped for good. See journal/log/force-recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead even where acknowledged writes may be lost")
 	operate(cmd, func(node admin.Client, shards []string) error {
 		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, shards...)

@@ -111,6 +111,9 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 func describeFields(def *catalog.Collection) string {
 	s := &def.Schema
 	fields := []string{fmt.Sprintf("%s (%v key)", s.Key.Name, s.Key.Type), fmt.Sprintf("%s (%d dimensions, %v)", s.Vector, s.Dim, def.Metric)}
+	if s.PlacedByKey() {
+		fields = fields[:1]
+	}
 	for _, f := range s.Attrs {
 		switch {
 		case f.Name == schema.DynamicField:

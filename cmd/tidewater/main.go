@@ -24,7 +24,7 @@ func main() {
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), horizonCommand(), forceCommand(), clusterVersionCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), retireCommand())
-	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
+	root.AddCommand(banCommand(), unbanCommand(), bansCommand(), auditCommand(), auditLogCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

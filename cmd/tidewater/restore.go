@@ -30,21 +30,21 @@ func restoreCommand() *cobra.Command {
 	}
 	which := cmd.Flags().String("backup", "", "the backup's name (default: the newest)")
 	as := cmd.Flags().String("as", "", "a name for the new collection (default: the old one)")
-	// --dry-run shows a restore's plan and gaps before anything is created; no gain was measured. It is off because it
-	// restores nothing. Use it to check a backup, or to see what a restore would leave out. The plan is explained in
-	// journal/handoff/restore-and-takedowns.md, which does not name the flag.
+	// --dry-run shows a restore's plan and gaps before anything is created. It is off because it restores nothing. Use it
+	// to check a backup, or to see what a restore would leave out. The plan is explained in
+	// journal/handoff/restore-and-takedowns.md.
 	dry := cmd.Flags().Bool("dry-run", false, "check the backup and say what would be restored")
-	// --replay-until brings back rows that were deleted by mistake; no gain was measured. It is off because real
-	// takedowns after that time come back too. Give it a time just before the mistake, and then repeat those takedowns.
-	// journal/handoff/restore-and-takedowns.md explains the replay, but no entry discusses this flag.
+	// --replay-until brings back rows that were deleted by mistake. It is off because real takedowns after that time come
+	// back too. Give it a time just before the mistake, and then repeat those takedowns. See
+	// journal/handoff/restore-and-takedowns.md.
 	until := cmd.Flags().Time("replay-until", time.Time{}, []string{time.RFC3339Nano}, "replay no delete after this time, to undo a mistake")
-	// --ignore-deletes-in keeps the rows that were deleted only in the named copies; no gain was measured. It is off
-	// because a delete in any related collection may be a takedown. Give it for a test copy whose deletes were not
-	// real. journal/handoff/restore-and-takedowns.md explains which deletes count, but no entry discusses this flag.
+	// --ignore-deletes-in keeps the rows that were deleted only in the named copies. It is off because a delete in any
+	// related collection may be a takedown. Give it for a test copy whose deletes were not real. See
+	// journal/handoff/restore-and-takedowns.md.
 	ignored := cmd.Flags().StringSlice("ignore-deletes-in", nil, "replay no delete made in the restored copies with these names, such as a test copy")
-	// --accept-missing-takedowns lets a restore go ahead when the record of deletes has gaps; no gain was measured. It
-	// is off because rows that were taken down in a gap come back, and a script would not read a mere warning. Give it
-	// only if the gaps cannot be closed, and then repeat those deletes. See journal/handoff/restore-and-takedowns.md.
+	// --accept-missing-takedowns lets a restore go ahead when the record of deletes has gaps. It is off because rows that
+	// were taken down in a gap come back, and a script would not read a mere warning. Give it only if the gaps cannot be
+	// closed, and then repeat those deletes. See journal/handoff/restore-and-takedowns.md.
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	held := addHeldFlags(cmd)
 	transfer(cmd, func(job backup.Job, place string) error {

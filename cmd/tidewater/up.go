@@ -46,6 +46,7 @@ func upCommand() *cobra.Command {
 	f.IntVar(&o.Stream, "stream", 0, "stream nodes (default 3, likewise)")
 	f.IntVar(&o.Query, "query", 0, "query nodes (default 3, likewise)")
 	f.IntVar(&o.Index, "index", 0, "index nodes (default 2, likewise)")
+	f.IntVar(&o.Text, "text", 0, "text nodes, each with a partition of its own (default none, or as many as DIR has)")
 	f.IntVar(&o.Meta, "meta", 0, "meta nodes (default 3, likewise)")
 	// --zones lets one machine show how copies are placed across zones. It is off because the nodes still share that
 	// machine, so they are no safer, and no gain was measured. Turn it on to rehearse the loss of a zone. See

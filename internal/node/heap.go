@@ -105,25 +105,34 @@ func (k *heapKeeper) collected(before, after heapReading) {
 	}
 }
 
+// heapUse returns how much garbage the node may have, and whether searches read its heap.
+// A stream node's read replica does the part of a gateway's work that needs both.
+func (c *Config) heapUse(hasReplica bool) (room uint64, searched bool) {
+	switch {
+	case c.has(meta.GatewayRole) || hasReplica:
+		return uint64(gatewayRoomPerCore * max(2, cpu.Cores())), true
+	case c.only(meta.QueryRole) || c.only(meta.TextRole):
+		return queryRoom, true
+	case c.has(meta.StreamRole) && !c.has(meta.QueryRole) && !c.has(meta.TextRole) && !c.has(meta.IndexRole):
+		// Each collection slows the logs, and every strong query waits for the slowest of those.
+		return uint64(gatewayRoomPerCore * max(2, cpu.Cores())), false
+	}
+	return usualRoom, c.has(meta.QueryRole) || c.has(meta.TextRole)
+}
+
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
-func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(usualRoom)
+func (c *Config) keepHeap(ctx context.Context, hasReplica func() bool) {
 	var ballast []byte
 	if c.has(meta.GatewayRole) {
-		room = uint64(gatewayRoomPerCore * max(2, cpu.Cores()))
 		ballast = make([]byte, gatewayBallast)
 		dropPages(ballast) // The runtime has zeroed it if it reused any old page.
 		defer runtime.KeepAlive(ballast)
-	} else if c.only(meta.QueryRole) {
-		room = queryRoom
 	}
 	gather := wait.NewSignal()
-	if c.has(meta.GatewayRole) || c.has(meta.QueryRole) {
-		var gatherer sync.WaitGroup
-		defer gatherer.Wait()
-		gatherer.Go(func() { keepHugePages(ctx, gather) })
-	}
+	var gatherer sync.WaitGroup
+	defer gatherer.Wait()
+	gatherer.Go(func() { keepHugePages(ctx, gather) })
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
@@ -134,6 +143,7 @@ func (c *Config) keepHeap(ctx context.Context) {
 			return
 		}
 		h := readHeap(len(ballast))
+		room, searched := c.heapUse(hasReplica())
 		if h.headroom(room) != headroom && os.Getenv("GOGC") == "" {
 			headroom = h.headroom(room)
 			debug.SetGCPercent(headroom)
@@ -141,7 +151,7 @@ func (c *Config) keepHeap(ctx context.Context) {
 		if k.due(h) {
 			debug.FreeOSMemory()
 			k.collected(h, readHeap(len(ballast)))
-		} else if checks%gatherEvery == 0 && k.lull == firstLull {
+		} else if searched && checks%gatherEvery == 0 && k.lull == firstLull {
 			gather.Raise()
 		}
 	}
@@ -149,7 +159,6 @@ func (c *Config) keepHeap(ctx context.Context) {
 
 // keepHugePages puts the heap in huge pages, a little at a time, whenever due is raised and until ctx ends.
 func keepHugePages(ctx context.Context, due wait.Signal) {
-	gatherProgram()
 	for {
 		select {
 		case <-due:

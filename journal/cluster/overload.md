@@ -66,7 +66,7 @@ the `Status` that stock clients retry. We did not try that.
 
 ### The result
 
-[docs/performance.md](../../docs/performance.md#latency-against-load) has the table: about 8,100 answered of 14,000 and 6,800 of 21,000, where it was 3,300 and 100. A refusal takes 6 to 12 ms, where it took most of a second. Deletes had a p99
+[docs/performance.md](../performance/earlier-results.md#latency-against-load) has the table: about 8,100 answered of 14,000 and 6,800 of 21,000, where it was 3,300 and 100. A refusal takes 6 to 12 ms, where it took most of a second. Deletes had a p99
 of 100 to 137 ms, and none failed. After the burst, at most 32 calls were late, where at 21,000 the old code had not recovered 3 s later. At 7,000 nothing was refused (at 9,100, 4% in one run of three), and the cluster used 3.2 to 3.5 cores with or without it.
 
 - **Searches alone tripled,** with writes held at those of 7,000: 11,804 answered at a p99 of 49 ms and no insert refused, against 10,985 at 967 ms.
@@ -137,3 +137,29 @@ The runs' own messages were not kept, but the same sequence here gave "ID never 
 
 Three later runs had no other client. On four cores, where 5,200 queries/s passed in two of them, we offered 8,000. They answered 5,512, 6,710 and 5,852, with delete p99s of 101, 91 and 99 ms,
 recalls of 0.963 to 0.964, and no promise broken. We did not measure exactly twice the highest passing rate.
+
+## Twice the passing rate
+
+The target is that a cluster offered twice its highest passing rate still answers 90% of its peak. **We could not show that, and changed nothing for it.**
+
+The [figures on 26 cores](../../docs/performance.md#one-machine) are from `--soak`, which deletes four times as many rows as the standard workload. Deletes are never refused, so under overload they outrun the inserts, and compaction grows.
+In one such run on four cores, offered 7,000 queries a second, answers fell from 4,179 to 2,502 as the index nodes' use of processors doubled. Over the run they took 107 µs for each answer, against 51 at 3,000 offered. The other roles together took 1,011 µs, against 990.
+So we saw no wasted work to remove. Making compaction yield to searches for longer would only defer it.
+
+With the standard workload, we ran b55ac2d6 on three cores, with 1.5M rows, and the generator on a fourth. Each cell has three windows of 13 s, and the rates in each of two clusters took turns.
+
+| Offered | Answered | Delete p99, ms |
+|--:|---|---|
+| 2,200 | 2,189, 2,217, 2,184 | 71, 114, 241 |
+| 3,300 | 3,289, 3,310, 2,760 | 129, 154, 261 |
+| 4,400 | 3,641, 3,265, 3,031 | 167, 190, 250 |
+| 6,600 | 2,889, 4,289, 2,732 | 351, 171, 228 |
+| 2,500, in the second cluster | 2,488, 2,506, 2,278 | 96, 113, 250 |
+| 3,700 | 3,295, 3,257, 2,423 | 178, 198, 253 |
+| 5,000 | 3,477, 2,070, 2,405 | 347, 323, 335 |
+
+Only the first window at 2,200 met the strong limit. At about twice that, the six rounds answered 100, 76, 100, 100, 64 and 99% of their own peaks. No delete failed, but their p99 missed its limit.
+The rest of the machine was busy, and the same offered rate varied by half, so this needs repeating on an idle one.
+
+We also paused both index nodes for 30 s, at 1,600 queries a second, once. The backlog reached 147,000 changes. In one interval of 5 s after they resumed, 1,213 calls were refused.
+Within 15 s the backlog was gone, and the strong p99 was back at the 180 ms that it had been before on that busy machine. [Earlier trials](../handoff/compaction-budget.md#measurements) were under 80 ms again in 10 to 15 s.

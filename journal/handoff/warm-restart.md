@@ -41,7 +41,7 @@ So two runs of three met the target. The images were probably in the page cache.
 
 The first profile had a third of the time in growing the key index, a seventh at a step. A batch of loads now reserves its room.
 
-An image adds about 150 bytes a row to the 524 of the vectors, at 128 dimensions. Writing it was 0.14 s of the 0.97 s that a query node spent appending rows, in one profile. Small blocks wait in memory until there are 16 KiB,
+An image adds about 150 bytes a row to the 524 of the vectors, at 128 dimensions. Writing it was 0.14 s of the 0.97 s that a query node spent appending rows, in one profile. Small blocks wait in memory until there are 16 KiB (64 since [later work](../performance/cheaper-upkeep.md)),
 because at 300M rows a seal gives a region only about twenty rows.
 
 ## Faults

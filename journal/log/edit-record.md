@@ -133,4 +133,22 @@ Many of Milvus's own tests load their rows with `partial_update=True`, and then 
 Of the 69 cases for pymilvus, about 53 fail for a difference in behaviour today, and 11 did in the trial. It was not kept, because promise 16 would then hold only within the horizon.
 The trial also found that a conditional insert of over 1 MiB of deleted keys was `Stale` for ever, since skipped patches counted against the leader's limit. That is fixed.
 
-The target of 20,000 edits a second at 10M rows has not been timed. `tidewater bench --workload marketplace --edit-rate 20000` does that.
+## 20,000 edits a second
+
+We timed 7886fdc4, which has the fix of [bug 349](../bugs/bug-349-mixed-traffic-stops-inserts.md), on an otherwise idle AMD EPYC machine. `tidewater up` had 26 cores, its logs on disk and its store in memory. The load had six more.
+
+    tidewater bench --workload marketplace --soak --rows 10000000 --shards 4 --seed 36003 --as-pymilvus \
+        --rate 3000 --edit-rate 20000 --warm-up 10s --duration 40s --recall-samples 0 --audit 5000
+
+The three runs followed one another on one collection, with a restart before each.
+
+| p99, ms: edits | Inserts | Deletes | Strong | Bounded | Busy cores | Rows rewritten for each inserted | Disk, bytes a row |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 48 | 45 | 50 | 26 | 18 | 15.9 | 4.8 | 1,537 |
+| 55 | 54 | 55 | 29 | 20 | 15.7 | 4.9 | 1,666 |
+| 42 | 40 | 42 | 25 | 16 | 15.5 | 4.5 | 1,764 |
+
+**The target is met with steps 1 to 3 alone,** so edits are still sealed as whole rows. No call failed, no promise was broken, and every key that was read back was right.
+
+These runs were too short for a steady state. They edited about 3M rows in all, the disks were still growing, and compaction rewrote 1.3 rows for each written, where its long-run rate is about 2.
+Recall was not sampled. The benchmark's `soak` condition, which needs that sample, was therefore the one that each run missed.

@@ -141,3 +141,14 @@ a follower's 4.0, so it handed over, which took 3 ms. The write itself had kept 
 For 2.5 s after it stages part of a write, a leader now discounts its own figure by 60 ms. Never handing over while staging would have let a stream of large inserts keep a really slow leader in place.
 The price is that under such a stream a leader with 5% loss, or a few tens of milliseconds of delay, may keep its lead. For loss that was [bug 89](../bugs/bug-089-lossy-leader.md), which is fixed.
 That test then passed in three runs, as did `slow-leader`, `slow-leader-in-part` and four scenarios with heavy writes in one each. Since it had failed only now and then, that is weak evidence.
+
+## A bulk load looked like a slow leader
+
+In [a load on real machines](../performance/steady-full-load.md), a leader sent each row about six times, and its pings waited 20 ms behind that. Its figure was 40 to 60 ms against an idle follower's 8.
+Every shard that it led chose the same idle follower, so all three leads went round together, and one machine's 380 MB/s held the load to 140,000 rows a second. One shard reached term 24 in 15 minutes.
+Holding the old figure down for a minute only set the period of that tour.
+
+A leader that logs 16 MiB in a second now gets the allowance of one that is staging. Above that rate a leader whose links are up to about 30 ms slower is no longer replaced.
+It is half a cure. Just after a restart, with writes stalling, the leads still moved together once. The balancer then could not spread them, apparently because no follower of a saturated leader is ever level with it,
+and one follower restored snapshot after snapshot. We slowed the load for 90 s to let it. After that the three leads stayed apart, at 210,000 rows a second, and sealing was the limit.
+[A later entry](saturation.md) has the other half.

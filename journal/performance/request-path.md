@@ -1,5 +1,7 @@
 # The cost of handling a request
 
+What this entry left unbuilt is superseded by [searches in batches](batched-searches.md).
+
 The aim was to cut request handling from 311 µs a query to 120, by carrying batches from socket to socket. **We got about 35 µs, a tenth of a gateway's time, and the highest passing rate did not measurably rise.**
 Latency below saturation fell to a sixth, and deletes now keep their limit under overload.
 

@@ -68,7 +68,7 @@ processes for one call, over 1.2 s. Runs of one binary differed by up to 60%. On
 
 The recall of 10 × 1 is the benchmark's, by brute force under churn. That of 10 × 3 compares 60 searches with exact ones.
 
-**The target of twice a plain search is met only when one round is enough.** Asking the first round for 4 or 12 rows a group, and a strict round for 8 or 16 times its need, changed nothing beyond the noise.
+**The target of twice a plain search is met only when one round is enough,** and [under load](../api/cost-of-the-catalogue.md) too. Asking the first round for 4 or 12 rows a group, and a strict round for 8 or 16 times its need, changed nothing beyond the noise.
 Part of the cost is in the question: a plain search that leaves out the query's own product takes 2.4 to 2.9 ms. The next thing to try is a strict round that reuses the first one's route and keeps a limit for each group at the nodes.
 
 | Other call | ms, in two runs |

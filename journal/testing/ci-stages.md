@@ -14,6 +14,9 @@ That order had a cost. It put `lab/bench` beside the heaviest tests under the ra
 Its load lasts a second, and its generator ran up to 5.7 s late, so `TestPlantedBugsAreCaught/snapshot_early` did not find its bug.
 Running its package alone did not cure it; [a fake clock](flaky-tests.md#the-benchmarks-tests-on-a-fake-clock) did.
 
+At 26a98db5 the whole of CI took 39 minutes on 32 cores, 21 of them for the regression cases. We have not measured how many fewer calls each fuzzer run makes beside the other.
+At 2507ae61, `make test` passed in a fresh clone on two cores. It took 50 minutes, with other builds sharing those cores and with Go's caches warm.
+
 ## Earlier releases
 
 | Option | Verdict |

@@ -19,15 +19,15 @@ import (
 )
 
 var (
-	// -suite checks the promises on real processes under faults; no gain was measured. It is off so that a plain go
-	// test does not start its clusters, which need cores to themselves. Give it, through make faults, after any change
-	// to the log, views, deletes or compaction. See journal/testing/fault-suite.md.
+	// -suite checks the promises on real processes under faults. It is off so that a plain go test does not start its
+	// clusters, which need cores to themselves. Give it, through make faults, after any change to the log, views, deletes
+	// or compaction. See journal/testing/fault-suite.md.
 	suite  = flag.String("suite", "", `"full", "quick" (the part that CI runs) or "race" (the storms, with the race detector)`)
 	binary = flag.String("binary", "", "the tidewater program (default: built from this tree)")
 	seed   = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
-	// -tls runs each scenario on a secured cluster, and ends it by trying a gateway with no token; no gain was
-	// measured. It is off as it is in a node, and the journal gives no other reason. Turn it on for a closing check, or
-	// after a change to security or the transport. journal/testing/fault-suite.md lists such runs.
+	// -tls runs each scenario on a secured cluster, and ends it by trying a gateway with no token. It is off as it is in a
+	// node, and the journal gives no other reason. Turn it on for a closing check, or after a change to security or the
+	// transport. journal/testing/fault-suite.md lists such runs.
 	secure   = flag.Bool("tls", false, "run with TLS and tokens")
 	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
 	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")

@@ -39,7 +39,7 @@ var (
 	showReplaced = in("cluster/readreplica/finish.go", "sealed && fate.Changed", "sealed && false")
 	reviveByEdit = in("role/stream/shard/edit.go", "range change.Deletes {", "range change.Deletes[:0] {")
 	loseEdit     = in("role/stream/shard/edit.go", "range change.Rows.Keys {", "range change.Rows.Keys[:0] {")
-	overlap      = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
+	overlap      = edit{"cluster/readreplica/finish.go", "result, err := shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err := shard.Read(floor,"}
 )
 
 var bugs = []bug{
@@ -124,8 +124,10 @@ var bugs = []bug{
 	{9, "revoke when no gateway is ahead", simulator, in("role/stream/shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
-		in("cluster/reader/answer.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
+		in("cluster/reader/snapshot.go", "return max(s.Time, v.Frontier)", "return hlc.At(time.Now())")},
 	{7, "show a sealed row that was replaced", simulator, showReplaced},
+	{7, "lose a backup's reply", simulator, in("cluster/fanout/machine.go", "append(parent.replies, f.replies...)", "append(parent.replies, f.replies[1:]...)")},
+	{7, "merge past the end of a part that was cut short", simulator, in("data/read/collector.go", "if cutShort &&", "if false && cutShort &&")},
 	{7, "count growing rows that were deleted after the snapshot", simulator, in("cluster/readreplica/finish.go", "if q.Through != nil {", "if false {")},
 	{7, "show a sealed row that was replaced", "handoff-races", showReplaced},
 	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
@@ -186,7 +188,7 @@ var bugs = []bug{
 	{6, "forward no takedown to a successor", "aliases", in("role/gateway/forward.go", "target.ID == def.Naming.Successor || ", "")},
 
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
-	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
+	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "r.ids = idTable{}; l.proposedEpoch, l.elected =")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
 	{otherRule, "stamp by the wall clock alone", simulator, in("role/stream/shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
 }

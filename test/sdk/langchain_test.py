@@ -8,7 +8,6 @@ import unittest
 from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_milvus import BM25BuiltInFunction, Milvus
-from pymilvus import MilvusException
 
 for noisy in "pymilvus", "langchain_milvus":  # they log each expected refusal
     logging.getLogger(noisy).setLevel(logging.CRITICAL)
@@ -72,7 +71,18 @@ class LangChain(unittest.TestCase):
         self.assertCountEqual(texts(store.similarity_search("red bike", expr=f"seller == {seller!r}")),
                               [d.page_content for d in DOCUMENTS if d.metadata["seller"] == seller])
 
-    def test_refusals(self):
-        for options in [dict(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])]:
-            with self.assertRaisesRegex(MilvusException, "refused.*not supported"):
-                self.store(**options).add_documents(DOCUMENTS, ids=IDS)
+    def test_hybrid(self):
+        store = self.store(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])
+        store.add_documents(DOCUMENTS, ids=IDS)
+        for ranker in {}, dict(ranker_type="rrf", ranker_params={"k": 100}), dict(ranker_type="weighted", ranker_params={"weights": [0.1, 0.9]}):
+            self.assertEqual(texts(store.similarity_search("a SOFA", k=1, **ranker)), ["blue sofa"])
+        self.assertEqual(texts(store.similarity_search("sofa", expr="price < 100")), ["green lamp", "red bike"])
+        self.assertTrue(store.delete(["b"]))
+        self.assertEqual(texts(store.similarity_search("sofa")), ["green lamp", "red bike"])
+
+    def test_keywords_alone_and_two_embeddings(self):
+        for name, embedding, options in [("lc_words", None, dict(builtin_function=BM25BuiltInFunction(), vector_field="sparse")),
+                                         ("lc_two", [EMBEDDING, DeterministicFakeEmbedding(size=8)], dict(vector_field=["one", "two"]))]:
+            store = Milvus(embedding, collection_name=name, connection_args={"uri": URIS[0]}, **options)
+            store.add_documents(DOCUMENTS, ids=IDS)
+            self.assertEqual(texts(store.similarity_search("green lamp", k=1)), ["green lamp"])

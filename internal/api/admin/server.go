@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/importrun"
 )
@@ -33,6 +34,7 @@ type Server struct {
 	cluster.Node
 	ClusterID string
 	Gateway   *gateway.Gateway // or nil
+	Audit     *audit.Recorder  // or nil
 	Replicas  func() int       // how many log replicas are here; nil without the stream role
 	// EtcdMembers lists the embedded etcd's members. It is nil with an external etcd.
 	EtcdMembers []string
@@ -73,7 +75,8 @@ func (s *Server) Handler() http.Handler {
 				err = s.checkCaller(name, r)
 			}
 			if err == nil {
-				err = serve(r.Context(), json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)), out)
+				body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
+				err = s.serveAudited(r.Context(), name, body, func(body *json.Decoder) error { return serve(r.Context(), body, out) })
 			}
 			end := chunk{End: true}
 			if err != nil {
@@ -84,6 +87,7 @@ func (s *Server) Handler() http.Handler {
 	}
 	route("cluster-version", true, decoded(s.clusterVersion))
 	route("horizon", true, decoded(s.horizon))
+	route("audit-retention", true, decoded(s.auditRetention))
 	route("drain", true, decoded(s.drain))
 	route("recover", true, decoded(s.recoverShards))
 	route("recover-etcd", true, decoded(s.recoverEtcd))
@@ -112,6 +116,8 @@ func (s *Server) Handler() http.Handler {
 	for name, serve := range s.banRoutes() {
 		route(name, s.Gateway != nil, serve)
 	}
+	mux.Handle("GET "+root+version+"/audit", servePlain(s.auditKey))
+	mux.Handle("GET "+root+version+"/audit-log", servePlain(s.auditEvents))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
 	})

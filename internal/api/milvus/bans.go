@@ -8,7 +8,6 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-	"google.golang.org/grpc/peer"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -26,12 +25,7 @@ const maxBansRead = 16384
 
 // note returns the record of who is making a call, and why.
 func (s *server) note(ctx context.Context, reason string) ban.Note {
-	caller := auth.CallerOf(ctx)
-	if from, overGRPC := peer.FromContext(ctx); overGRPC {
-		token, _ := s.guard.Identify(tokenOf(ctx))
-		caller = auth.DescribeCaller(token, from.Addr.String())
-	}
-	return ban.Note{Time: hlc.At(failpoint.Wall()), Caller: caller, Reason: reason}
+	return ban.Note{Time: hlc.At(failpoint.Wall()), Caller: auth.CallerOf(ctx), Reason: reason}
 }
 
 // explainBanned keeps a batch with a banned key from being called refused if an earlier attempt at it may have

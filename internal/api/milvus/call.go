@@ -27,7 +27,9 @@ type call struct {
 	context.Context
 	cancel  context.CancelFunc
 	budgets *admission.Budgets
-	opened  time.Time // when a gRPC call's headers had arrived
+	batched bool      // it is being prepared by a worker that other searches need
+	opened  time.Time // when its headers had arrived
+	read    readNote
 
 	request admission.Hold // for the request, and what is decoded or built from it
 	charged int64          // to request, before any cap that the budget applies

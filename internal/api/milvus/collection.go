@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,10 +33,11 @@ type collection struct {
 	declared       *schemapb.CollectionSchema
 	level          commonpb.ConsistencyLevel
 	created        hlc.Timestamp
-	exact          bool // the vector's index is FLAT, which promises full recall
 
-	fields      []field // as declared, and then the dynamic field
-	key, vector *field
+	fields   []field // as declared, and then the dynamic field
+	key      *field
+	vector   *field // the one that places rows, or nil if they are placed by key
+	searched *field // by a search that names no field; nil if it must name one
 
 	// These are set only while it is being altered. See touch.
 	recordsTouches bool
@@ -49,7 +51,8 @@ type collection struct {
 
 // field says where one of a client's fields is in a row.
 type field struct {
-	schema.Field // only its ID and name are set for the vector
+	schema.Field // its Type is not set for the vector that places rows
+	*scorer      // nil unless it is a vector field
 	dataType     schemapb.DataType
 	attr         int          // its position in Schema.Attrs, or -1
 	fallback     schema.Value // its default value, or null
@@ -59,11 +62,17 @@ func (f *field) dynamic() bool { return f.Name == schema.DynamicField }
 
 // collection returns the definition for a call that goes on to the logs, which find out if it is stale.
 func (s *server) collection(ctx context.Context, name string) (*collection, error) {
+	if callOf(ctx).mustNotWait() {
+		return s.lookUp(ctx, name, knownCollection)
+	}
 	return s.lookUp(ctx, name, Gateway.Collection)
 }
 
 // described returns the definition for a call that is answered from the definition alone.
 func (s *server) described(ctx context.Context, name string) (*collection, error) {
+	if callOf(ctx).mustNotWait() {
+		return nil, errMustWait
+	}
 	return s.lookUp(ctx, name, Gateway.Describe)
 }
 
@@ -113,6 +122,9 @@ func (s *server) readable(ctx context.Context, name string) (*collection, error)
 		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
 	}
 	for err == nil && c.TTLIsEnding() {
+		if callOf(ctx).mustNotWait() {
+			return nil, errMustWait
+		}
 		err = s.gateway.AwaitTTL(ctx, c.ID)
 		if err == nil {
 			c, err = s.collection(ctx, name)
@@ -133,7 +145,7 @@ var errRedefined = gateway.DecodeAgainError(false)
 // read answers a query that was built from c, unless c turns out to have been replaced.
 func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
 	call := callOf(ctx)
-	if mayRunLong(&q.Requests[0]) {
+	if anyMayRunLong(q.Requests) {
 		if err := call.moveTo(&s.budgets.Scans); err != nil {
 			return gateway.Answer{}, err
 		}
@@ -144,17 +156,38 @@ func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gate
 
 // readCurrent fails if c is no longer its collection's definition.
 func (s *server) readCurrent(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	call := callOf(ctx)
+	call.beginRead(c, &q)
 	answer, err := s.gateway.Read(ctx, c.ID, q)
-	if err == nil && answer.Epoch > c.Epoch {
-		return gateway.Answer{}, errRedefined
-	}
-	return answer, err
+	call.endRead(&answer)
+	return answer, cmp.Or(err, c.checkEpoch(&answer))
 }
 
-// mayRunLong reports whether a read is anything but an approximate search or a get.
+// checkEpoch fails if c had been replaced by the time of an answer.
+func (c *collection) checkEpoch(answer *gateway.Answer) error {
+	if answer.Epoch > c.Epoch {
+		return errRedefined
+	}
+	return nil
+}
+
+func anyMayRunLong(requests []read.Request) bool {
+	for i := range requests {
+		if mayRunLong(&requests[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRunLong reports whether a read is anything but an approximate search, a search for a few terms, or a get.
 func mayRunLong(r *read.Request) bool {
 	_, byKey, _ := r.Filter.Keys()
-	return r.Filter.Costly() || !r.Approximate() && !byKey
+	return r.Filter.Costly() || !r.Approximate() && !byKey && !r.Field.Quick()
+}
+
+func isDropped(err error) bool {
+	return errors.Is(err, shardclient.ErrDropped) || errors.Is(err, gateway.ErrDropped)
 }
 
 // maxDrops is how often one call starts again because its collection was dropped.
@@ -167,8 +200,7 @@ func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, e
 	forgetAttempt := callOf(ctx).checkpoint()
 	for drops := 0; ; forgetAttempt() {
 		reply, err := read()
-		dropped := errors.Is(err, shardclient.ErrDropped) || errors.Is(err, gateway.ErrDropped)
-		if dropped && drops < maxDrops {
+		if isDropped(err) && drops < maxDrops {
 			drops++
 		} else if !errors.Is(err, errRedefined) || ctx.Err() != nil {
 			return reply, err
@@ -212,12 +244,6 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 	err := protojson.Unmarshal([]byte(def.Declared), c.declared)
 	c.declared.Name = c.Name // which differs if it was renamed, or restored under another name
 	showProperties(c.declared, def.Properties)
-	for _, x := range def.Indexes {
-		// An index of type FLAT makes every search exact. It is not the default because an exact search took about
-		// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
-		// may miss a row. journal/search/exact-search.md covers the search, but does not name this type.
-		c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
-	}
 	if err = errors.Join(err, c.placeFields()); err != nil {
 		return nil, failure.Unavailable.Errorf("the catalog's definition of collection %q is damaged: %v", def.Name, err)
 	}
@@ -227,7 +253,7 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 func (c *collection) placeFields() error {
 	s := &c.Schema
 	for _, declared := range c.declared.Fields {
-		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
+		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name, Dim: s.Dim, Precision: s.Precision}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
 		if f.attr >= 0 {
 			f.Field = s.Attrs[f.attr]
 			f.fallback, _ = defaultOf(declared, f.Field, s) // checked at creation
@@ -239,10 +265,11 @@ func (c *collection) placeFields() error {
 	if dynamic := s.DynamicAttr(); dynamic >= 0 {
 		c.fields = append(c.fields, field{Field: s.Attrs[dynamic], dataType: schemapb.DataType_JSON, attr: dynamic})
 	}
-	if c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector); c.key == nil || c.vector == nil {
+	c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector)
+	if c.key == nil || c.vector == nil && !s.PlacedByKey() {
 		return errors.New("the key or the vector is missing")
 	}
-	return nil
+	return c.placeScorers()
 }
 
 // field returns the field with that name, or nil.
@@ -266,14 +293,16 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		c.dateRemovals()
 		c.recordsTouches = s.gateway.Allows(compat.Fenced)
 		c.touch()
-		metric, before, released := c.Metric, c.Schema, c.releasedPartitions()
+		metrics, before, released := c.metricsByField(), c.Schema, c.releasedPartitions()
 		// 9c5d3a5 would take a collection with these notes for another than the one that it exported.
 		if err := edit(c); err != nil || !s.gateway.Allows(compat.Fenced) {
 			return err
 		}
 		now := hlc.At(failpoint.Wall())
-		if c.Metric != metric {
-			c.NoteRedefined(c.Schema.Vector, now)
+		for name, metric := range c.metricsByField() {
+			if was, existed := metrics[name]; existed && metric != was {
+				c.NoteRedefined(name, now)
+			}
 		}
 		if c.Schema.Timezone != before.Timezone {
 			c.NoteRedefined(zoneSubject, now)

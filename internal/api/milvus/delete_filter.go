@@ -19,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 const (
@@ -78,7 +79,7 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		err = d.checkSpelling(ctx)
 	}
 	if err == nil {
-		err = d.deletePages(gateway.WithCause(ctx, schema.ByFilter))
+		err = d.deletePages(audit.WithAction(gateway.WithCause(ctx, schema.ByFilter), audit.DeleteByFilter))
 	}
 	if err == nil && d.doubtful > 0 {
 		err = fmt.Errorf("%d matching rows that were written during the call are left, since an identical call ended first: %w", d.doubtful, d.overtaken)
@@ -147,7 +148,7 @@ func (d *filterDelete) checkOthers(ctx context.Context) error {
 // deletePages deletes the matching rows in the order of their keys. Many collections allow far longer
 // keys than they have, so each page but the first is sized by the longest key of the one before.
 func (d *filterDelete) deletePages(ctx context.Context) error {
-	limit, whole := firstLimit(d.which)
+	limit, whole := read.FirstLimit(d.which)
 	safeLimit := pageLimit(d.collection.Schema.Key.MaxLength)
 	if !whole {
 		limit = safeLimit

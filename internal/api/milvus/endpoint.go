@@ -5,10 +5,12 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -45,14 +47,26 @@ func (e *endpoint) serve(stream *rpcserver.Stream) {
 	start, ctx := c.opened, &c.call
 	var request []byte
 	var reply proto.Message
-	err := e.server.authorize(ctx, e.need)
-	stranger := errors.Is(err, auth.ErrStranger)
-	if !stranger {
-		stream.Conn().Authenticated()
-	}
+	err := e.checkCaller(c)
 	if err == nil {
 		request, reply, err = e.answer(ctx, c, start)
 	}
+	e.conclude(c, request, reply, err)
+}
+
+// checkCaller fails unless the call's token may use the endpoint.
+func (e *endpoint) checkCaller(c *grpcCall) error {
+	err := e.server.authorize(&c.call, e.need)
+	c.stranger = errors.Is(err, auth.ErrStranger)
+	if !c.stranger {
+		c.stream.Conn().Authenticated()
+	}
+	return err
+}
+
+// conclude ends every call, with its reply or its error. The request is nil if it was not read. It must not block.
+func (e *endpoint) conclude(c *grpcCall, request []byte, reply proto.Message, err error) {
+	stream, ctx := c.stream, &c.call
 	if resend := resendStatus(err); resend != nil {
 		e.server.countFailure(e.name, failure.Unknown)
 		stream.Fail(resend)
@@ -65,12 +79,14 @@ func (e *endpoint) serve(stream *rpcserver.Stream) {
 		reply = e.failed(err)
 	}
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.name) })
-	e.latency.Observe(time.Since(start).Seconds())
+	took := time.Since(c.opened)
+	e.latency.Observe(took.Seconds())
+	e.server.observe(ctx, e.name, took, err)
 	if thrown := e.pageStatus(ctx, request, err); thrown != nil {
 		stream.Fail(thrown)
 		return
 	}
-	c.send(reply, stranger)
+	c.send(reply)
 }
 
 // resendStatus returns the gRPC status of a challenge that is sent as one, and nil for any other error.
@@ -102,7 +118,8 @@ func (s *server) authorize(ctx context.Context, need auth.Level) error {
 	if s.guard == nil {
 		return nil
 	}
-	return s.guard.Check(tokenOf(ctx), need)
+	method, _ := grpc.Method(ctx)
+	return s.guard.Admit(tokenOf(ctx), need, path.Base(method), func() string { return addressOf(ctx) })
 }
 
 func tokenOf(ctx context.Context) string {

@@ -63,6 +63,7 @@ func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protoco
 }
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
+func (g *stub) CachedCatalog() *catalog.Catalog                         { return &g.catalog }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
 func (g *stub) ExpiryTime(*catalog.Collection) time.Time                { return time.Now() }
 func (g *stub) FreshExpiryTime() time.Time                              { return time.Now() }

@@ -84,12 +84,18 @@ func (s *server) readLive(ctx context.Context, c *collection, q gateway.Query) (
 	return s.readLaterPage(ctx, c, limitedTo(q, live))
 }
 
-// limitedTo returns a copy of q, whose requests share a filter, that sees only some rows.
+// limitedTo returns a copy of q that sees only some rows. Neighbouring requests that shared a filter still do.
 func limitedTo(q gateway.Query, live *filter.Expr) gateway.Query {
+	if live == nil {
+		return q
+	}
 	q.Requests = slices.Clone(q.Requests)
-	which := q.Requests[0].Filter.And(live)
+	var given, which *filter.Expr
 	for i := range q.Requests {
 		request := &q.Requests[i]
+		if i == 0 || request.Filter != given {
+			given, which = request.Filter, request.Filter.And(live)
+		}
 		request.Filter = which
 		if request.Page != nil && request.Page.Like != nil {
 			page := *request.Page

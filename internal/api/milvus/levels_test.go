@@ -22,11 +22,11 @@ func TestEveryMethodHasItsLevel(t *testing.T) {
 	for level, want := range map[auth.Level]string{
 		auth.Read: "AllocTimestamp CheckHealth Connect DescribeAlias DescribeCollection DescribeDatabase DescribeIndex GetCollectionStatistics GetIndexBuildProgress " +
 			"GetIndexState GetLoadState GetLoadingProgress GetPartitionStatistics GetPersistentSegmentInfo GetQuerySegmentInfo GetVersion HasCollection " +
-			"HasPartition ListAliases ListDatabases Query Search ShowCollections ShowPartitions",
+			"HasPartition HybridSearch ListAliases ListDatabases Query RunAnalyzer Search ShowCollections ShowPartitions",
 		auth.Write: "Ban Delete Flush GetBans GetFlushState Insert ListBans LoadCollection LoadPartitions Upsert",
 		auth.Admin: "AddCollectionField AlterAlias AlterCollection AlterCollectionField AlterCollectionSchema AlterDatabase AlterIndex CreateAlias " +
 			"CreateCollection CreateDatabase CreateIndex CreatePartition DropAlias DropCollection DropDatabase DropIndex DropPartition GetCompactionState GetCompactionStateWithPlans " +
-			"ManualCompaction ReleaseCollection ReleasePartitions RenameCollection TruncateCollection Unban",
+			"GetImportState Import ListImportTasks ManualCompaction ReleaseCollection ReleasePartitions RenameCollection TruncateCollection Unban",
 	} {
 		if names := strings.Join(got[level], " "); names != want || len(got[level]) != len(levels[level]) {
 			t.Errorf("level %d is for %s, and the table lists %v", level, names, levels[level])

@@ -57,7 +57,7 @@ func (g *pagedRows) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gate
 func TestADeleteByFilterSizesItsPagesAndWritesInBytes(t *testing.T) {
 	stub, s, def := stubWithLongKeys(t)
 	keys := slices.Concat(slices.Repeat([]schema.Key{{Str: "a"}}, 1000), slices.Repeat([]schema.Key{{Str: strings.Repeat("k", 60_000)}}, 2000))
-	g := &pagedRows{stub: stub, left: keys, maxBytes: 2 * pageKeyBytes}
+	g := &pagedRows{stub: stub, left: keys, maxBytes: 32 << 20} // twice the text of a page
 	s.gateway = g
 	stub.onWrite = func(m gateway.Mutation) error {
 		if size := (&schema.Write{Deletes: m.Deletes}).Size(); size > 2<<20 {

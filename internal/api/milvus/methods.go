@@ -32,11 +32,13 @@ type handler struct {
 // handlers lists every RPC that is supported.
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
-		"Search": asks(&s.budgets.Reads, s.search).bulk(admission.Read),
-		"Query":  asks(&s.budgets.Reads, s.query).bulk(admission.Read),
-		"Insert": changes(&s.budgets.Inserts, s.insert).bulk(admission.Insert),
-		"Upsert": changes(&s.budgets.Inserts, s.upsert).bulk(admission.Insert),
-		"Delete": changes(&s.budgets.Deletes, s.delete).bulk(admission.Unlimited),
+		"Search":       asks(&s.budgets.Reads, s.search).bulk(admission.Read),
+		"HybridSearch": asks(&s.budgets.Reads, s.hybridSearch).bulk(admission.Read),
+		"RunAnalyzer":  asks(&s.budgets.Reads, s.runAnalyzer).bulk(admission.Read),
+		"Query":        asks(&s.budgets.Reads, s.query).bulk(admission.Read),
+		"Insert":       changes(&s.budgets.Inserts, s.insert).bulk(admission.Insert),
+		"Upsert":       changes(&s.budgets.Inserts, s.upsert).bulk(admission.Insert),
+		"Delete":       changes(&s.budgets.Deletes, s.delete).bulk(admission.Unlimited),
 
 		"Ban":      changes(&s.budgets.Deletes, overGRPC(s.restBan)).bulk(admission.Unlimited),
 		"Unban":    changes(&s.budgets.Reads, overGRPC(s.restUnban)).bulk(admission.Unlimited),
@@ -96,6 +98,10 @@ func (s *server) handlers() map[string]handler {
 		"GetPersistentSegmentInfo":    asks(&s.budgets.Others, s.persistentSegments),
 		"GetQuerySegmentInfo":         asks(&s.budgets.Others, s.querySegments),
 
+		"Import":          changes(&s.budgets.Others, s.startImport),
+		"GetImportState":  asks(&s.budgets.Others, s.importState),
+		"ListImportTasks": asks(&s.budgets.Others, s.listImports),
+
 		"Connect":        asks(&s.budgets.Others, s.connect),
 		"GetVersion":     asks(&s.budgets.Others, getVersion),
 		"AllocTimestamp": asks(&s.budgets.Others, allocTimestamp),
@@ -110,7 +116,7 @@ var levels = map[auth.Level][]string{
 		"Search", "Query", "DescribeCollection", "HasCollection", "ShowCollections", "GetLoadingProgress", "GetLoadState",
 		"GetCollectionStatistics", "DescribeIndex", "GetIndexState", "GetIndexBuildProgress", "GetPersistentSegmentInfo",
 		"GetQuerySegmentInfo", "Connect", "GetVersion", "AllocTimestamp", "ListDatabases", "CheckHealth", "ListAliases",
-		"DescribeAlias", "DescribeDatabase",
+		"DescribeAlias", "DescribeDatabase", "HybridSearch", "RunAnalyzer",
 		"ShowPartitions", "HasPartition", "GetPartitionStatistics",
 	},
 	auth.Write: {"Insert", "Upsert", "Delete", "LoadCollection", "LoadPartitions", "Flush", "GetFlushState", "Ban", "GetBans", "ListBans"},
@@ -119,6 +125,7 @@ var levels = map[auth.Level][]string{
 		"ManualCompaction", "GetCompactionState", "GetCompactionStateWithPlans", "AlterCollection", "Unban",
 		"AddCollectionField", "AlterCollectionSchema", "AlterCollectionField", "AlterIndex", "CreatePartition", "DropPartition", "ReleasePartitions",
 		"CreateAlias", "AlterAlias", "DropAlias", "RenameCollection", "TruncateCollection", "CreateDatabase", "AlterDatabase", "DropDatabase",
+		"Import", "GetImportState", "ListImportTasks",
 	},
 }
 
@@ -155,7 +162,7 @@ func asks[T any, Request message[T], Reply proto.Message](budget *admission.Budg
 }
 
 func changes[T any, Request message[T], Reply proto.Message](budget *admission.Budget, f func(context.Context, Request) (Reply, error)) handler {
-	h := asks(budget, f)
+	h := asks(budget, recorded(f))
 	h.changes = true
 	return h
 }
@@ -176,12 +183,13 @@ func (h handler) maxBody() int {
 
 // service returns the handler of gRPC calls. Every RPC whose reply can carry a Status gets one, supported or not,
 // because the Node SDK takes gRPC's UNIMPLEMENTED for an empty success.
-func (s *server) service() func(*rpcserver.Stream) {
+func (s *server) service() (handle func(*rpcserver.Stream), search *endpoint) {
 	endpoints := map[string]*endpoint{}
 	handlers := s.handlers()
 	add := func(name string, reply protoreflect.MessageType) {
 		e := &endpoint{server: s, name: name, reply: reply, handler: handlers[name], need: need(name, handlers[name])}
 		e.saturated = encoded(e.replyOf(admission.ErrSaturated))
+		e.run = attributed(s, name, e.handler, e.run)
 		if e.run == nil {
 			e.handler = handler{budget: &s.budgets.Others, bulky: true, run: func(context.Context, []byte) (proto.Message, error) {
 				return nil, unsupported("%s", name)
@@ -207,7 +215,7 @@ func (s *server) service() func(*rpcserver.Stream) {
 		} else {
 			stream.Refuse(unknownMethod(stream.Method()))
 		}
-	}
+	}, endpoints[searchMethod]
 }
 
 func carriesStatus(reply protoreflect.MessageType) bool {
@@ -226,6 +234,15 @@ func unknownMethod(name string) error {
 
 func unsupported(format string, args ...any) error {
 	return failure.Unsupported.Errorf(format+" is not supported by Tidewater", args...)
+}
+
+// inPart says which part of a request was refused. The words that give the error's kind stay first.
+func inPart(err error, format string, args ...any) error {
+	code := failure.CodeOf(err)
+	if code != failure.Invalid && code != failure.Unsupported {
+		return err
+	}
+	return code.Errorf(format+": %s", append(args, strings.TrimPrefix(err.Error(), code.Error()+": "))...)
 }
 
 func invalid(format string, args ...any) error { return failure.Invalid.Errorf(format, args...) }

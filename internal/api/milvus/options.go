@@ -78,6 +78,7 @@ type options struct {
 
 	limit, offset, decimals int64
 	vectorField, metric     string
+	searched                *field // the one that vectorField means; see searchQuery
 	exact, tracksReads      bool
 	iterator, retainOrder   bool
 	stopsForBest            bool  // changes no answer; see isSDKPage
@@ -127,9 +128,9 @@ func (o *options) set(p param) (err error) {
 	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api/api.md.
 	case "tracks_reads":
 		o.tracksReads, err = p.boolean()
-	// This keeps one snapshot for all the pages of a read; no gain was measured. It is off because every gateway must
-	// then hold that snapshot, and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree
-	// with each other. See journal/api/pinned-snapshots.md.
+	// This keeps one snapshot for all the pages of a read. It is off because every gateway must then hold that snapshot,
+	// and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree with each other. See
+	// journal/api/pinned-snapshots.md.
 	case "iterator":
 		o.iterator, err = p.boolean()
 	// Milvus promises that pages never overlap when this is set. An approximate search for a later page may find
@@ -153,7 +154,10 @@ func (o *options) set(p param) (err error) {
 		}
 	case "reduce_stop_for_best":
 		o.stopsForBest = strings.EqualFold(p.value, "true")
-	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints":
+	case "drop_ratio_search": // It lets Milvus leave out a sparse query's smallest values. Here none is left out.
+		_, err = p.number(0, math.Nextafter(1, 0))
+	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
+		"dim_max_score_ratio", "search_list_size", "beam_width_ratio":
 		// These tune how Milvus finds an answer. Here recall does that.
 	default:
 		err = o.pageOptions.set(p)
@@ -173,6 +177,14 @@ func (p param) integer(least, most int64) (int64, error) {
 		return 0, invalid("%s must be a whole number from %d to %d, not %.40q", p.key, max(least, 0), most, p.value)
 	}
 	return n, nil
+}
+
+func (p param) number(least, most float64) (float64, error) {
+	x, err := strconv.ParseFloat(p.value, 64)
+	if err != nil || !(least <= x && x <= most) {
+		return 0, invalid("%s must be a number from %.6g to %.6g, not %.40q", p.key, least, most, p.value)
+	}
+	return x, nil
 }
 
 func (p param) boolean() (bool, error) {

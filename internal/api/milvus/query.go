@@ -8,7 +8,6 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
-	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 )
@@ -96,7 +95,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	if o.limit != unset {
 		request.Limit, whole = int(o.limit+o.offset), true
 	} else {
-		request.Limit, whole = firstLimit(request.Filter)
+		request.Limit, whole = read.FirstLimit(request.Filter)
 	}
 	// Pages would each have a snapshot of their own, so a full answer is thrown
 	// away and a longer one asked for.
@@ -119,15 +118,6 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 
 // scanGrowth keeps the rows thrown away to a fraction of a large result.
 const scanGrowth = 8
-
-// firstLimit returns the limit with which to begin a scan that has none, and whether
-// it is sure to be enough.
-func firstLimit(which *filter.Expr) (limit int, whole bool) {
-	if keys, limited, _ := which.Keys(); limited && len(keys) <= read.MaxLimit {
-		return max(len(keys), 1), true
-	}
-	return read.MaxLimit, false
-}
 
 func (out *output) rowsReply(ctx context.Context, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
 	columns, err := out.data(ctx, &replyBuilder{schema: &out.Schema}, skip(answer.Results[0].Hits, offset))

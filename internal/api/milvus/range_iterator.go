@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -27,6 +28,7 @@ type rangeIterations struct {
 // rangeName is what all the pages of an iteration have in common.
 type rangeName struct {
 	collection             catalog.ID
+	field                  schema.FieldID
 	snapshot               hlc.Timestamp // zero if the SDK sends none back
 	client, vector, filter uint64        // hashes
 }
@@ -47,12 +49,12 @@ func (o *options) pagesByRange(ctx context.Context) bool {
 	return o.iterator && !o.byCursor && (usesSDK(ctx) || sdkretry.IsPython(ctx)) // pymilvus 2.4 may drop its identifier.
 }
 
-func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, callersFilter string, snapshot hlc.Timestamp) rangeName {
+func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options, callersFilter string, snapshot hlc.Timestamp) rangeName {
 	if sdkretry.Has(ctx, sdkretry.PagesFromLastWrite) {
 		snapshot = 0
 	}
 	return rangeName{
-		collection: c.ID, snapshot: snapshot,
+		collection: c.ID, field: o.searched.ID, snapshot: snapshot,
 		client: xxhash.Sum64String(header(ctx, "identifier")),
 		vector: xxhash.Sum64(r.GetPlaceholderGroup()),
 		filter: xxhash.Sum64String(strings.Trim(callersFilter, "() ")), // Some SDKs add parentheses.
@@ -60,11 +62,11 @@ func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, 
 }
 
 // begin records a first page. Iterations whose later pages cannot be told apart share the narrowest of their radii.
-func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, radius scoreBound, snapshot hlc.Timestamp) {
-	name := rangeNameOf(ctx, c, r, r.Dsl, snapshot)
+func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options, snapshot hlc.Timestamp) {
+	name, radius := rangeNameOf(ctx, c, r, o, r.Dsl, snapshot), o.radius
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if other, found := n.byName.Get(name); found && other.radius.narrowerThan(radius, c.Metric) {
+	if other, found := n.byName.Get(name); found && other.radius.narrowerThan(radius, o.searched.metric) {
 		radius = other.radius
 	}
 	n.byName.Put(name, rangeIteration{radius: radius})
@@ -76,7 +78,7 @@ func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb
 	if !later {
 		return o.radius, false
 	}
-	name := rangeNameOf(ctx, c, r, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
+	name := rangeNameOf(ctx, c, r, o, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
 	page := rangePage{xxhash.Sum64String(r.Dsl), o.rangeFilter, o.radius}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -85,9 +87,9 @@ func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb
 		return o.radius, false
 	}
 	n.byName.Put(name, rangeIteration{it.radius, page})
-	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, c.Metric)
+	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, o.searched.metric)
 	roundedAway := page.radius == page.rangeFilter // Beyond a gap, the SDK's step may be too small for a float32.
-	if (widened || roundedAway) && page.radius.narrowerThan(it.radius, c.Metric) {
+	if (widened || roundedAway) && page.radius.narrowerThan(it.radius, o.searched.metric) {
 		return it.radius, true
 	}
 	return o.radius, true

@@ -96,8 +96,8 @@ func badRequests() []badRequest {
 		create("primary key", func(s *schemapb.CollectionSchema) { s.Fields = s.Fields[1:] }),
 		create("primary key", func(s *schemapb.CollectionSchema) { s.Fields[2].IsPrimaryKey = true }),
 		create("dimension", func(s *schemapb.CollectionSchema) { s.Fields[1].TypeParams = pairs("dim", "4097") }),
-		create("second vector", func(s *schemapb.CollectionSchema) { s.Fields[2].DataType = schemapb.DataType_FloatVector }),
-		create("Sparse", func(s *schemapb.CollectionSchema) { s.Fields[1].DataType = schemapb.DataType_SparseFloatVector }),
+		create(`"title" has dimension 0`, func(s *schemapb.CollectionSchema) { s.Fields[2].DataType = schemapb.DataType_FloatVector }),
+		create("cannot have a dimension", func(s *schemapb.CollectionSchema) { s.Fields[1].DataType = schemapb.DataType_SparseFloatVector }),
 		create("partition", func(s *schemapb.CollectionSchema) { s.Fields[2].IsPartitionKey = true }),
 		create("default", func(s *schemapb.CollectionSchema) {
 			s.Fields[2].DefaultValue = &schemapb.ValueField{Data: &schemapb.ValueField_IntData{}}

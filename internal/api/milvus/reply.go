@@ -59,6 +59,24 @@ func (b *replyBuilder) vectors(ctx context.Context, hits []read.Hit) (*schemapb.
 	return &schemapb.FieldData{Field: &schemapb.FieldData_Vectors{Vectors: packedColumn(b.schema.Dim, floats, b.schema.Precision)}}, nil
 }
 
+// furtherVectors builds the column of a vector field that does not place rows.
+func (b *replyBuilder) furtherVectors(ctx context.Context, f *schema.Field, values []schema.Value) (*schemapb.FieldData, error) {
+	for _, v := range values {
+		size := textBytes + int64(len(v.Bytes))
+		if f.Type == schema.Dense && !v.Null() { // It is unpacked on the way.
+			size += 4 * int64(f.Dim)
+		}
+		if err := b.charge(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	data := &schemapb.FieldData{Field: &schemapb.FieldData_Vectors{Vectors: vectorAttrColumn(values, f)}}
+	if f.Nullable {
+		data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
+	}
+	return data, checkStillWanted(ctx)
+}
+
 // scalars builds a column of f's type. It has validity flags if f is nullable, or if any value is null.
 func (b *replyBuilder) scalars(ctx context.Context, f *schema.Field, rows int, valueAt func(row int) (schema.Value, error)) (*schemapb.FieldData, error) {
 	asMicros := f.Type == schema.Timestamp && sdkretry.Has(ctx, sdkretry.IntegerTimestamps)

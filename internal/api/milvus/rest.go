@@ -51,6 +51,10 @@ func (s *server) routes() map[string]route {
 		"entities/upsert": takes("Upsert", s.restUpsert),
 		"entities/delete": takes("Delete", s.restDelete),
 
+		"entities/hybrid_search":   takes("HybridSearch", s.restHybridSearch),
+		"entities/advanced_search": takes("HybridSearch", s.restHybridSearch),
+		"common/run_analyzer":      takes("RunAnalyzer", s.restRunAnalyzer),
+
 		"bans/create": takes("Ban", s.restBan),
 		"bans/lift":   takes("Unban", s.restUnban),
 		"bans/get":    takes("GetBans", s.restGetBans),
@@ -101,8 +105,14 @@ func (s *server) routes() map[string]route {
 		"databases/describe":         takes("DescribeDatabase", s.restDescribeDatabase),
 		"databases/list":             takes("ListDatabases", s.restListDatabases),
 
+		"jobs/import/create":       takes("Import", s.restStartImport),
+		"jobs/import/describe":     takes("GetImportState", s.restDescribeImport),
+		"jobs/import/get_progress": takes("GetImportState", s.restDescribeImport),
+		"jobs/import/list":         takes("ListImportTasks", s.restListImports),
+
 		"indexes/create":   takes("CreateIndex", s.restCreateIndexes),
 		"indexes/describe": takes("DescribeIndex", s.restDescribeIndex),
+		"indexes/drop":     takes("DropIndex", s.restDropIndex),
 		"indexes/list":     takes("DescribeIndex", s.restListIndexes),
 	}
 }
@@ -117,6 +127,8 @@ type inCollection struct {
 	inDatabase
 	CollectionName string
 }
+
+func (r inCollection) GetCollectionName() string { return r.CollectionName }
 
 func takes[Request any](rpc string, f func(context.Context, Request) (restReply, error)) route {
 	return route{rpc, func(ctx context.Context, body []byte) (restReply, error) {
@@ -133,7 +145,7 @@ func takes[Request any](rpc string, f func(context.Context, Request) (restReply,
 		if err != nil {
 			return restReply{}, err
 		}
-		return f(ctx, request)
+		return recorded(f)(ctx, request)
 	}}
 }
 
@@ -199,6 +211,7 @@ func (s *server) restHandler() http.Handler {
 	mux, handlers := http.NewServeMux(), s.handlers()
 	for path, route := range s.routes() {
 		h := handlers[route.rpc]
+		route.run = attributed(s, route.rpc, h, route.run)
 		mux.Handle("POST "+restPrefix+path, &restEndpoint{
 			route: route, server: s, budget: h.budget, kind: h.kind, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
 		})
@@ -262,7 +275,7 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
 	defer e.server.panics.Recover("", e.rpc, &err)
 	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-	err = e.server.guard.Check(token, e.need)
+	err = e.server.guard.Admit(token, e.need, e.rpc, func() string { return r.RemoteAddr })
 	caller, valid := e.server.guard.Identify(token)
 	if valid {
 		conn := connlimit.FromRequest(r)
@@ -279,7 +292,7 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	if err != nil || timeout == 0 {
 		return nil, invalid("Request-Timeout must be a number of seconds")
 	}
-	c := &call{}
+	c := &call{opened: time.Now()}
 	c.setCaller(caller)
 	defer c.release()
 	body, err := e.server.limiter.Admit(e.kind, caller, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
@@ -291,9 +304,10 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	for name, values := range r.Header {
 		headers.Append(name, values...)
 	}
-	ctx := auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))
+	ctx := auth.WithCaller(r.Context(), e.server.guard.Describe(token, r.RemoteAddr))
 	c.init(metadata.NewIncomingContext(ctx, headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
 	defer c.cancel()
+	defer func() { e.server.observe(c, e.rpc, time.Since(c.opened), err) }()
 	reply, err := e.run(c, body)
 	if err != nil {
 		return nil, err

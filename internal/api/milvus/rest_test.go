@@ -33,9 +33,11 @@ func post(t testing.TB, s *server, route, body string, headers ...string) (statu
 }
 
 var restRefusals = []struct{ route, body, words string }{
-	{"entities/hybrid_search", `{}`, "not supported"},
+	{"roles/list", `{}`, "not supported"},
+	{"entities/hybrid_search", `{@"search":[]}`, "0 searches"},
+	{"entities/hybrid_search", `{@"search":[{"data":[[1,2]],"fliter":"id > 1"}]}`, "fliter"},
 	{"entities/search?limit=1", `{@"data":[[1,2]]}`, "URL"},
-	{"entities/search", `{@"data":[[1,2]],"functionScore":{"a":1}}`, `"functionScore" is not supported`},
+	{"entities/search", `{@"data":[[1,2]],"highlighter":{"a":1}}`, `"highlighter" is not supported`},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"params":{"exakt":true}}}`, "exakt"},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"metricType":"IP"}}`, "metric type not match"},
 	{"entities/search", `{@"data":[[1,2]],"consistencyLevel":"strong"}`, "no consistency level"},
@@ -113,6 +115,16 @@ func TestRESTReadsAtTheLevelAsked(t *testing.T) {
 	}
 }
 
+func TestRESTCountTakesALimitOfZero(t *testing.T) {
+	_, s := newStub(t)
+	if _, reply := post(t, s, "entities/query", `{@"filter":" ","limit":0,"outputFields":["count(*)"]}`); reply.Code != 0 {
+		t.Errorf("a count: %+v", reply)
+	}
+	if _, reply := post(t, s, "entities/query", `{@"limit":0}`); reply.Code == 0 {
+		t.Error("a query for no rows was answered")
+	}
+}
+
 func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	g, s := newStub(t)
 	fill(&s.budgets.Inserts, 1)
@@ -165,6 +177,9 @@ func TestRESTGoesByTheToken(t *testing.T) {
 		case "insert", "upsert", "delete", "load", "flush":
 			need = auth.Write
 		case "create", "drop", "release", "lift", "alter", "rename", "truncate", "alter_properties", "drop_properties", "fields/add", "fields/alter_properties":
+			need = auth.Admin
+		}
+		if strings.HasPrefix(route, "jobs/import/") {
 			need = auth.Admin
 		}
 		if strings.HasPrefix(route, "bans/") && route != "bans/lift" {

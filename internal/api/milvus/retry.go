@@ -76,7 +76,7 @@ func decodesAgain(err error) bool {
 
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
-	age, err := s.callers.Date(ctx, maxCallTime)
+	age, err := s.date(ctx)
 	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{}}
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened

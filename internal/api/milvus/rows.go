@@ -164,7 +164,7 @@ func (c *collection) dynamicValue(v schema.Value, row int) (schema.Value, error)
 	return v, nil
 }
 
-// column reads one scalar field of a request, row by row.
+// column reads one attribute of a request, row by row.
 type column struct {
 	*field
 	schema  *schema.Schema         // for its timezone
@@ -177,7 +177,7 @@ type column struct {
 	defaultChecked bool
 }
 
-func (c *column) open(data *schemapb.FieldData, n int) error {
+func (c *column) open(data *schemapb.FieldData, n int) (err error) {
 	if data == nil {
 		if !c.Nullable && c.fallback.Null() {
 			return invalid("field %q is missing, and is not nullable", c.Name)
@@ -185,7 +185,14 @@ func (c *column) open(data *schemapb.FieldData, n int) error {
 		return nil
 	}
 	var count int
-	count, c.value = valuesOf(data.GetScalars(), c.Type)
+	if c.Type.IsVector() {
+		count, c.value, err = vectorValues(data.GetVectors(), &c.Field)
+	} else {
+		count, c.value = valuesOf(data.GetScalars(), c.Type)
+	}
+	if err != nil {
+		return err
+	}
 	c.valid, c.padded = data.ValidData, count == n
 	present := n
 	for _, valid := range c.valid {

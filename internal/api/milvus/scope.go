@@ -35,6 +35,11 @@ func (s *server) readableIn(ctx context.Context, r scopedRead, params []*commonp
 	if err != nil {
 		return nil, err
 	}
+	return s.inCallsZone(c, params)
+}
+
+// inCallsZone returns c in the timezone that a read's parameters name, if they name one.
+func (s *server) inCallsZone(c *collection, params []*commonpb.KeyValuePair) (_ *collection, err error) {
 	if !slices.ContainsFunc(c.Schema.Attrs, func(f schema.Field) bool { return f.Type == schema.Timestamp }) {
 		return c, nil
 	}

@@ -154,8 +154,13 @@ func decodePlaceholders(body []byte, m *commonpb.PlaceholderGroup) bool {
 	if !r.next() || r.tag != 1<<3|bytesTag || len(r.rest) > 0 {
 		return false
 	}
-	only := &commonpb.PlaceholderValue{}
-	m.Placeholders = []*commonpb.PlaceholderValue{only}
+	var room struct { // one allocation
+		placeholder commonpb.PlaceholderValue
+		list        [1]*commonpb.PlaceholderValue
+		vectors     [1][]byte
+	}
+	only := &room.placeholder
+	m.Placeholders, only.Values = append(room.list[:0], only), room.vectors[:0]
 	for r = (fieldReader{rest: r.contents}); r.next(); {
 		switch {
 		case r.tag == 1<<3|bytesTag && string(r.contents) == usualTag:

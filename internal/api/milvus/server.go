@@ -16,9 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/querylog"
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -29,6 +32,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 	"github.com/parcelbright/tidewater/internal/net/rpcserver"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -41,6 +45,7 @@ type Gateway interface {
 	Describe(ctx context.Context, name string) (*catalog.Collection, error)
 	CurrentCatalog(ctx context.Context) (*catalog.Catalog, error)
 	Catalog(ctx context.Context) *catalog.Catalog
+	CachedCatalog() *catalog.Catalog
 	Horizon() time.Duration
 	HasStatelessGateways() bool
 	LatelyUnleased(id catalog.ID) bool
@@ -70,6 +75,8 @@ type Gateway interface {
 	ExpiryTime(*catalog.Collection) time.Time
 	FreshExpiryTime() time.Time
 	Upkeep(ctx context.Context, request protocol.Upkeep) (protocol.UpkeepState, error)
+	StartImport(ctx context.Context, id catalog.ID, job catalog.Import) (int64, error)
+	ImportProgress(ctx context.Context, id catalog.ID, job int64) protocol.ImportProgress
 	PendingRows(ctx context.Context, id catalog.ID) (int, error)
 	EstimateRows(context.Context, catalog.ID) (int64, error)
 	View(ctx context.Context, id catalog.ID) (*view.View, error)
@@ -84,12 +91,15 @@ const drainTime = time.Second
 type server struct {
 	gateway      Gateway
 	guard        *auth.Guard
+	audit        *audit.Recorder
+	queries      *querylog.Log
 	log          *slog.Logger
 	panics       *panics.Monitor
 	loopbackOnly bool // see Config
 
 	budgets *admission.Budgets
 	limiter *admission.Limiter
+	batches *task.Pool // of searches
 
 	collections memo[*catalog.Collection, *collection]
 	params      memo[string, []param]
@@ -113,12 +123,15 @@ type server struct {
 func newServer(g Gateway, guard *auth.Guard, log *slog.Logger, metrics prometheus.Registerer) *server {
 	budgets := admission.NewBudgets()
 	budgets.Register(metrics)
+	limiter, batches := admission.NewLimiter(), task.NewPool(cpu.Cores())
+	limiter.Backlog = batches.Backlog
 	return &server{
 		gateway: g,
 		guard:   guard,
 		log:     log,
 		budgets: budgets,
-		limiter: admission.NewLimiter(),
+		limiter: limiter,
+		batches: batches,
 		latency: promauto.With(metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidewater_api_seconds", Help: "Time to answer a client's call.",
 			Buckets: prometheus.ExponentialBuckets(0.000625, 2, 14), // one edge is the 80 ms target
@@ -131,7 +144,9 @@ func newServer(g Gateway, guard *auth.Guard, log *slog.Logger, metrics prometheu
 
 // Config is what an API needs beside its gateway.
 type Config struct {
-	Guard *auth.Guard // or nil, to let everybody do anything
+	Guard   *auth.Guard     // or nil, to let everybody do anything
+	Audit   *audit.Recorder // or nil
+	Queries *querylog.Log   // or nil
 	// LoopbackOnly refuses REST requests that are addressed to any other host.
 	LoopbackOnly bool
 	Log          *slog.Logger
@@ -151,7 +166,7 @@ type API struct {
 // New returns the API of a gateway.
 func New(g Gateway, c Config) *API {
 	s := newServer(g, c.Guard, c.Log, c.Metrics)
-	s.loopbackOnly, s.panics = c.LoopbackOnly, c.Panics
+	s.loopbackOnly, s.panics, s.audit, s.queries = c.LoopbackOnly, c.Panics, c.Audit, c.Queries
 	return &API{s, c.ReadPause}
 }
 
@@ -175,8 +190,11 @@ func (a *API) Serve(ctx context.Context, listener *connlimit.Listener) error {
 	defer rest.Wait()
 	defer shared.shut()
 
+	defer s.batches.Close()
+	handle, search := s.service()
 	return rpcserver.New(rpcserver.Config{
-		Handle:      s.service(),
+		Handle:      handle,
+		Start:       search.startSearch,
 		Identify:    func(call context.Context) (int, bool) { return s.guard.Identify(tokenOf(call)) },
 		Prepare:     shared.prepare,
 		MaxCallTime: maxCallTime,

@@ -19,6 +19,8 @@ type grpcCall struct {
 	stream *rpcserver.Stream
 	prefix [rpcserver.PrefixBytes]byte // of the request
 	reply  grpcReply
+
+	stranger bool // it has no valid token
 }
 
 func (s *server) beginCall(stream *rpcserver.Stream) *grpcCall {
@@ -71,14 +73,14 @@ type grpcReply struct {
 const mostPooled = 32 << 10
 
 // send queues a reply.
-func (c *grpcCall) send(m proto.Message, stranger bool) {
+func (c *grpcCall) send(m proto.Message) {
 	r := &c.reply
 	body, err := r.encode(m)
 	if err != nil {
 		c.stream.Fail(err)
 		return
 	}
-	c.budgets.HoldReply(&r.hold, len(body), stranger, r)
+	c.budgets.HoldReply(&r.hold, len(body), c.stranger, r)
 	c.stream.Reply(body, r)
 }
 

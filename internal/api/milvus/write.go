@@ -288,15 +288,17 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		return s.explainDrop(ctx, c, err)
 	})
 	// A delete by filter records that it has ended. One by keys must not, since its record
-	// would say that they were absent at a time after the read.
+	// would say that they were absent at a time after the read. Only the audit log gets its keys.
 	confirm := gateway.Mutation{Confirm: true}
-	if !sufficient {
+	if sufficient {
+		confirm.AuditOnly = possible
+	} else {
 		confirm.Retry.Fingerprint = call.Fingerprint
 	}
 	if call.stopped && start != nil {
 		confirm.Retry.Began = start.snapshot()
 	}
-	if call.stopped && s.noneMatch(ctx, c, which) && write(confirm) == nil {
+	if call.stopped && s.noneMatch(ctx, c, which) && confirmInBatches(confirm, write) == nil {
 		// Its rows are gone, so there is nothing to repeat. Deleting the keys again would erase any row inserted since the read.
 		err = nil
 	}

@@ -50,8 +50,17 @@ const (
 	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod, and ask nodes of any role for the time.
 	Attributed
 
-	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
+	// Stamped follows ca3a802a. An operator raises a cluster to it.
 	Stamped
+
+	// Audited follows Stamped. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log.
+	//   - A schema may have analyzers, BM25 functions, sparse vectors and further vector fields, or no dense one.
+	//   - Filters may match text, and a read may search a field or count its terms.
+	//   - The catalog has Collection.Imports and AuditRetention, and a guard has Imported.
+	//   - Index nodes run the tasks of bulk imports, by protocol.ImportTaskMethod, and serve views and centroids to gateways.
+	//   - A node may have the text role.
+	Audited
 
 	// Add new versions above this line.
 

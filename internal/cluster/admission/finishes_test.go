@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -38,7 +39,7 @@ func TestRefusalsByReplicasLimitSearchesAndInserts(t *testing.T) {
 	if entered := l.enterAll(now, 100); entered != 17 {
 		t.Errorf("after 16 answers, %d searches were let in", entered)
 	}
-	if l.Insert(now, 16*rowsPerRead) != nil || l.Insert(now, 1) == nil {
+	if l.Insert(now, int(math.Ceil(16*rowsPerRead))) != nil || l.Insert(now, 1) == nil {
 		t.Error("the inserts did not get just their ration")
 	}
 	if err := l.Insert(now.Add(rationing), 1); err != nil {

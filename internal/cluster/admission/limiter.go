@@ -30,9 +30,9 @@ const (
 	// reads inside. Otherwise each lull would let a queue build for half a second again.
 	cooldown = 2 * time.Second
 	// For rationing after each refused read, inserts get rowsPerRead for each read that
-	// is let in, a quarter more than the standard workload's, and may save up maxRowTokens.
+	// is let in, and may save up maxRowTokens. That is the standard workload's ratio, so both lose the same share.
 	rationing                 = 100 * time.Millisecond
-	rowsPerRead, maxRowTokens = 3, 4096
+	rowsPerRead, maxRowTokens = 2.4, 4096
 )
 
 // ErrSaturated is how a Limiter refuses a call.
@@ -58,6 +58,9 @@ const (
 // A caller is the number of a token. One that has less than an equal share of the limit is
 // let in all the same, so a flood with one token does not have another's reads refused.
 type Limiter struct {
+	// Backlog, if it is set before the first call, counts the reads that wait for a processor without a goroutine.
+	Backlog func() int
+
 	processors int
 	runnable   func() int // goroutines waiting for a processor
 	turnstile  turnstile  // for reads, while others are being refused
@@ -68,7 +71,7 @@ type Limiter struct {
 	limit    float64     // on reads
 	sampled  time.Time
 	refused  time.Time // when a read last was, for want of processor time
-	rows     int       // that rationed inserts may yet have; negative after a large one
+	rows     float64   // that rationed inserts may yet have; negative after a large one
 	bulk     bulkPace
 }
 
@@ -105,10 +108,17 @@ func (l *Limiter) Admit(kind Kind, caller int, now time.Time, receive func() ([]
 	}
 	now = time.Now()
 	err = l.Enter(kind, caller, now)
-	if err == nil && l.overloaded(now) {
-		l.turnstile.pass()
+	if err == nil {
+		l.AwaitTurn(now)
 	}
 	return body, err
+}
+
+// AwaitTurn holds back a read that has a goroutine of its own, while others are being refused.
+func (l *Limiter) AwaitTurn(now time.Time) {
+	if l.overloaded(now) {
+		l.turnstile.pass()
+	}
 }
 
 func (l *Limiter) overloaded(now time.Time) bool {
@@ -165,7 +175,7 @@ func (l *Limiter) Charge(rows int, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now.Sub(l.refused) < rationing {
-		l.rows -= rows
+		l.rows -= float64(rows)
 	}
 }
 
@@ -177,11 +187,20 @@ func (l *Limiter) adjust(now time.Time) {
 		return
 	}
 	l.sampled = now
-	if l.reads >= least/2 && l.runnable()+l.turnstile.backlog() > longRunQueue*l.processors {
+	if l.reads >= least/2 && l.waiting() > longRunQueue*l.processors {
 		since = -min(since, maxSampleSpan)
 		if now.Sub(l.refused) < cooldown {
 			l.limit = min(l.limit, 1.5*float64(l.reads))
 		}
 	}
 	l.limit = max(min(l.limit*math.Exp2(float64(since)/float64(halving)), maxReads), float64(least))
+}
+
+// waiting returns how many goroutines and reads are waiting for a processor.
+func (l *Limiter) waiting() int {
+	waiting := l.runnable() + l.turnstile.backlog()
+	if l.Backlog != nil {
+		waiting += l.Backlog()
+	}
+	return waiting
 }

@@ -104,8 +104,8 @@ func TestLimiterRationsInsertsOnlyWhileItRefusesReads(t *testing.T) {
 		}
 		return rows
 	}
-	for _, offered := range []int{rowsPerRead, 10, 5000} {
-		if rows, share := taken(offered), rowsPerRead*looks; rows < share || rows > share+maxRowTokens+offered {
+	for _, offered := range []int{3, 10, 5000} {
+		if rows, share := taken(offered), int(rowsPerRead*looks); rows < share || rows > share+maxRowTokens+offered {
 			t.Errorf("offered %d rows a read, it took %d in %d reads", offered, rows, looks)
 		}
 	}

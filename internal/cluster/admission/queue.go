@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 )
 
 // queuePolicy says how many reads a queue runs at once, and what happens to the others.
@@ -73,13 +74,14 @@ type waiter struct {
 	bytes   int
 	element *list.Element // nil once the waiter has been answered
 	answer  chan error    // nil means that it has a slot
+	task    *task.Task    // to wake with the answer, or nil
 }
 
 func (s *queueState) acquire(ctx context.Context, p *queuePolicy, bytes int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	w, err := s.join(p, bytes)
+	w, err := s.join(p, bytes, nil)
 	if w == nil {
 		return err
 	}
@@ -97,19 +99,24 @@ func (s *queueState) acquire(ctx context.Context, p *queuePolicy, bytes int) err
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
+	s.leave(p, w)
+	return err
+}
+
+// leave takes a waiter that has given up out of the queue.
+func (s *queueState) leave(p *queuePolicy, w *waiter) {
 	s.mu.Lock()
 	if w.element != nil {
-		s.answer(w.element, err)
+		s.answer(w.element, context.Canceled)
 	}
 	s.mu.Unlock()
 	if <-w.answer == nil { // It was given a slot just as it gave up.
 		s.release(p)
 	}
-	return err
 }
 
 // join returns a nil waiter if the read has a slot already, or is refused.
-func (s *queueState) join(p *queuePolicy, bytes int) (*waiter, error) {
+func (s *queueState) join(p *queuePolicy, bytes int, t *task.Task) (*waiter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.takeFreeSlot(p) {
@@ -121,7 +128,7 @@ func (s *queueState) join(p *queuePolicy, bytes int) (*waiter, error) {
 		}
 		s.answer(s.waiting.Front(), p.refusal)
 	}
-	w := &waiter{since: time.Now(), bytes: bytes, answer: make(chan error, 1)}
+	w := &waiter{since: time.Now(), bytes: bytes, answer: make(chan error, 1), task: t}
 	w.element = s.waiting.PushBack(w)
 	s.bytes += bytes
 	return w, nil
@@ -154,6 +161,7 @@ func (s *queueState) answer(e *list.Element, err error) {
 	s.bytes -= w.bytes
 	w.element = nil
 	w.answer <- err
+	w.task.Wake()
 }
 
 // ErrTooManySearches is how a SearchQueue refuses a search.
@@ -178,14 +186,6 @@ const MaxSearchSlotTime = 500 * time.Millisecond
 // query nodes can answer promptly, so past saturation the excess waits where it has cost nothing
 // yet. The zero value is ready to use.
 type SearchQueue struct{ state queueState }
-
-// Acquire waits for a slot, which the caller must Release.
-func (q *SearchQueue) Acquire(ctx context.Context) error {
-	return q.state.acquire(ctx, searchPolicy(), 0)
-}
-
-// Release gives a slot to the next search.
-func (q *SearchQueue) Release() { q.state.release(searchPolicy()) }
 
 // Running returns how many searches have a slot.
 func (q *SearchQueue) Running() int {

@@ -20,7 +20,8 @@ const leastSuspicion, mostSuspicion = 30 * time.Millisecond, 500 * time.Millisec
 // Peer is what this process has seen of a node that answers reads.
 type Peer struct {
 	Addr         transport.Addr
-	local        bool // it is a role of this process
+	local        bool         // it is a role of this process
+	number       atomic.Int32 // see index
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
@@ -35,6 +36,16 @@ type Peer struct {
 	work      atomic.Int64  // asked of it since it was last weighed; see callWork
 	workRate  atomic.Int64  // asked of it each second, by all the gateways
 	gap       time.Duration // between packets to it; for Client.weigh alone
+}
+
+var peersNumbered atomic.Int32
+
+// index returns a small number that no other Peer has.
+func (p *Peer) index() int {
+	if p.number.Load() == 0 {
+		p.number.CompareAndSwap(0, peersNumbered.Add(1))
+	}
+	return int(p.number.Load())
 }
 
 // suspected reports whether the node should be passed over.

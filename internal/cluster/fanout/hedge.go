@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,11 @@ func (f *fanOut) admitHedge(sub *subRequest, silent bool, now int64) bool {
 		return true
 	}
 	return f.Client.hedges.spend() && f.hasHealthyBackups(sub, now)
+}
+
+// admitFailover decides whether a sub-request that has failed is sent to its backups. It may spend from the hedge budget.
+func (f *fanOut) admitFailover(err error) bool {
+	return !f.OwnersShareLoad || !errors.Is(err, failure.Overloaded) || f.Client.hedges.spend()
 }
 
 // retryFailedAttempt repeats the attempt at a sub-request that has failed, if the other attempt seems to be waiting for a

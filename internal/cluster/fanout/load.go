@@ -25,6 +25,8 @@ const (
 	// A node's work is weighed this often, and each weighing counts for one part in
 	// weighings. At a few dozen calls a second, a shorter memory would be mostly noise.
 	weighEvery, weighings = 200 * time.Millisecond, 4
+	// Each of many gateways sees only its part of those calls, and needs a longer memory for as many.
+	gatewaysPerWeighing = 5
 	// So many calls in flight double the load score of a large node, and of a small one.
 	longQueue, smallQueue = 128, 8
 	// localScore is that of the query node in this process, which is asked without a message.
@@ -106,7 +108,7 @@ func (c *Client) weigh(members []meta.Member, period time.Duration) {
 		p, small, gap := c.QueryNodes.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
 		if p.small.Store(small); small {
 			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
-			rate = old + (rate-old)/weighings
+			rate = old + (rate-old)/int64(max(weighings, gateways/gatewaysPerWeighing))
 			p.workRate.Store(rate)
 			if gap = min(time.Duration(gateways)*packetGap, longestGap); rate > 2*easyWork {
 				gap += gap / 2

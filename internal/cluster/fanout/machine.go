@@ -85,10 +85,10 @@ type subRequest struct {
 	done          bool
 }
 
-// begin starts a call, which has at least one assignment. It reuses the memory of an earlier call, but for its replies.
+// begin starts a call. It reuses the memory of an earlier one.
 func (m *machine) begin(now int64, call *Call, assignments []Assignment, avoid []*Peer) {
 	m.Call, m.hedges, m.calls, m.err = call, nil, m.calls[:0], nil
-	m.root = fanOut{machine: m, avoid: avoid, subs: m.root.subs[:0]}
+	m.root = fanOut{machine: m, avoid: avoid, subs: m.root.subs[:0], replies: m.root.replies[:0]}
 	m.root.ask(now, assignments)
 }
 
@@ -144,7 +144,7 @@ func (f *fanOut) ask(now int64, assignments []Assignment) {
 	if f.Keyed != nil {
 		f.Keyed.Add(float64(len(assignments)))
 	}
-	f.start, f.left, f.replies = now, len(assignments), make([][]byte, 0, len(assignments))
+	f.start, f.left = now, len(assignments)
 	f.subs = slices.Grow(f.subs, len(assignments))[:len(assignments)]
 	for i, assignment := range assignments {
 		f.subs[i] = subRequest{Assignment: assignment}
@@ -227,7 +227,7 @@ func (f *fanOut) attemptFailed(now int64, i int, direct bool, err error) {
 	} else {
 		sub.failedHedge = true
 	}
-	if !sub.hedged && f.hedge(i, now) || sub.waiting > 0 {
+	if !sub.hedged && f.admitFailover(err) && f.hedge(i, now) || sub.waiting > 0 {
 		sub.retriable = sub.failedDirect != sub.failedHedge && Retryable(err) && !IsStoreFailure(err)
 		return
 	}

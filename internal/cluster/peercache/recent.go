@@ -2,6 +2,7 @@
 // memory. In a bulk load every file is read twice or more within seconds, mostly in
 // small ranges, and an object store would spend more on that than on keeping it.
 // At other times only compaction's outputs are offered, to the query nodes that load them.
+// Index nodes also pass on views and centroids to gateways, if those are many: see Upstream.
 //
 // Invariant: a writer offers a file only once the object store has it, and any read
 // that it does not answer goes to the store. So no result depends on this package.
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -29,8 +31,8 @@ import (
 const (
 	// rangeBytes is the most that one call asks for.
 	rangeBytes = 4 << 20
-	// A writer that has not answered within patience is left alone for shunTime.
-	patience, shunTime = 3 * time.Second, 5 * time.Second
+	// These are for fanout.Tracker.Try. A writer in a bulk load has no processor time to spare, and nor has the store.
+	rangeHedgeAfter, timeout = time.Second, 3 * time.Second
 	// maxGone bounds the names that a reader remembers not to ask for.
 	maxGone = 1 << 14
 	// These are in the name of no other file.
@@ -59,16 +61,16 @@ type Store struct {
 	net     *transport.Network
 	members func() []meta.Member
 	bytes   prometheus.Counter
+	writers fanout.Tracker
 
-	mu      sync.Mutex // guards the fields below
-	gone    map[string]bool
-	shunned map[transport.Addr]time.Time // until when
+	mu   sync.Mutex // guards gone
+	gone map[string]bool
 }
 
 // NewStore returns store, with a short cut to the members' Shelves.
 func NewStore(store blob.Store, net *transport.Network, members func() []meta.Member, metrics prometheus.Registerer) *Store {
 	return &Store{
-		Store: store, net: net, members: members, gone: map[string]bool{}, shunned: map[transport.Addr]time.Time{},
+		Store: store, net: net, members: members, gone: map[string]bool{},
 		bytes: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_blob_spared_bytes_total", Help: "Bytes read from a file's writer instead of the object store.",
 		}),
@@ -88,8 +90,8 @@ func (s *Store) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 	for writer := s.writer(ctx, name); writer != "" && len(p) > 0; {
 		n := min(len(p), rangeBytes)
 		if err := s.ask(ctx, writer, name, p[:n], offset); err != nil {
-			if ctx.Err() == nil {
-				s.noteFailure(writer, name, err)
+			if errors.Is(err, failure.NotFound) {
+				s.noteGone(name)
 			}
 			break
 		}
@@ -111,41 +113,36 @@ func (s *Store) writer(ctx context.Context, name string) transport.Addr {
 		return ""
 	}
 	for _, m := range s.members() {
-		if m.Serves(meta.IndexRole) && strings.Contains(name, mark(prefix, m.Addr)) && s.worthAsking(m.Addr, name) {
+		if m.Serves(meta.IndexRole) && strings.Contains(name, mark(prefix, m.Addr)) && !s.isGone(name) {
 			return m.Addr
 		}
 	}
 	return ""
 }
 
-func (s *Store) worthAsking(writer transport.Addr, name string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.gone[name] && time.Now().After(s.shunned[writer])
-}
-
 func (s *Store) ask(ctx context.Context, writer transport.Addr, name string, p []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	ask := protocol.AskRange{File: name, Offset: uint64(offset), Size: uint64(len(p))}
-	data, err := protocol.RangeMethod.Call(ctx, s.net, writer, ask)
-	if err == nil && len(data) != len(p) {
-		return fmt.Errorf("%s sent %d bytes of %s, not %d", writer, len(data), name, len(p))
-	}
-	copy(p, data)
-	return err
+	return s.writers.Try(ctx, writer, rangeHedgeAfter, timeout, func(ctx context.Context) error {
+		ask := protocol.AskRange{File: name, Offset: uint64(offset), Size: uint64(len(p))}
+		data, err := protocol.RangeMethod.Call(ctx, s.net, writer, ask)
+		if err == nil && len(data) != len(p) {
+			return fmt.Errorf("%s sent %d bytes of %s, not %d", writer, len(data), name, len(p))
+		}
+		copy(p, data)
+		return err
+	})
 }
 
-func (s *Store) noteFailure(writer transport.Addr, name string, err error) {
+func (s *Store) isGone(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case errors.Is(err, failure.NotFound):
-		if len(s.gone) == maxGone {
-			clear(s.gone)
-		}
-		s.gone[name] = true
-	case !errors.Is(err, failure.Overloaded):
-		s.shunned[writer] = time.Now().Add(shunTime)
+	return s.gone[name]
+}
+
+func (s *Store) noteGone(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.gone) == maxGone {
+		clear(s.gone)
 	}
+	s.gone[name] = true
 }

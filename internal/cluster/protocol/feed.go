@@ -83,10 +83,20 @@ type Raft struct {
 	Room int
 	// Reach says how well the sender reaches the nodes other than the receiver.
 	Reach Reach
+	// Load is zero unless the shard is busy.
+	Load Load
 	// Floor is that of the newest published view that the sender knows of. It lets a replica
 	// that cannot read the views trim all the same.
 	Floor hlc.Timestamp
 	Data  []byte
+}
+
+// Load says how well placed a replica's node is to take on the lead of a busy shard.
+type Load struct {
+	// Bytes is what the node sends in a second for the busy shards that it leads.
+	Bytes int
+	// Willing says that the node has not lately been slow, and can reach the object store.
+	Willing bool
 }
 
 // Reach sums up a replica's links, as a measure of how quickly it could serve as the leader.
@@ -111,7 +121,16 @@ func (m *Raft) Encode(w *codec.Writer) {
 	w.Uint64(uint64(m.Floor))
 	w.Bytes(m.Data)
 	w.Bool(m.Quiet)
+	if m.Load != (Load{}) {
+		w.Extension(raftLoad, func() {
+			w.Uint(uint64(m.Load.Bytes))
+			w.Bool(m.Load.Willing)
+		})
+	}
 }
+
+// raftLoad is the extension of a Raft message that has its Load. A replica that skips it never hands over its lead for that reason.
+const raftLoad = codec.Tag(1)
 
 // Decode implements codec.Decoder.
 func (m *Raft) Decode(r *codec.Reader) {
@@ -120,4 +139,11 @@ func (m *Raft) Decode(r *codec.Reader) {
 		Reach: Reach{time.Duration(r.Int()), time.Duration(r.Int()), int(r.Uint())}, Floor: hlc.Timestamp(r.Uint64()), Data: r.Bytes(),
 		Quiet: r.Bool(),
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		if tag != raftLoad {
+			return false
+		}
+		m.Load = Load{int(r.Uint()), r.Bool()}
+		return true
+	})
 }

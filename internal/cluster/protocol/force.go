@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
@@ -46,6 +47,8 @@ type Force struct {
 	Sealed hlc.Timestamp
 	// Deletes were committed by the old log and are missing from this replica. They are applied again.
 	Deletes []schema.Key
+	// Audit is what the audit log says of them. It needs compat.Audited.
+	Audit audit.Cause `json:",omitempty"`
 	// Bans are the bans and lifts of those writes. They too are applied again.
 	Bans []ban.Record
 }

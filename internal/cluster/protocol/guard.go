@@ -92,6 +92,9 @@ type GuardFlags struct {
 	Unique bool
 	// Restored says that the collection has a past in another cluster, of which this one has no record.
 	Restored bool
+	// Imported, unless zero, is when a bulk import wrote its rows. No log has their keys, so every key counts as inserted then.
+	// It needs compat.Audited.
+	Imported hlc.Timestamp
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
@@ -103,13 +106,16 @@ type GuardFlags struct {
 	Seen hlc.Timestamp
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
+	// AuditOnly has the write's Deletes recorded in the audit log, and not applied. It is for a
+	// delete that may be a retry, and whose rows a Strong read has shown to be gone already. It needs compat.Audited.
+	AuditOnly bool
 }
 
-// Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
-const seenBit, causeShift = 1 << 31, 32
+// Above the bits of the flags come two that say whether GuardFlags.Imported and GuardFlags.Seen are encoded, and then GuardFlags.Cause.
+const importedBit, seenBit, causeShift = 1 << 30, 1 << 31, 32
 
-func (f *GuardFlags) all() [11]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
+func (f *GuardFlags) all() [12]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned, &f.AuditOnly}
 }
 
 // Encode implements codec.Encoder.
@@ -124,6 +130,9 @@ func (g *Guard) Encode(w *codec.Writer) {
 			bits |= 1 << i
 		}
 	}
+	if g.Imported != 0 {
+		bits |= importedBit
+	}
 	if g.Seen == 0 {
 		w.Uint(bits)
 	} else {
@@ -134,6 +143,9 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
 	w.Uint(uint64(g.BeforeEpoch))
+	if g.Imported != 0 {
+		w.Uint(uint64(g.Imported))
+	}
 }
 
 // Decode implements codec.Decoder.
@@ -149,4 +161,7 @@ func (g *Guard) Decode(r *codec.Reader) {
 	}
 	g.GapsSince, g.Began, g.Stated = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
 	g.BeforeEpoch = catalog.Epoch(r.Uint())
+	if bits&importedBit != 0 {
+		g.Imported = hlc.Timestamp(r.Uint())
+	}
 }

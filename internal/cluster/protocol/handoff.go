@@ -84,6 +84,8 @@ type Prepared struct {
 	Images []view.RegionID `json:",omitempty"`
 	// LowMemory says that the node's machine has little room for more regions.
 	LowMemory bool
+	// SpareMemory is how many more bytes the machine could take before that, or 0 if that is unknown.
+	SpareMemory int64 `json:",omitempty"`
 	// Failure is why the node has lately failed to load a region or apply a delta, if it lacks some of the view.
 	Failure string `json:",omitempty"`
 }
@@ -116,4 +118,6 @@ type UpkeepState struct {
 	// OverdueRows leaves out the routine compactions of a collection that is being written steadily.
 	OverdueRows int
 	SealsLate   bool
+	// Import is that of the last bulk import that this coordinator has worked on, if any.
+	Import *ImportProgress `json:",omitempty"`
 }

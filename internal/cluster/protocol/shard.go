@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -73,6 +75,7 @@ type Attempt struct {
 	// Bans become those of the growing.Change, less any whose keys the Condition skips.
 	Bans    []ban.Record
 	BanMode BanMode
+	Audit   audit.Cause // of the deletes, if there are any; it needs compat.Audited
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
@@ -87,7 +90,7 @@ func (a *Attempt) InsertedKeys() []schema.Key {
 
 // Size returns roughly how many bytes the attempt's write, edit, condition and bans take when encoded.
 func (a *Attempt) Size() int {
-	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans)
+	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans) + len(a.Audit)
 }
 
 // Encode implements codec.Encoder.
@@ -117,7 +120,17 @@ func (m *Request) Encode(w *codec.Writer) {
 		a.Edit.Encode(w)
 		a.Write.Encode(w)
 	}
+	if slices.ContainsFunc(m.Attempts, func(a Attempt) bool { return a.Audit != "" }) {
+		w.Extension(requestAudits, func() {
+			for i := range m.Attempts {
+				w.Text(string(m.Attempts[i].Audit))
+			}
+		})
+	}
 }
+
+// requestAudits is the extension of a Request that has the Audit of each attempt.
+const requestAudits = codec.Tag(1) | codec.Required
 
 // Decode implements codec.Decoder.
 func (m *Request) Decode(r *codec.Reader) {
@@ -139,6 +152,15 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Edit = DecodeEdit(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		if tag != requestAudits {
+			return false
+		}
+		for i := range m.Attempts {
+			m.Attempts[i].Audit = audit.Cause(r.Text())
+		}
+		return true
+	})
 }
 
 // SmallInsertBytes is the most that an insert can give one shard and still count as live traffic, and not as a load.

@@ -98,4 +98,5 @@ func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {
 	}
 }
 
-func FuzzAskRange(f *testing.F) { fuzzMessage(f, &AskRange{"file", 2, 3}) }
+func FuzzAskRange(f *testing.F)    { fuzzMessage(f, &AskRange{"file", 2, 3}) }
+func FuzzAskViewDiff(f *testing.F) { fuzzMessage(f, &AskViewDiff{1, 2, 3}) }

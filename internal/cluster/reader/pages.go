@@ -29,6 +29,9 @@ func (r *Reader) answerPages(ctx context.Context, v *Routes, at *Snapshot, q Que
 		return one.Results[0], nil
 	}
 	searcher := paging.Searcher{Read: plain, Schema: v.Schema, Recall: q.Recall, Small: v.Atlas.Table.Cells() <= smallCollection}
+	searcher.Weigh = func(ctx context.Context, text *read.FieldQuery, exact bool) (*read.FieldQuery, error) {
+		return (&search{Reader: r, view: v, snapshot: at, patience: q.Timeout}).weigh(ctx, text, exact)
+	}
 	atOnce, _ := filterCopies(v.View, q.Requests)
 	err := admission.Each(ctx, len(q.Requests), atOnce, func(ctx context.Context, i int) (err error) {
 		answer.Results[i].Hits, err = searcher.Search(ctx, q.Requests[i])

@@ -83,6 +83,10 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 }
 
 func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.Metric) (index func()) {
+	return serveShopOn(t, []*transport.Network{listen(t), listen(t)}, host, v, codes)
+}
+
+func serveShopOn(t *testing.T, nodes []*transport.Network, host *sealed.Host, v *view.View, codes vector.Metric) (index func()) {
 	shelf := host.NewShelf(shopSchema)
 	var regions []*sealed.Region
 	for i := range v.Regions {
@@ -91,7 +95,7 @@ func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.M
 		regions = append(regions, r)
 	}
 	t.Cleanup(func() { shelf.Close(regions) })
-	snapshot, nodes := shelf.Snapshot(regions, v), []*transport.Network{listen(t), listen(t)}
+	snapshot := shelf.Snapshot(regions, v)
 	for _, node := range nodes {
 		reader := sealed.Reader{Patient: true}
 		var mu sync.Mutex // guards reader
@@ -111,7 +115,7 @@ func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.M
 		})
 	}
 	for i := range v.Regions {
-		v.Regions[i].Owners = []transport.Addr{nodes[i%2].Self()}
+		v.Regions[i].Owners = []transport.Addr{nodes[i%len(nodes)].Self()}
 	}
 	return func() { shelf.Index(regions...) }
 }

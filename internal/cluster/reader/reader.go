@@ -45,17 +45,20 @@ func NewHost(client *fanout.Client, log *slog.Logger, registry prometheus.Regist
 
 // Reader reads one collection. It is safe for concurrent use.
 type Reader struct {
-	host       *Host
-	replica    readreplica.Finisher
-	onPanic    func(work string, recovered any)
-	calibrator recall.Calibrator
-	nextAudit  atomic.Int64 // the elapsed time at which a sample is next due a full reference
+	host          *Host
+	replica       readreplica.Finisher
+	onPanic       func(work string, recovered any)
+	calibrator    recall.Calibrator
+	terms         termCache
+	remoteQueue   *admission.Queue // used only if the replica is on another node
+	nextAudit     atomic.Int64     // the elapsed time at which a sample is next due a full reference
+	earliestAudit atomic.Int64     // likewise, when it next may have one; see largeAudit
 }
 
 // Open returns a reader whose reads a replica finishes. If the sampling of one of its
 // searches panics, onPanic is given what was recovered. Any other panic is the caller's own.
 func (h *Host) Open(replica readreplica.Finisher, onPanic func(work string, recovered any)) *Reader {
-	return &Reader{host: h, replica: replica, onPanic: onPanic}
+	return &Reader{host: h, replica: replica, onPanic: onPanic, remoteQueue: admission.NewRemoteSearchQueue()}
 }
 
 // Estimates returns what the samples show of each kind of search.

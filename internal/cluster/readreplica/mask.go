@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -38,4 +39,15 @@ func (m Mask) Intact() error {
 		}
 	}
 	return nil
+}
+
+// expectedKeys is how many sealed hits have their fates prefetched. A usual search has fewer.
+const expectedKeys = 16
+
+// expect prepares to look up the first of some hits.
+func (m Mask) expect(hits []read.Hit) {
+	for i := range hits[:min(len(hits), expectedKeys)] {
+		key := hits[i].Key
+		m.shards[key.Shard(len(m.shards))].Expect(key)
+	}
 }

@@ -35,6 +35,9 @@ func NewHost(net *transport.Network) *Host {
 	return h
 }
 
+// NewLoneHost returns a Host with no network, which can only Attach.
+func NewLoneHost() *Host { return &Host{slowReads: admission.NewGrowingScanQueue()} }
+
 // Open starts to follow a collection's writes above floor, as shardclient.Hub.Open does. Through the
 // Follower the caller writes to the logs, trims the mirrors, and in the end gives up the leases.
 func (h *Host) Open(c *catalog.Collection, floor hlc.Timestamp, onPanic func(recovered any)) (*Replica, *shardclient.Follower) {

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -21,14 +22,21 @@ const (
 )
 
 // onlySearches reports whether every request of a query begins with an ask that needs neither mirrors nor the directory of keys.
-func (q *Query) onlySearches() bool {
+func (c *Collection) onlySearches(q *Query) bool {
 	for i := range q.Requests {
 		r := &q.Requests[i]
-		if _, byKey, _ := r.Filter.Keys(); byKey || !r.Approximate() {
+		if _, byKey, _ := r.Filter.Keys(); byKey || !r.Approximate() && !c.searchesLargeField(r) {
 			return false
 		}
 	}
 	return q.Page == nil
+}
+
+// searchesLargeField reports whether a request is an ordinary search of text or a further vector, in a large collection.
+// Its fan-out is wide, and would otherwise fall on the few nodes that run read replicas.
+func (c *Collection) searchesLargeField(r *read.Request) bool {
+	held := c.views()
+	return r.From == read.ByField && !r.Exact && len(held) > 0 && !held[0].CountsTermsExactly()
 }
 
 // forward has a replica's node answer a query.

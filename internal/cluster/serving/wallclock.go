@@ -29,6 +29,14 @@ func (h *Host) ExpiryTime(def *catalog.Collection) time.Time {
 	return now
 }
 
+// KnownExpiryTime is ExpiryTime if that would not wait, and otherwise reports false.
+func (h *Host) KnownExpiryTime(def *catalog.Collection) (now time.Time, ok bool) {
+	if !def.StampsRows() {
+		return time.Time{}, true
+	}
+	return h.wall.Peek()
+}
+
 // StampTime returns the time from which a new row's TTL counts. It is ExpiryTime plus the clock's doubt. While no vote has checked
 // that, it is no earlier than the logs' time: a row that is stamped by a slow clock is lost.
 func (h *Host) StampTime(def *catalog.Collection) time.Time {

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -41,7 +42,13 @@ func (f *Forwarded) Encode(w *codec.Writer) {
 			f.Parts[i].Encode(w)
 		}
 	}
+	if f.Audit != "" {
+		w.Extension(forwardedAudit, func() { w.Text(string(f.Audit)) })
+	}
 }
+
+// forwardedAudit is an extension of a Forwarded, which must therefore end its message.
+const forwardedAudit = codec.Tag(1) | codec.Required
 
 // Decode implements codec.Decoder.
 func (f *Forwarded) Decode(r *codec.Reader) {
@@ -69,6 +76,13 @@ func (f *Forwarded) Decode(r *codec.Reader) {
 			f.Parts[i].Decode(r)
 		}
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		if tag != forwardedAudit {
+			return false
+		}
+		f.Audit = audit.Cause(r.Text())
+		return true
+	})
 }
 
 func (f *Forwarded) durations() [5]*time.Duration {

@@ -43,7 +43,7 @@ func TestEveryFieldOfAWriteIsForwarded(t *testing.T) {
 	sent.Retry.CheckFirst = false // The gateway acts on that itself.
 	sent.Parts, sent.Expiries = []schema.Write{{Deletes: []schema.Key{{Int: 1}}}}, []hlc.Timestamp{5}
 	sent.Bans = [][]ban.Record{(&ban.Order{}).Records(sent.Parts[0].Deletes)}
-	sent.Edits = []*protocol.Edit{nil}
+	sent.Edits, sent.Audit = []*protocol.Edit{nil}, "delete"
 	write := reflect.ValueOf(sent.Write)
 	for i := range write.NumField() {
 		if write.Field(i).IsZero() {

@@ -49,8 +49,8 @@ func (s *Snapshot) Check(now time.Duration) error {
 	return nil
 }
 
-// horizon is what the gateway knows at one moment. It is immutable, so that
-// queries can judge it without a lock.
+// horizon is what the read replica knows of its feeds and leases at one moment, and has nothing to do
+// with the horizon of retries. It is immutable, so that queries can judge it without a lock.
 type horizon struct {
 	time   hlc.Timestamp // every feed is gapless through it
 	began  time.Duration // when the newest barrier whose T is at or below time began

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -50,6 +51,8 @@ type Write struct {
 	// Bans is nil, or has the bans and lifts of each shard. A part that has any is acknowledged as a delete is.
 	Bans    [][]ban.Record
 	BanMode protocol.BanMode
+	// Audit is logged with each part that deletes keys. It needs compat.Audited.
+	Audit audit.Cause
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
@@ -171,7 +174,10 @@ func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Time
 			p := &c.parts[len(c.parts)-1]
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
 			p.Edit = w.editOf(i)
-			p.size += p.Edit.Size()
+			if len(write.Deletes) > 0 && !c.dryRun {
+				p.Audit = w.Audit
+			}
+			p.size += p.Edit.Size() + len(p.Audit)
 			if expiries != nil && !p.ClientExpiry {
 				p.Expiry, p.fixedExpiry = expiries[i], true
 			}
@@ -284,7 +290,8 @@ func (p *part) enqueue() {
 
 // takeAttempts empties the queue, and returns the attempts with their size.
 func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, size int) {
-	attempts = make([]protocol.Attempt, 0, len(l.queued))
+	const likelyMost = 256 // The rest of a long queue will probably find its window full.
+	attempts = make([]protocol.Attempt, 0, min(len(l.queued), likelyMost))
 	for _, p := range l.queued {
 		if p.ended || !p.enterWindow() {
 			continue

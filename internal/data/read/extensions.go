@@ -8,7 +8,11 @@ const (
 	tagFacets
 	tagAfter
 	tagPage
+	tagField
 )
+
+// tagGuessed has no contents. A reader that skips it only prunes less.
+const tagGuessed = codec.Tag(6)
 
 func (q *Request) encodeExtensions(w *codec.Writer) {
 	if q.Order != nil {
@@ -22,6 +26,12 @@ func (q *Request) encodeExtensions(w *codec.Writer) {
 	}
 	if q.Page != nil {
 		w.Extension(tagPage, func() { q.Page.encode(w) })
+	}
+	if q.Field != nil {
+		w.Extension(tagField, func() { q.Field.Encode(w) })
+	}
+	if q.Guessed {
+		w.Extension(tagGuessed, func() {})
 	}
 	w.EndExtensions()
 }
@@ -37,6 +47,10 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 			q.After = DecodeCursor(r)
 		case tagPage:
 			q.Page = decodePage(r)
+		case tagField:
+			q.Field = decodeFieldQuery(r)
+		case tagGuessed:
+			q.Guessed = true
 		default:
 			return false
 		}
@@ -48,6 +62,7 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 const (
 	tagValues = codec.Tag(iota+1) | codec.Required
 	tagBuckets
+	tagTerms
 )
 
 func (a *Result) encodeExtensions(w *codec.Writer) {
@@ -55,6 +70,14 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 		w.Extension(tagValues, func() {
 			for i := range a.Hits {
 				w.Bytes([]byte(a.Hits[i].Values))
+			}
+		})
+	}
+	if len(a.Terms) > 0 {
+		w.Extension(tagTerms, func() {
+			w.Count(len(a.Terms))
+			for _, n := range a.Terms {
+				w.Int(n)
 			}
 		})
 	}
@@ -70,12 +93,16 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 }
 
 func (a *Result) decodeExtensions(r *codec.Reader) {
-	a.Buckets = nil
+	a.Buckets, a.Terms = nil, nil
 	r.Extensions(func(tag codec.Tag) bool {
 		switch tag {
 		case tagValues:
 			for i := range a.Hits {
 				a.Hits[i].Values = string(r.Bytes())
+			}
+		case tagTerms:
+			for range r.Count(1) {
+				a.Terms = append(a.Terms, r.Int())
 			}
 		case tagBuckets:
 			for range r.Count(3) {

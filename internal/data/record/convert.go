@@ -91,6 +91,8 @@ func (b *builder) convertTyped(value any, f *schema.Field) (schema.Value, error)
 		return b.toTimestamp(value)
 	case schema.Geometry:
 		return toGeometry(value)
+	case schema.Dense, schema.Binary, schema.Sparse:
+		return toVectorAttr(value, f)
 	}
 	return schema.Value{}, errNoFit
 }

@@ -53,7 +53,10 @@ type Limits struct {
 }
 
 // SetAttr gives every row a value in one attribute. It leaves the memory of the old attributes alone.
-func (b *Rows) SetAttr(attr int, v Value) {
+func (b *Rows) SetAttr(attr int, v Value) { b.SetAttrByKey(attr, nil, v) }
+
+// SetAttrByKey is SetAttr with a value of their own for some keys.
+func (b *Rows) SetAttrByKey(attr int, byKey map[Key]Value, v Value) {
 	var all []byte
 	var values []Value
 	b.Attrs = slices.Clone(b.Attrs)
@@ -63,6 +66,9 @@ func (b *Rows) SetAttr(attr int, v Value) {
 			values = append(values, Value{})
 		}
 		values[attr] = v
+		if own, found := byKey[b.Keys[i]]; found {
+			values[attr] = own
+		}
 		start := len(all)
 		all = AppendAttrs(all, values)
 		b.Attrs[i] = all[start:len(all):len(all)]

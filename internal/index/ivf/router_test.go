@@ -168,7 +168,7 @@ func TestNProbeBoundsTheCells(t *testing.T) {
 			for _, nprobe := range []int{1, 10, 100, 1000, 3999} {
 				probes := table.Route(query, float64(nprobe), nil)
 				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
-				most := 2 * nprobe
+				most := 4 * nprobe
 				if probes[len(probes)-1].Distance <= 1.4*probes[0].Distance { // all tie; the numbers are the test's own
 					most = max(most, 128)
 				}

@@ -17,23 +17,33 @@ const lookAhead = 32
 const centroidsAhead = 6
 
 // touchBatch is how many cells have their first pages touched together. See touchPages.
-const touchBatch = 16
+const touchBatch = 32
+
+// smallPage is the unit of the TLB in a virtual machine whose host has no huge pages.
+const smallPage = 4096
 
 // listBlocks lists the blocks that the probes will scan, and lookAhead more. A scan waits
 // on memory more than it computes, and knowing every block in advance lets it prefetch across
 // cells and indexes.
 func (s *Searcher) listBlocks(blocks []*byte) []*byte {
+	s.prefetchHeaders()
+	lines := s.scanner.lines[:0]
 	for i := range s.probes {
 		p := &s.probes[i]
 		p.rows = int(p.cell.rows.Load())
 		if p.rows > 0 {
-			p.runs = p.cell.runs()
-			kernel.Prefetch(p.runs)
+			p.runs, p.local = p.cell.runs(), p.cell.local
 			s.useStoredCentroid(p)
 		}
-		if i < centroidsAhead {
-			kernel.Prefetch(s.centroidMemory(p))
+		if len(p.runs) > len(p.cell.inline) {
+			lines = append(lines, (*byte)(unsafe.Pointer(&p.runs[0])), (*byte)(unsafe.Pointer(&p.runs[len(p.runs)-1].blocks)))
 		}
+	}
+	kernel.PrefetchEach(lines, 0)
+	s.scanner.lines = lines
+	s.touchPages(0, centroidsAhead)
+	for i := range min(centroidsAhead, len(s.probes)) {
+		kernel.Prefetch(s.centroidMemory(&s.probes[i]))
 	}
 	for i := range s.probes {
 		p := &s.probes[i]
@@ -52,6 +62,16 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 		}
 	}
 	return blocks
+}
+
+func (s *Searcher) prefetchHeaders() {
+	headers := vector.Resize(s.scanner.headers, len(s.probes))
+	for i := range headers {
+		headers[i] = s.probes[i].cell
+	}
+	kernel.PrefetchAll(headers, int(unsafe.Sizeof(cell{})))
+	clear(headers)
+	s.scanner.headers = headers
 }
 
 // useStoredCentroid makes a probe, whose cell has rows, use the exact copy of its centroid if there is one.
@@ -77,10 +97,10 @@ func (s *Searcher) centroidMemory(p *probe) []byte {
 // prepare measures the distance to the centroid of probe i.
 func (s *Searcher) prepare(i int) {
 	if i%touchBatch == 0 {
-		s.touchPages(i + centroidsAhead)
+		s.touchPages(i+centroidsAhead, touchBatch)
 	}
 	if next := i + centroidsAhead; next < len(s.probes) {
-		kernel.Prefetch(s.centroidMemory(&s.probes[next]))
+		kernel.PrefetchEarly(s.centroidMemory(&s.probes[next]))
 	}
 	p := &s.probes[i]
 	if p.rows == 0 {
@@ -101,12 +121,23 @@ func (s *Searcher) prepare(i int) {
 	}
 }
 
-// touchPages prefetches one line of each of a batch of cells. The first access to a cell
-// misses the TLB, and the processor overlaps those misses only if they come close together.
-func (s *Searcher) touchPages(first int) {
-	for i := first; i < min(first+touchBatch, len(s.probes)); i++ {
-		kernel.PrefetchEarly(s.centroidMemory(&s.probes[i])[:1])
+// touchPages prefetches one line from each of the first two pages of a batch of cells, and
+// from each of their later runs, so that the misses of the TLB overlap.
+func (s *Searcher) touchPages(first, cells int) {
+	lines := s.scanner.lines[:0]
+	for i := first; i < min(first+cells, len(s.probes)); i++ {
+		lines = append(lines, &s.centroidMemory(&s.probes[i])[0])
 	}
+	kernel.PrefetchEach(lines, 0)
+	kernel.PrefetchEach(lines, smallPage)
+	lines = lines[:0]
+	for i := first; i < min(first+cells, len(s.probes)); i++ {
+		for r := 1; r < len(s.probes[i].runs); r++ {
+			lines = append(lines, (*byte)(s.probes[i].runs[r].blocks))
+		}
+	}
+	kernel.PrefetchEach(lines, 0)
+	s.scanner.lines = lines
 }
 
 func (s *Searcher) centroidDistance(p *probe) float32 {

@@ -20,13 +20,20 @@ type scanner struct {
 	// These are for the cell being scanned. The table is local or shared.
 	table    *lookupTable
 	estimate kernel.Estimate
+	spare    float32 // times a row's scale, what is added to its bound to test it against a guessed ceiling
 
 	local, shared lookupTable
 	sharedFor     *float32 // the rotated query of which shared is the table
 
 	pending pending
-	// Rows that have been chosen for reranking wait here while their records arrive.
+	// Rows that have been chosen for reranking wait here, so that their records are fetched together.
 	waiting []queuedRow
+
+	// These are scratch space for kernel.PrefetchEach, and for screenWaiting.
+	headers []*cell
+	lines   []*byte
+	coded   []kernel.Coded
+	squares []float32
 }
 
 // queuedRow is a row that its short code could not rule out.
@@ -81,7 +88,5 @@ func (s *Searcher) noise(p *probe) float32 {
 }
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {
-	r := s.recordIn(p.runs, n)
-	kernel.Prefetch(s.bytes(r))
-	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, r, bound})
+	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, s.recordIn(p.runs, n), bound})
 }

@@ -82,6 +82,7 @@ type kind struct {
 	classes    map[classKey]*class
 	baseline   baseline
 	blends     blends
+	guesses    guesses
 	pooled     class   // has the samples of all the classes
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
@@ -102,6 +103,7 @@ func usualNProbe(cells, limit int) float64 {
 type Search struct {
 	// NProbe is about how many cells the first round should probe.
 	NProbe float64
+	Guess  Guess
 
 	calibrator *Calibrator
 	kind       *kind
@@ -132,7 +134,7 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 	}
 	c.begun++
 	k.lastUsed, k.cells = c.begun, cells
-	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
+	return Search{NProbe: max(usual*k.firstRound, MinNProbe), Guess: k.guesses.next(), calibrator: c, kind: k, limit: leading}
 }
 
 func (c *Calibrator) addKind(of Kind) *kind {
@@ -209,6 +211,7 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
 	s.kind.count(s.class, probed)
 	s.kind.finishedAt = max(s.kind.finishedAt, now)
+	s.kind.guesses.learn(s.Guess)
 	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
@@ -289,6 +292,9 @@ type Estimate struct {
 	Kind
 	Recall float64 // of the answers that were sampled, weighted by the traffic of their classes
 	NProbe float64 // the mean
+	// These explain a high NProbe. See blends.caution and Search.blindSpot.
+	Caution, BlindSpot float64
+	Samples            int
 }
 
 // Estimates returns an estimate for each kind that has been sampled, in no order.
@@ -305,7 +311,10 @@ func (c *Calibrator) Estimates() []Estimate {
 			}
 		}
 		if searches > 0 {
-			estimates = append(estimates, Estimate{k.Kind, 1 - missed/searches, k.probed / k.searches})
+			estimates = append(estimates, Estimate{
+				Kind: k.Kind, Recall: 1 - missed/searches, NProbe: k.probed / k.searches,
+				Caution: k.blends.caution(), BlindSpot: k.pooled.audits.mean(), Samples: k.sampled,
+			})
 		}
 	}
 	return estimates

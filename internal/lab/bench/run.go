@@ -30,6 +30,8 @@ type Load struct {
 	Rate float64
 	// EditRate is how many rows get a partial update each second, over all the parts.
 	EditRate float64
+	// EditsPerQuery adds so many to that for each query.
+	EditsPerQuery float64
 	// K is how many rows a query asks for. Each kind of marketplace search has its own.
 	K int
 	// Filter is what the queries filter by. It needs a Catalogue with Attributes.
@@ -110,7 +112,7 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if load.Filter.Kind != "" && b.market != nil {
 		return nil, errors.New("the marketplace workload has filters of its own")
 	}
-	if load.EditRate > 0 {
+	if load.editedRows() > 0 {
 		if err := b.driver.addEditedField(ctx); err != nil {
 			return nil, fmt.Errorf("adding the field that edits change: %w", err)
 		}

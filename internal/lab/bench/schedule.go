@@ -95,7 +95,7 @@ func newSchedule(b *Bench, load Load) *schedule {
 		insertCall:   puts * (1 - replaceShare),
 		replaceCall:  puts * replaceShare,
 		deleteCall:   load.Rate * deletesPerQuery / rowsPerCall,
-		editCall:     load.EditRate / float64(b.part.Count) / rowsPerCall,
+		editCall:     load.editedRows() / float64(b.part.Count) / rowsPerCall,
 	}
 	if load.Soak {
 		s.rates[deleteCall] = s.rates[insertCall]

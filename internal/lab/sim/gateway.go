@@ -22,6 +22,7 @@ var (
 // gatewayNode runs a shardclient.Machine, and answers queries for every row.
 type gatewayNode struct {
 	*process
+	fanOuts *fanOuts
 	machine *shardclient.Machine
 	known   *view.View
 	pinned  []*view.View // by the reads under way, oldest first
@@ -46,6 +47,7 @@ func newGatewayNode(w *world, number int) *gatewayNode {
 }
 
 func (g *gatewayNode) boot() {
+	g.fanOuts = newFanOuts(g)
 	g.known = g.view
 	g.machine = shardclient.NewMachine(g.collection(), g.known.Floor, protocol.Holder(g.rand.Uint64()), g.send)
 	g.wakeSoon()
@@ -150,6 +152,7 @@ func (g *gatewayNode) query(want shardclient.Freshness, done func(answer, error)
 				a, err := g.read(pinned, at)
 				if err == nil {
 					g.model.checkAnswer(want, sent, a)
+					g.fanOuts.perhapsRepeat(pinned, at)
 				}
 				done(a, err)
 			})

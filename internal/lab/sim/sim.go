@@ -1,7 +1,7 @@
 // Package sim runs a whole cluster in one goroutine, from one seed, and checks
 // the promises against a model.
 //
-// The log, the shards, the gateways' snapshots and leases, the read replica, the planner, the index
+// The log, the shards, the gateways' snapshots and leases, the read replica, the fan-out and merge, the planner, the index
 // jobs and the files are the production code. Clocks, the network, disks, etcd
 // and the query nodes are stand-ins.
 //

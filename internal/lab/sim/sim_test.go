@@ -64,7 +64,7 @@ func TestSeeds(t *testing.T) {
 
 // TestConditionalWrites runs a quarter as many seeds, with a client that makes conditional writes.
 func TestConditionalWrites(t *testing.T) {
-	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked)
+	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked, fanOutsAnswered, fanOutsHedged, fanOutsReasked)
 }
 
 // TestStagedInserts makes chunks so small that every insert of two rows or more is staged.
@@ -128,12 +128,12 @@ func testVariant(t *testing.T, v variant, events ...string) {
 		counts = map[string]int{}
 	)
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	// One event is so rare that any change of timing can lose it from those seeds. The next ones then run too, until it is seen.
+	// An event may be so rare that any change of timing loses it from those seeds. The next ones then run too, until it is seen.
 	const furtherSeeds = 500
 	unseen := func() bool {
 		mu.Lock()
 		defer mu.Unlock()
-		return slices.Contains(events, electionsWhileStaging) && counts[electionsWhileStaging] == 0
+		return slices.ContainsFunc(events, func(name string) bool { return counts[name] == 0 })
 	}
 	for i := uint64(0); i < seeds || enough && i < seeds+furtherSeeds && unseen(); i++ {
 		runs.Go(func() error {

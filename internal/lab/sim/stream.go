@@ -28,6 +28,7 @@ type streamNode struct {
 	replicas []*replica       // by shard; nil if none is open
 	synced   []time.Duration  // by shard: when the last write to reach the disk began
 	links    map[transport.Addr]*transport.LinkMeter
+	load     *shard.NodeLoad
 }
 
 type replica struct {
@@ -50,7 +51,10 @@ func newStreamNode(w *world, number int) *streamNode {
 
 func (n *streamNode) clocks() shard.Now { return shard.Now{Elapsed: n.elapsed(), Wall: n.wall()} }
 
-func (n *streamNode) boot() { n.watchLinks() }
+func (n *streamNode) boot() {
+	n.load = new(shard.NodeLoad)
+	n.watchLinks()
+}
 
 // halt may leave a write half done.
 func (n *streamNode) halt() {
@@ -110,7 +114,7 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 		return
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
-		ID: id, Self: n.addr, Log: log, Send: n.send,
+		ID: id, Self: n.addr, Log: log, Send: n.send, NodeLoad: n.load, BusyBytes: n.shape.busyBytes,
 		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n, LoadBans: n.banLoader(i),
 	}, n.clocks())}
 	n.wakeSoon()
@@ -206,6 +210,11 @@ func (n *streamNode) countIfStaging(event string) {
 	if len(n.replicas) == 1 && n.replicas[0].Staging() { // With more shards, the event may be another's.
 		n.counts[event]++
 	}
+}
+
+// Spreading implements shard.Observer.
+func (n *streamNode) Spreading(to transport.Addr, ours, theirs int) {
+	n.note("%s sends %d bytes a second, and yields to %s, which sends %d", n.addr, ours, to, theirs)
 }
 
 // Yielding implements shard.Observer.

@@ -37,7 +37,7 @@ type shape struct {
 	callEvery                 time.Duration
 	latency, sync             time.Duration // the most that a healthy hop or write takes
 	maxBacklog                int
-	chunkBytes                int // see shard.Config
+	chunkBytes, busyBytes     int // see shard.Config
 	policy                    planner.Policy
 }
 
@@ -50,6 +50,8 @@ type world struct {
 	serial uint64
 	// pingRand is apart from rand, so that how often nodes ping changes nothing else in a run.
 	pingRand *rand.Rand
+	// fanOutRand is likewise for the reads that are repeated through the fan-out.
+	fanOutRand *rand.Rand
 
 	network
 	processes    []*process
@@ -74,7 +76,7 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
-	w.pingRand = rand.New(rand.NewPCG(seed, 1))
+	w.pingRand, w.fanOutRand = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 	w.mend()
 	return w
 }

@@ -1,26 +1,28 @@
 package auth
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"net"
 )
 
-// DescribeCaller names a caller for a lasting record, by its address and the number that Guard.Identify gave its token.
-// That is the token's place in the file of tokens, so it reveals nothing of the token.
-func DescribeCaller(token int, address string) string {
+// Describe names a caller for a lasting record, by its token's name and its address. It reveals nothing of the token.
+func (g *Guard) Describe(token, address string) string {
 	if host, _, err := net.SplitHostPort(address); err == nil {
 		address = host
 	}
-	if token == 0 {
+	switch {
+	case g == nil:
 		return address
+	case token == "":
+		return "no token at " + address
 	}
-	return fmt.Sprintf("token %d at %s", token, address)
+	return cmp.Or(g.holderOf(token).name, "an unknown token") + " at " + address
 }
 
 type descriptionKey struct{}
 
-// WithCaller returns a context that carries a result of DescribeCaller.
+// WithCaller returns a context that carries a result of Guard.Describe.
 func WithCaller(ctx context.Context, description string) context.Context {
 	return context.WithValue(ctx, descriptionKey{}, description)
 }

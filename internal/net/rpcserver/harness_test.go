@@ -136,7 +136,7 @@ func (c *rawClient) start(t *testing.T) {
 		c.socket.Close()
 		close(c.proceed)
 		<-served
-		c.workers.stop()
+		c.awaitHandlers()
 		if !c.idle() {
 			t.Errorf("a closed connection still has %d unsent replies and %d uncharged streams", c.unsent.Load(), c.uncharged.Load())
 		}

@@ -1,10 +1,10 @@
 package rpcserver
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 )
@@ -25,9 +26,10 @@ type Stream struct {
 	conn            *conn
 	id              uint32
 	method          string
-	ctx             context.Context // nil if the call gets no handler
-	cancel          context.CancelFunc
-	clientsDeadline bool // the deadline of ctx is the one that the client gave
+	ctx             task.Context // set only with hasHandler
+	hasHandler      bool
+	request         []byte // belongs to startHandlers
+	clientsDeadline bool   // the deadline of ctx is the one that the client gave
 
 	// The connection's mu guards the rest.
 	closed   bool // it has left conn.streams
@@ -60,7 +62,7 @@ type Progress interface {
 }
 
 // Context ends when the call does, when its client leaves, and at its deadline.
-func (s *Stream) Context() context.Context { return s.ctx }
+func (s *Stream) Context() *task.Context { return &s.ctx }
 
 // Method returns the call's path, such as "/package.Service/Method".
 func (s *Stream) Method() string { return s.method }
@@ -69,9 +71,15 @@ func (s *Stream) Method() string { return s.method }
 func (s *Stream) Conn() *connlimit.Conn { return s.conn.limited }
 
 func (s *Stream) handle() {
+	s.conn.server.config.Handle(s)
+	s.Handled()
+}
+
+// Handled ends the handling of a call that Config.Start has taken.
+func (s *Stream) Handled() {
 	c := s.conn
-	c.server.config.Handle(s)
-	s.cancel()
+	defer c.server.handlers.Done()
+	s.ctx.Cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.unserved && c.debt.units <= c.allowance() { // Any number of resets at once cause only one short pause.
@@ -94,7 +102,7 @@ func (s *Stream) Budgeted() { s.setBudgeted(true) }
 // A reply can still be sent. It may be called from any goroutine.
 func (s *Stream) Interrupt() {
 	s.setBudgeted(false)
-	s.cancel()
+	s.ctx.Cancel()
 }
 
 func (s *Stream) setBudgeted(budgeted bool) {
@@ -133,6 +141,25 @@ func (s *Stream) DoneReading() {
 	defer s.conn.mu.Unlock()
 	s.doneReading = true
 	s.dropInput()
+}
+
+// IgnoreRest is DoneReading for a call that Config.Start has taken, whose request stays valid.
+func (s *Stream) IgnoreRest() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.doneReading = true
+}
+
+// wholeRequest returns the request's message if all of it has arrived, uncompressed, and otherwise nil. The caller holds mu.
+func (s *Stream) wholeRequest() []byte {
+	if s.input == nil || len(*s.input) < PrefixBytes {
+		return nil
+	}
+	prefix, message := (*s.input)[:PrefixBytes], (*s.input)[PrefixBytes:]
+	if prefix[0] != 0 || int(binary.BigEndian.Uint32(prefix[1:])) != len(message) {
+		return nil
+	}
+	return slices.Clip(message)
 }
 
 func (s *Stream) dropInput() {
@@ -294,10 +321,10 @@ func (s *Stream) close() *Stream {
 
 // release tells the handler and the reply of a stream that has been closed. A nil stream has neither.
 func (s *Stream) release() {
-	if s == nil || s.cancel == nil {
+	if s == nil || !s.hasHandler {
 		return
 	}
-	s.cancel()
+	s.ctx.Cancel()
 	if s.progress != nil {
 		s.progress.Done()
 	}

@@ -27,8 +27,12 @@ const (
 	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
+	// firstReadBuffer is enough for most of a large cluster's connections, which carry one small frame at a time.
+	firstReadBuffer = 4 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
 	keptBuffer = 4 << 20
+	// keepBufferFor is how long one over fullBatch is kept. A node may have sent one large reply to each of a thousand peers.
+	keepBufferFor = 2 * time.Second
 	// maxCalls bounds the calls waiting on one connection.
 	maxCalls = 1 << 16
 )
@@ -59,13 +63,14 @@ type conn struct {
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
-	wanted    atomic.Bool  // a frame was refused since the last dial
-	failing   atomic.Bool  // dials have failed for unreachableAfter
-	heard     atomic.Bool  // bytes were read since the last pulse tick
-	requested atomic.Bool  // a call or a message arrived since the last pulse tick
-	serving   atomic.Int32 // calls that are in Serve handlers
-	gap       atomic.Int64 // see Space
-	pulse     pulse        // belongs to watchAll
+	wanted   atomic.Bool  // a frame was refused since the last dial
+	failing  atomic.Bool  // dials have failed for unreachableAfter
+	heard    atomic.Bool  // bytes were read since the last pulse tick
+	warm     atomic.Bool  // bytes were read since the last call to Warm
+	requests atomic.Int32 // calls and messages that have arrived since the last pulse tick
+	serving  atomic.Int32 // calls that are in Serve handlers
+	gap      atomic.Int64 // see Space
+	pulse    pulse        // belongs to watchAll
 
 	connectedAt, silentSince atomic.Int64 // elapsed times, or zero; see backingOff
 
@@ -200,10 +205,15 @@ func (c *conn) writeAll(w io.Writer) error {
 	var batch []byte
 	var nextWrite time.Time
 	var spacing spacer
+	var release <-chan time.Time // nil unless a buffer is large
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
+		case <-release:
+			batch, release = nil, nil
+			c.releaseQueue()
+			continue
 		case <-c.wake:
 		}
 		if left := time.Until(nextWrite); left > 0 {
@@ -225,6 +235,18 @@ func (c *conn) writeAll(w io.Writer) error {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
+		if cap(batch) > fullBatch && release == nil {
+			release = time.After(keepBufferFor)
+		}
+	}
+}
+
+// releaseQueue gives up the queue's memory, unless it is in use.
+func (c *conn) releaseQueue() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 {
+		c.queue = nil
 	}
 }
 
@@ -240,7 +262,7 @@ func (n *Network) lingerAfter(frames int) time.Duration {
 }
 
 func (c *conn) readAll(r io.Reader) error {
-	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, fullBatch)
+	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, firstReadBuffer)
 	for c.ctx.Err() == nil {
 		f, err := readFrame(buffered, MaxBody)
 		if err != nil {
@@ -248,6 +270,9 @@ func (c *conn) readAll(r io.Reader) error {
 		}
 		if err := c.dispatch(f); err != nil {
 			return err
+		}
+		if buffered.Size() < fullBatch && len(f.body)+buffered.Buffered() > firstReadBuffer*3/4 {
+			buffered = bufio.NewReaderSize(buffered, fullBatch) // It drains the small one, and then reads past it.
 		}
 	}
 	return nil
@@ -257,10 +282,10 @@ func (c *conn) readAll(r io.Reader) error {
 func (c *conn) dispatch(f frame) error {
 	switch f.verb {
 	case verbRequest:
-		c.requested.Store(true)
+		c.requests.Add(1)
 		c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
 	case verbLetter, verbScout, verbReceipt:
-		c.requested.Store(true)
+		c.requests.Add(1)
 		return c.steered(f)
 	case verbReply, verbFail, verbPong:
 		c.finish(f)

@@ -324,8 +324,8 @@ func (n *Network) watchAll() {
 		n.mu.RUnlock()
 		for _, c := range conns {
 			c.checkPulse()
-			c.reportPressure(own)
 		}
+		reportPressures(conns, own)
 		clear(conns)
 	}
 }

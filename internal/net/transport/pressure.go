@@ -40,9 +40,27 @@ func (p *pressure) hear(level uint64) {
 	}
 }
 
+// A report is a packet of its own, and hundreds of peers that each send a call now and then would double a busy node's packets.
+// They have nothing to batch either. So of those that have sent under batchableRequests in a tick, only sparseReports get one.
+const batchableRequests, sparseReports = 25, 16
+
+// reportPressures calls reportPressure on the connections, which are in random order, that are to have a report.
+func reportPressures(conns []*conn, own uint64) {
+	sparse := 0
+	for _, c := range conns {
+		if requests := c.requests.Load(); c.lane == Fast && 0 < requests && requests < batchableRequests {
+			sparse++
+			if sparse > sparseReports {
+				c.requests.Store(0)
+			}
+		}
+		c.reportPressure(own)
+	}
+}
+
 // reportPressure tells the peer of this node's pressure, if there is any and the peer has been sending it urgent work.
 func (c *conn) reportPressure(own uint64) {
-	if c.requested.Swap(false) && own > 0 && c.lane == Fast {
+	if c.requests.Swap(0) > 0 && own > 0 && c.lane == Fast {
 		c.enqueue(frame{verb: verbPressure, call: own}, nil)
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -144,18 +146,25 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	defer cancel()
 	var dropped []blob.Object
 	var unlisted error
+	collections := map[catalog.ID]bool{}
 	for _, root := range []string{"collections/", "logs/"} {
 		objects, err := store.List(ctx, root)
 		unlisted = errors.Join(unlisted, err)
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
 			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) && !c.KeepsFilter(id, object.Name, time.Now()) {
-				dropped = append(dropped, object)
+				dropped, collections[id] = append(dropped, object), true
 			}
 		}
 	}
 	if err := blob.DeleteAll(ctx, store, dropped); err != nil {
 		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
-	return unlisted
+	if unlisted != nil {
+		return unlisted
+	}
+	for id := range collections { // If this fails, a look-up finds the files gone, and records that.
+		_ = audit.Log{Store: store}.AddErasure(ctx, uint64(id), hlc.Max, time.Now())
+	}
+	return nil
 }

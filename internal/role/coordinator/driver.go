@@ -42,8 +42,13 @@ type driver struct {
 	health  atomic.Pointer[planner.Health] // or nil until run begins
 	damaged []string                       // the files that the last planner had yet to mend; run's own
 
+	asks           chan func(*planner.Planner) // from an importRun
+	importProgress atomic.Pointer[protocol.ImportProgress]
+
 	undeleted     atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
-	collectFailed atomic.Bool               // it could not even find out what to delete
+	erasedThrough atomic.Uint64             // the last timestamp that recordErasure stored
+	erasure       erasureProgress
+	collectFailed atomic.Bool // it could not even find out what to delete
 
 	dropping bool // Server.finishDrop has been started; guarded by Server.mu
 }
@@ -74,6 +79,7 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 	return &driver{
 		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
 		metrics: m, resign: resign, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
+		asks: make(chan func(*planner.Planner)),
 	}
 }
 
@@ -106,6 +112,12 @@ func (d *driver) plan() (err error) {
 		return err
 	}
 	d.node.State.Published(latest) // its publisher may have died before saying so
+	if len(latest.Regions) == 0 && latest.Number > 0 {
+		// A planner that had not heard of a bulk import would drop the deltas that it needs, which fails it.
+		ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
+		_ = d.node.State.Refresh(ctx)
+		cancel()
+	}
 	p := planner.New(time.Now(), planner.Config{
 		Collection: d.collection, View: latest, Policy: d.policy,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
@@ -122,8 +134,11 @@ func (d *driver) drive(p *planner.Planner) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	defer d.metrics.forget(d.collection.RecordName())
+	var imports importRunner
+	defer imports.close()
 	for members := d.inform(p); !p.Deposed(); {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
+		imports.follow(d, p.Collection())
 		p.SetStoreSpace(d.node.StoreDisk.Space())
 		actions := p.Step(time.Now())
 		if p.CutOff() {
@@ -150,6 +165,8 @@ func (d *driver) drive(p *planner.Planner) {
 			calls.report(r, p)
 		case u := <-d.upkeeps:
 			u.state <- p.Upkeep(u.Upkeep)
+		case ask := <-d.asks:
+			ask(p)
 		case <-members:
 			members = d.inform(p)
 		case <-d.changed:
@@ -184,8 +201,11 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 			work = collect
 		}
 		err := work.Do(ctx, d.node.Store, d.views)
-		if _, ok := work.(planner.Collect); ok {
+		if collect, ok := work.(planner.Collect); ok {
 			d.noteCollected(err)
+			if err == nil {
+				d.recordErasure(ctx, collect)
+			}
 		}
 		if publish, ok := work.(planner.Publish); ok && err == nil {
 			d.node.State.Published(publish.Next)
@@ -225,6 +245,7 @@ func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.Upkeep
 	case d.upkeeps <- upkeep{u, state}:
 		select {
 		case answer := <-state:
+			answer.Import = d.importProgress.Load()
 			return answer, nil
 		case <-time.After(retryPause): // The planner has panicked, or is too busy.
 			return protocol.UpkeepState{}, failure.Unavailable.Errorf("the planner of %s did not answer", d.collection.Name)

@@ -122,6 +122,11 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 			// Some shard took these keys before the change, so the rest go with them. Only the filter is out of date.
 			w.Condition.OrMatches = nil
 		}
+		if err := g.refuseRowsIfImporting(ctx, def, w.Parts); err != nil && partly {
+			return 0, nil, shardclient.PartlyApplied(err)
+		} else if err != nil {
+			return 0, nil, err
+		}
 		if !partly && isPaused(def, &w) {
 			if err := g.awaitResume(ctx, def); err != nil {
 				return 0, nil, err

@@ -119,6 +119,7 @@ func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Reco
 	shards, added := len(c.Def().Shards), 0
 	for some := range slices.Chunk(records, bansPerWrite) {
 		w := shardclient.Write{Parts: make([]schema.Write, shards), Bans: make([][]ban.Record, shards), BanMode: protocol.DeleteBanned}
+		w.Audit = g.auditOfCopiedBan(ctx)
 		for _, r := range some {
 			shard := r.Key.Shard(shards)
 			w.Bans[shard] = append(w.Bans[shard], r)

@@ -34,6 +34,9 @@ func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
 	return g.State.Catalog()
 }
 
+// CachedCatalog returns the catalog as this gateway last read it, at no cost.
+func (g *Gateway) CachedCatalog() *catalog.Catalog { return g.State.Catalog() }
+
 // CurrentCatalog returns the newest catalog. Only the object store can say that nothing is missing from it.
 func (g *Gateway) CurrentCatalog(ctx context.Context) (*catalog.Catalog, error) {
 	if err := g.Refresh(ctx); err != nil {
@@ -189,7 +192,7 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
-		def.Naming, def.FormerKeys, def.EndingTTL = naming, nil, catalog.TTL{}
+		def.Naming, def.FormerKeys, def.EndingTTL, def.Imports = naming, nil, catalog.TTL{}, nil
 		c.Inherit(&def, def.Name)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
@@ -368,4 +371,18 @@ func (g *Gateway) broadcastCatalog(ctx context.Context) {
 		}
 	}
 	wg.Wait()
+}
+
+// KnownCollection is Collection if that would neither wait nor fail, and otherwise returns nil.
+func (g *Gateway) KnownCollection(name string) *catalog.Collection {
+	def := g.State.Catalog().Resolve(name)
+	if def == nil || def.Dropping() || g.Superseded(def) {
+		return nil
+	}
+	for _, move := range g.State.Catalog().UnfencedMoves() {
+		if _, fenced := g.fencedMoves.Load(move); move.Name == name && !fenced {
+			return nil
+		}
+	}
+	return def
 }

@@ -56,6 +56,8 @@ func (g *Gateway) edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 		return 0, nil, err
 	}
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	e.Retry.Imported = g.newestDefinition(c).BulkImportBase()
+	c.Def().Schema.Place(&e.Patches)
 	g.stamp(g.newestDefinition(c), &e.Patches) // for those that become new rows
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.

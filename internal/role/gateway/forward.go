@@ -76,7 +76,7 @@ func outliveCaller(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // forwardTargets returns the collections that get the takedowns in a write to def.
 func (g *Gateway) forwardTargets(def *catalog.Collection, w *shardclient.Write) (targets []*catalog.Collection) {
-	if w.Retry.DryRun || def.Naming.Successor == 0 && len(def.Naming.BanHeirs) == 0 {
+	if w.Retry.DryRun || w.Retry.AuditOnly || def.Naming.Successor == 0 && len(def.Naming.BanHeirs) == 0 {
 		return nil
 	}
 	for _, target := range g.State.Catalog().Collections {
@@ -122,7 +122,7 @@ func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, be
 		return err
 	}
 	shards := len(target.Shards)
-	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
+	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode, Audit: w.Audit}
 	if !w.Condition.Set() {
 		copied.Retry = w.Retry
 	}

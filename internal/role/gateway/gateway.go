@@ -43,6 +43,7 @@ type (
 	Query         = serving.Query
 	Page          = serving.Page
 	Answer        = serving.Answer
+	Search        = serving.Search
 	RecentDeletes = serving.RecentDeletes
 )
 

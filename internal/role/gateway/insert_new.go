@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -43,10 +42,7 @@ func ChooseKeys(ctx context.Context, g Inserter, c *catalog.Collection, keys []s
 		}
 		free = min(free, at)
 		for id := first; id < first+n; id++ {
-			key := schema.Key{Int: id}
-			if c.Schema.Key.Type == schema.String {
-				key = schema.Key{Str: strconv.FormatInt(id, 10)}
-			}
+			key := c.AutoKey(id)
 			if key.Shard(shards) == shard {
 				keys[0], keys = key, keys[1:]
 			}

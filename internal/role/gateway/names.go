@@ -61,6 +61,8 @@ func findOwn(c *catalog.Catalog, name string) (*catalog.Collection, error) {
 		return nil, errIsAlias(name, def)
 	case def.Dropping():
 		return nil, failure.NotFound.Errorf("collection %q is being dropped", name)
+	case def.Importing():
+		return nil, failure.Invalid.Errorf("a bulk import is filling collection %q", name)
 	case def.Restoring() || def.CatchingUp():
 		return nil, failure.Invalid.Errorf("collection %q is being restored", name)
 	}

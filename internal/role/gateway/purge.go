@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -72,9 +73,10 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 		}
 	}
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
+	dropping := audit.WithAction(WithCause(ctx, schema.ByFilter), audit.DropPartition)
 	for done := len(def.DroppedPartitions) == 0; !done; {
 		var err error
-		if done, err = g.deleteAll(Decoded(WithCause(ctx, schema.ByFilter), def.Name, def), def, def.InDroppedPartitions()); err != nil {
+		if done, err = g.deleteAll(Decoded(dropping, def.Name, def), def, def.InDroppedPartitions()); err != nil {
 			return err
 		}
 	}
@@ -84,7 +86,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	}
 	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
 	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
-	ctx = WithCause(ctx, schema.Expiry)
+	ctx = audit.WithAction(WithCause(ctx, schema.Expiry), audit.Expiry)
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err
@@ -218,7 +220,7 @@ func purgeInRounds(ctx context.Context, due func() []*catalog.Collection, purge 
 // due returns the collections that this gateway should purge.
 func (p Purger) due() (defs []*catalog.Collection) {
 	for _, def := range p.Gateway.State.Catalog().Collections {
-		if def.HidesRows() && !def.Dropping() && !def.Restoring() && p.Gateway.purges(def.ID) {
+		if def.HidesRows() && !def.Dropping() && !def.Restoring() && !def.Importing() && p.Gateway.purges(def.ID) {
 			defs = append(defs, def)
 		}
 	}

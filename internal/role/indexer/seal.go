@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
@@ -53,7 +54,7 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 	rows = appendRemnants(rows, remnants, append(earlier, seals...))
 	var sections []segment.Section
 	if len(a.Regions) > 0 {
-		sections = route(a, rows, job.Dim)
+		sections = route(a, rows, job.Dim, cpu.Handoff)
 		result.Sections = describe(sections)
 	} else if result.Regions, err = w.writeFirstRegions(ctx, job, rows); err != nil {
 		return result, err
@@ -121,7 +122,7 @@ func appendRemnants(rows []arrival, holdings []*segment.Holding, seals []*segmen
 const rowsPerRouter = 8192
 
 // route returns a section for each region of the atlas.
-func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
+func route(a *cellmap.Atlas, rows []arrival, dim int, priority cpu.Priority) []segment.Section {
 	cells := make([]ivf.Probe, len(rows))
 	share := max(rowsPerRouter, len(rows)/cpu.Cores()+1)
 	var routers panics.Group
@@ -131,12 +132,13 @@ func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
 				var tagged bool
 				cells[i], tagged = a.Find(rows[i].tag)
 				if !tagged {
+					kernel.Prefetch(rows[min(i+1, len(rows)-1)].Vector)
 					cells[i] = a.Table.Assign(rows[i].Vector, rows[i].Key.Hash())
 				}
 			}
 			return nil
 		}
-		routers.Go(func() error { return cpu.Run(cpu.Handoff, routeShare) })
+		routers.Go(func() error { return cpu.Run(priority, routeShare) })
 	}
 	_ = routers.Wait()
 

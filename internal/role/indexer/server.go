@@ -1,5 +1,5 @@
 // Package indexer is the index role. It routes the shards' sealed rows to their
-// regions, compacts regions, merges deltas, writes checkpoints, and hands new ones to a large cluster's query nodes.
+// regions, compacts regions, merges deltas, writes checkpoints, builds bulk imports, and hands new deltas to a large cluster's query nodes.
 //
 // Invariant: the rows in a job's files depend on nothing but the job and the files
 // that it names. An index node keeps only caches, so any node may run any job, twice too.
@@ -46,12 +46,16 @@ const (
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
-	node    cluster.Node
-	seconds *prometheus.HistogramVec
-	shelf   *peercache.Shelf
-	mark    string
-	courier courier
+	node     cluster.Node
+	seconds  *prometheus.HistogramVec
+	shelf    *peercache.Shelf
+	gateways *peercache.GatewayCache
+	mark     string
+	courier  courier
 }
+
+// gatewayCachePerCore lets a node of eight cores hold all the centroids of 400 million rows of 128 dimensions.
+const gatewayCachePerCore = 128 << 20
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
@@ -60,6 +64,7 @@ func New(node cluster.Node) *Server {
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
 	s.shelf, s.mark = peercache.NewShelf(node.Store, node.Net, shelfPerCore*min(cpu.Cores(), shelfCores)), peercache.Mark(node.Net.Self())
+	s.gateways = peercache.ServeGateways(node.Net, node.Store, node.State.Views, gatewayCachePerCore*cpu.Cores())
 	w := NewWorker(s.shelf)
 	w.Lender = lender(node.Net)
 	rewritten := promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
@@ -76,8 +81,17 @@ func New(node cluster.Node) *Server {
 	protocol.CompactJobMethod.Serve(node.Net, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
 	protocol.MergeJobMethod.Serve(node.Net, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
 	protocol.CheckpointJobMethod.Serve(node.Net, 1, handler(s, "checkpoint", atPriority(cpu.Compaction, w.Checkpoint)))
+	protocol.ImportTaskMethod.Serve(node.Net, protocol.ImportSlots(cpu.Cores()), s.importHandler(w))
 	protocol.ParcelMethod.Serve(node.Net, maxParcelCalls, s.courier.parcel)
 	return s
+}
+
+func (s *Server) importHandler(w *Worker) func(context.Context, protocol.ImportTask) (protocol.ImportResult, error) {
+	run := atPriority(cpu.Compaction, w.Import)
+	return func(ctx context.Context, task protocol.ImportTask) (_ protocol.ImportResult, err error) {
+		defer s.node.Panics.Recover("", "a task of a bulk import", &err)
+		return run(ctx, task)
+	}
 }
 
 // lender asks query nodes over the network.
@@ -99,6 +113,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, tidyEvery) == nil {
 		failpoint.Panic("index/run", "")
 		s.shelf.Expire(time.Now())
+		s.gateways.Expire(time.Now())
 		s.courier.expire(time.Now())
 	}
 	return nil

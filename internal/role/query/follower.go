@@ -38,6 +38,9 @@ type follower struct {
 	host        *sealed.Host
 	shelf       *sealed.Shelf
 	parallelism int
+	// partition is nil except on a text node, which loads nothing until the collection hasFurtherVectors.
+	partition         *Partition
+	hasFurtherVectors atomic.Bool
 	// stopping is closed when the whole node stops, and the regions' files should be kept. It is set before the follower runs.
 	stopping     <-chan struct{}
 	views        views
@@ -47,6 +50,7 @@ type follower struct {
 	damagedFiles sync.Map       // from a name to its damage
 	unread       sync.Map       // the base files of the regions that verifyUnread has yet to verify
 	verifyFailed atomic.Pointer[time.Time]
+	lastShare    atomic.Pointer[ownShare]
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
@@ -94,15 +98,26 @@ func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m 
 	return f
 }
 
-// owned returns the regions that v gives this node.
-func (f *follower) owned(v *view.View) (regions []view.Region) {
-	self := f.node.Net.Self()
-	for _, r := range v.Regions {
-		if slices.Contains(r.Owners, self) {
-			regions = append(regions, r)
+// ownShare is a view, and a copy of it that lists only this node's regions.
+type ownShare struct{ whole, share *view.View }
+
+// share returns v with only the regions that it gives this node. A published view names every region of
+// the collection, and each step needs its share several times, so the last such result is kept.
+func (f *follower) share(v *view.View) *view.View {
+	if last := f.lastShare.Load(); last != nil && last.whole == v {
+		return last.share
+	}
+	share := *v
+	share.Regions = nil
+	for i := range v.Regions {
+		if f.owns(&v.Regions[i]) {
+			share.Regions = append(share.Regions, v.Regions[i])
 		}
 	}
-	return regions
+	if len(share.Regions) < len(v.Regions) {
+		f.lastShare.Store(&ownShare{v, &share})
+	}
+	return &share
 }
 
 // newest returns the newest published view that the follower knows.
@@ -111,6 +126,9 @@ func (f *follower) newest() *view.View {
 	defer f.mu.Unlock()
 	return f.published
 }
+
+// owned returns the regions that v gives this node. They must not be modified.
+func (f *follower) owned(v *view.View) []view.Region { return f.share(v).Regions }
 
 func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }
 

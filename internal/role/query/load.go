@@ -155,6 +155,9 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 // were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
 // that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	if f.partition != nil {
+		return f.loadFromStore(ctx, spec, metric)
+	}
 	if r := f.restore(ctx, spec, metric); r != nil {
 		f.unread.Store(spec.File, nil)
 		return r, nil

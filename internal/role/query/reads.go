@@ -171,7 +171,7 @@ func (w *worker) reset() {
 // answer pins t's view, and encodes the result in w.reply.
 func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error) {
 	m := &w.message
-	if err := codec.Unmarshal(t.request.Body, m); err != nil {
+	if err := codec.UnmarshalInPlace(t.request.Body, m); err != nil {
 		return failure.Invalid.Errorf("reading sealed rows: %w", err)
 	}
 	f := w.follower(m.Collection)
@@ -199,11 +199,13 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error)
 		f.noteFailure(err)
 		return err
 	}
-	if size := result.Size(); size > read.MaxBytes {
+	size := result.Size()
+	if size > read.MaxBytes {
 		return read.ErrTooLarge
 	} else if m.Room > 0 && size > m.Room {
 		return failure.TooLarge.Errorf("a reply of %d bytes needs a lane to itself", size)
 	}
+	w.reply.Buf = codec.Grow(w.reply.Buf, int(size))
 	result.Encode(&w.reply)
 	return nil
 }

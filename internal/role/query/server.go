@@ -35,7 +35,7 @@ const (
 	maxWaiters = 256
 )
 
-// Server is a query node.
+// Server is a query node, or a text node.
 type Server struct {
 	node     cluster.Node
 	host     *sealed.Host
@@ -48,20 +48,27 @@ type Server struct {
 	wake      wait.Signal
 	imageKeep time.Duration // see the constant
 	rejoined  atomic.Bool   // see rejoin
+	partition *Partition    // nil unless it is a text node
 }
 
 // New returns a query node, whose calls wait or fail until it runs.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal(), imageKeep: imageKeep}
-	s.reads = newReads(s.follower, s.metrics)
-	s.reads.panics, s.reads.net = node.Panics, node.Net
-	s.reads.queues.Register(node.Metrics)
-	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
+	s := newServer(node, nil)
 	node.Net.Handle(protocol.KindKeepViews, s.keepViews)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
 	protocol.KeysMethod.Serve(node.Net, maxKeyCalls, s.keys)
 	protocol.PrepareMethod.Serve(node.Net, maxWaiters, s.prepare)
 	protocol.PreloadMethod.Serve(node.Net, maxWaiters, s.preload)
+	return s
+}
+
+func newServer(node cluster.Node, partition *Partition) *Server {
+	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal(), imageKeep: imageKeep}
+	s.partition, s.host.FieldsOnly = partition, partition != nil
+	s.reads = newReads(s.follower, s.metrics)
+	s.reads.panics, s.reads.net = node.Panics, node.Net
+	s.reads.queues.Register(node.Metrics)
+	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.State.Subscribe(s.notice)
 	return s
 }
@@ -156,7 +163,9 @@ func (s *Server) updateFollowers(closed *follower) {
 		next[c.ID] = old[c.ID]
 		if next[c.ID] == nil || next[c.ID] == closed {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
+			next[c.ID].partition = s.partition
 		}
+		next[c.ID].noteSchema(&c.Schema)
 		if next[c.ID].shelf.Declare(&c.Schema, c.IndexedFields()) {
 			next[c.ID].wake.Raise()
 		}
@@ -209,9 +218,11 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	if !f.await(ctx, func() bool { return f.serves(&v) }) {
 		why = f.recentFailure()
 	}
+	spare := s.headroom.read(os.DirFS("/"))
 	return protocol.Prepared{
 		Failure: why, Images: f.imaged(),
-		Regions: f.views.states(v.Stamp), Damaged: append(f.unmended(s.node.State.View(v.Collection)), f.unmended(&v)...), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+		Regions: f.views.states(v.Stamp), Damaged: append(f.unmended(s.node.State.View(v.Collection)), f.unmended(&v)...), Steps: f.shelf.Steps(),
+		LowMemory: spare < 0, SpareMemory: max(spare, 0),
 	}, nil
 }
 

@@ -188,7 +188,7 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	if served && v != p.published {
 		return nil // but a published view is advanced regardless, which settles its versions
 	}
-	err := f.advance(ctx, regions, v, p.published)
+	err := f.advance(ctx, regions, f.share(v), p.published)
 	if !served {
 		snapshot := f.shelf.Snapshot(regions, v)
 		snapshot.NotePublished(p.published)

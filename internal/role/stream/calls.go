@@ -119,6 +119,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	writes.Go(func() error {
 		return add(takedown.NewRecord(s.Store, uint64(r.id.Collection)), blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
 	})
+	writes.Go(func() error { return r.auditDeletes(ctx, changes, repeated) })
 	writes.Go(func() error { return r.recordBans(ctx, changes) })
 	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes, repeated) })
 	writes.Go(func() error {

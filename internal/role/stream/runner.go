@@ -80,6 +80,8 @@ type runner struct {
 	doubtDue     wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
+	// auditedNames has the names under which the audit log is known to list the collection.
+	auditedNames sync.Map
 
 	lastPanic atomic.Pointer[lastPanic] // or nil
 	closing   sync.Mutex                // guards the log's files once the replica has stopped for good
@@ -244,6 +246,7 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
 		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
+		NodeLoad: &r.server.load, HasStore: r.server.hasStore,
 	}, r.now())
 	log.OnSuperseded(func() { r.saveSuperseded(replica) })
 
@@ -414,6 +417,11 @@ func (r *runner) Elected(term uint64) {
 func (r *runner) Yielding(to transport.Addr, ours, theirs time.Duration) {
 	r.server.metrics.yields.Inc()
 	r.log.Warn("handing the lead to a faster replica", "to", to, "delay", ours.String(), "its_delay", theirs.String())
+}
+
+// Spreading implements shard.Observer.
+func (r *runner) Spreading(to transport.Addr, ours, theirs int) {
+	r.log.Info("handing the lead to a node that has less to send", "to", to, "bytes_per_second", ours, "its_bytes_per_second", theirs)
 }
 
 // TakedownHeld implements shard.Observer.

@@ -49,6 +49,7 @@ type Server struct {
 	room         atomic.Int64                     // see roomForInserts
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
+	load         shard.NodeLoad
 	migration    lastwrite.Migration
 	expiry       lastwrite.Expiry
 

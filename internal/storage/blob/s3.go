@@ -21,6 +21,7 @@ import (
 // consistency that honours If-None-Match, as Amazon's and SeaweedFS do.
 type s3Store struct {
 	endpoints []*endpoint
+	keys      *credentials.Credentials
 	timeouts  timeouts
 	bucket    string
 	prefix    string // empty, or ends in a slash
@@ -37,13 +38,17 @@ func openS3(location string) (Store, error) {
 	}
 	s := &s3Store{timeouts: defaultTimeouts, bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	region := cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
+	s.keys, err = credentialsFor(u.Query(), region)
+	if err != nil {
+		return nil, err
+	}
 	endpoints := u.Query()["endpoint"]
 	if len(endpoints) == 0 {
 		endpoints = []string{"https://s3.amazonaws.com"}
 	}
 	for _, address := range endpoints {
 		e := &endpoint{timeouts: &s.timeouts}
-		if e.Client, err = e.dial(address, region); err != nil {
+		if e.Client, err = e.dial(address, region, s.keys); err != nil {
 			return nil, err
 		}
 		s.endpoints = append(s.endpoints, e)
@@ -51,7 +56,7 @@ func openS3(location string) (Store, error) {
 	return s, nil
 }
 
-func (e *endpoint) dial(address, region string) (*minio.Client, error) {
+func (e *endpoint) dial(address, region string, keys *credentials.Credentials) (*minio.Client, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", address)
@@ -68,9 +73,7 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 		Secure:     u.Scheme == "https",
 		Region:     region,
 		MaxRetries: 1,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
-		}),
+		Creds:      keys,
 	})
 }
 

@@ -53,6 +53,9 @@ func (s *s3Store) do(ctx context.Context, name string, request s3Request) error 
 				err = errors.New("the reply was 404 without an S3 error code, so it may be a proxy's")
 			}
 		}
+		if reply, _ := errors.AsType[minio.ErrorResponse](err); reply.Code == expiredToken {
+			s.keys.Expire()
+		}
 		throttled := isThrottled(err)
 		if !throttled {
 			failures++
@@ -103,7 +106,7 @@ func isTransient(reply minio.ErrorResponse) bool {
 	return reply.Code == badDigest || reply.Code == expiredToken || reply.Code == "RequestTimeout"
 }
 
-// expiredToken is S3's code for keys that have run out. The file that they came from may have new ones.
+// expiredToken is S3's code for keys that have run out. The file or role that they came from may have new ones.
 const expiredToken = "ExpiredToken"
 
 // isThrottled reports whether the store is up, but asks for fewer requests.

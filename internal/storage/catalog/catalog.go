@@ -54,6 +54,8 @@ type Catalog struct {
 	HorizonSetting time.Duration
 	// HorizonRaise is the last rise in the Horizon, or zero.
 	HorizonRaise HorizonRaise
+	// AuditRetentionSetting is the AuditRetention that an operator has set, or 0 for the default.
+	AuditRetentionSetting time.Duration
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version
@@ -112,6 +114,8 @@ type Collection struct {
 	Notes map[string]string `json:"Notes,omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:"Origin,omitempty"`
+	// Imports are the latest bulk imports, oldest first. A copy of the collection starts without them.
+	Imports []Import `json:"Imports,omitempty"`
 	// Copied is no longer used. Stored catalogs may have it.
 	Copied bool `json:"Copied,omitempty"`
 

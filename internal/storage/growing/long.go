@@ -20,13 +20,14 @@ type longRow struct {
 	square float32
 }
 
-func (x *Cells) noteLength(row longRow) {
-	list := x.longest
+func (x *Cells) noteLength(shard int, row longRow) {
+	list := x.longest[shard]
 	if len(list) == maxLongRows && !(row.square > list[maxLongRows-1].square) {
 		return
 	}
 	at, _ := slices.BinarySearchFunc(list, row, func(a, b longRow) int { return cmp.Compare(b.square, a.square) })
-	x.longest = slices.Concat(list[:at], []longRow{row}, list[at:min(len(list), maxLongRows-1)])
+	x.longest = slices.Clone(x.longest)
+	x.longest[shard] = slices.Concat(list[:at], []longRow{row}, list[at:min(len(list), maxLongRows-1)])
 }
 
 // addLongRows ranks the longest rows under IP, except for those in the cells that have been walked.
@@ -34,11 +35,13 @@ func (r *ranking) addLongRows(walked []schema.Tag) {
 	if r.q.Metric != vector.IP {
 		return
 	}
-	for _, long := range r.longest {
-		f := r.rows[long.row]
-		c := r.chunks.extent(f.extent).code(int(f.place), codeBytes(len(r.query.padded)))
-		if !(r.query.lowerBound(c) > r.bound) && !slices.Contains(walked, long.cell) {
-			r.add(c)
+	for _, list := range r.longest {
+		for _, long := range list {
+			f := r.rows[long.row]
+			c := r.extents.chunks.extent(f.extent).code(int(f.place), codeBytes(len(r.query.padded)))
+			if !(r.query.lowerBound(c) > r.bound) && !slices.Contains(walked, long.cell) {
+				r.add(c, 1)
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ func TestALongGrowingRowIsFoundOnceWhicheverCellsAreProbed(t *testing.T) {
 		c.Tags = append(c.Tags, schema.Tag{Region: 1, Cell: uint32(n % 2)})
 	}
 	s.Append(c)
-	cells := NewCells(s, 0, trusting{})
+	cells := NewCells(0, trusting{}, s)
 	for where, want := range map[string]int{"": 1, "id > 5": 1, "id == 3001": 1, "id != 3001": 0} {
 		which, err := filter.Parse(where, &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: 2}, nil)
 		if err != nil {

@@ -23,6 +23,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -50,6 +52,9 @@ const (
 	refreshEvery = 20 * time.Second
 	// keepAfterLeading is how long a former leader keeps its copy of the written keys, in case the lead returns.
 	keepAfterLeading = 2 * time.Minute
+	// writtenReadRate is the bytes a second at which a new leader reads the written keys, once it has had writtenReadBurst.
+	// They may be gigabytes, and it reads them when its links are busiest.
+	writtenReadRate, writtenReadBurst = 32 << 20, 64 << 20
 	// retryPause follows a failure.
 	retryPause = 500 * time.Millisecond
 	// A drop tries its last run tailTries times in a row, tailPause apart.
@@ -202,6 +207,7 @@ func New(shard Shard, dir string) *Record {
 		written: &tree{folder: *shard.written(), entries: writtenKeys, demand: wait.NewSignal()},
 	}
 	r.lasting.folder.dir, r.written.folder.dir = dir, dir
+	r.written.folder.reads = rate.NewLimiter(writtenReadRate, writtenReadBurst)
 	return r
 }
 

@@ -39,6 +39,7 @@ type follower struct {
 	behind       int    // ticks since it last held all that had committed a tick before
 	toldCommit   uint64
 	snapshotWait time.Duration
+	catchUp
 }
 
 func (f *follower) silent() bool { return f.quiet >= silence }
@@ -73,7 +74,11 @@ func (r *Replica) listFollowers() {
 	})
 	add := func(addr transport.Addr, id uint64) {
 		if addr != r.cfg.Self && !slices.ContainsFunc(o.followers, func(f *follower) bool { return f.addr == addr }) {
-			o.followers = append(o.followers, &follower{addr: addr, id: id, stale: o.poll()})
+			f := &follower{addr: addr, id: id, stale: o.poll()}
+			if o.loaded >= loadedTicks {
+				f.behind = lateTicks // A new member would otherwise be sent a whole window before it was paced.
+			}
+			o.followers = append(o.followers, f)
 		}
 	}
 	for _, m := range r.known.members {
@@ -98,6 +103,7 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 		o.pace = r.log.hard.commit
 	}
 	o.ticks++
+	o.tickLoad()
 	o.share, o.review = true, true
 	for _, f := range o.followers {
 		f.quiet += elapsed
@@ -122,10 +128,13 @@ func (r *Replica) watch(f *follower, elapsed time.Duration) {
 	p := r.progress(f.id)
 	lags := p.Match < r.log.last().index || p.State == tracker.StateProbe
 	f.stalled, f.match = lags && p.Match == f.match, p.Match
+	if p.State == tracker.StateProbe && len(f.held) > 1 {
+		f.held = slices.Delete(f.held, 0, len(f.held)-1) // Raft has gone back, and wants only its last message sent.
+	}
 	if f.behind++; p.Match >= r.office.ticked {
 		f.behind = 0
 	}
-	if p.State != tracker.StateSnapshot {
+	if p.State != tracker.StateSnapshot || len(f.held) > 0 {
 		f.snapshotWait = 0
 		return
 	}

@@ -192,7 +192,14 @@ func (r *Replica) send(to transport.Addr, e envelope) {
 	w := messageBuffers.Get().(*codec.Writer)
 	w.Buf = codec.Grow(w.Buf[:0], size)
 	e.Encode(w)
-	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf, Late: r.late(to, e.raft), buffer: w})
+	m := Message{To: to, Data: w.Buf, Late: r.late(to, e.raft), buffer: w}
+	if r.office != nil && (m.Late || e.raft.GetType() == pb.MsgApp) {
+		f := r.office.follower(to)
+		f.held = append(f.held, m)
+		r.releaseHeld(f)
+		return
+	}
+	r.out.Messages = append(r.out.Messages, m)
 }
 
 func (r *Replica) late(to transport.Addr, m *pb.Message) bool {

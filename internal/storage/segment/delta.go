@@ -53,13 +53,28 @@ type Share struct {
 
 // ReadShare reads a delta's changed keys, and the sections that want approves.
 func ReadShare(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*Share, error) {
+	return ReadShareAmong(ctx, store, name, want, nil)
+}
+
+// ReadShareAmong is ReadShare for a reader that needs only the changes to the keys in a filter, unless that is nil.
+func ReadShareAmong(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool, keys KeyFilter) (*Share, error) {
 	d, err := readDelta(ctx, store, name, want)
 	if err != nil {
 		return nil, err
 	}
 	s := &Share{Sections: d.sections}
 	for _, list := range d.lists {
-		s.Changed = append(s.Changed, decodeChanged(list))
+		var changed []Changed
+		if keys == nil {
+			changed = decodeChanged(list)
+		} else {
+			visitChanged(list, func(c *Changed) {
+				if keys.MayHave(c.Key.SeededHash()) {
+					changed = append(changed, *c)
+				}
+			})
+		}
+		s.Changed = append(s.Changed, changed)
 		if err := d.file.finish(list); err != nil {
 			return nil, err
 		}

@@ -100,6 +100,9 @@ func (l *Ledger) newestUpTo(n Number) *View {
 	return nil
 }
 
+// Learn takes a published view that was read elsewhere, so that later reads start from it.
+func (l *Ledger) Learn(v *View) { _, _ = l.remember(v, nil) }
+
 // remember passes on the result of a read.
 func (l *Ledger) remember(v *View, err error) (*View, error) {
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 func (c *compactor) pickerInput() *pickerInput {
 	return &pickerInput{
 		regions: c.view.Regions, stats: c.stats.knownOfView(), metric: c.collection.Metric,
-		cellRows: c.policy.cellRows(), regionBytes: c.regionBytes(),
+		cellRows: c.cellRows(), regionBytes: c.regionBytes(),
 		oldestBase: c.oldestBase(), erasureBase: c.erasureBase(), repairBase: c.damage.repairBase(),
 		newestWrite: c.ingest.newest,
 		quietSeals:  float64(c.now.Sub(c.ingest.written)) / float64(c.policy.SealAge),

@@ -11,7 +11,8 @@ import (
 
 const (
 	// lateSealAfter is how long an interval may take to be published. With the 2 s for which
-	// writes gather by default, the backlog is then 5 s old.
+	// writes gather by default, the backlog is then 5 s old. A large one gets a second more for each
+	// 10 MB, since the full load's take 4 to 6 s through S3. See journal/performance/steady-full-load.md.
 	lateSealAfter = 3 * time.Second
 	// writeRateWindow is the time constant of the average rate of writes.
 	writeRateWindow = 4 * time.Second
@@ -32,6 +33,7 @@ type ingest struct {
 	sealingBytes  int           // in the intervals that are being sealed
 	writeFailures int           // in a row, of seals and of their views
 	oldestSeal    time.Time     // when the first of the intervals was due, or zero if there is none
+	oldestBytes   int           // in that interval
 	sealedRate    float64       // bytes a second; see noteInterval
 	catchUp       catchUp
 	searched      bool // see searchedAbove
@@ -83,7 +85,7 @@ func (in *ingest) surging(stored int) bool {
 }
 
 func (in *ingest) sealsLate() bool {
-	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > lateSealAfter
+	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > allow(lateSealAfter, 2*in.oldestBytes)
 }
 
 // bulkLoad reports whether the collection is in bulk-load mode: rows arrive as fast as they can be sealed, and

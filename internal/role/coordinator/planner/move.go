@@ -34,14 +34,16 @@ type placer struct {
 	compacting func() map[view.RegionID]bool // the regions that are about to be replaced
 
 	placing placing
+	weights heatWeights
 	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
 	order   []view.RegionID                    // the keys of wanted, rising, and some that it has since lost
 	batches []*moveBatch
 
-	hurry     bool // see loans
-	settling  bool
-	stale     bool // the layout has changed since it was reviewed
-	notBefore time.Time
+	hurry        bool // see loans
+	settling     bool
+	nodesChanged bool // and most of the moves that follow from that have yet to be made
+	stale        bool // the layout has changed since it was reviewed
+	notBefore    time.Time
 }
 
 // move gives to a copy of a region in place of the one on from. If from is empty the
@@ -138,6 +140,9 @@ func (p *placer) move() {
 		for _, r := range unsettled {
 			if underReplicated != (len(r.Owners) < copies) || p.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !underReplicated {
 				continue
+			}
+			if !underReplicated && !p.mayLevel(len(t.regions)) {
+				break
 			}
 			if move, ok := p.nextMove(r, t); ok {
 				t.count(move, move.to == "")

@@ -60,6 +60,7 @@ type Planner struct {
 	checkpointer *checkpointer
 	placer       *placer
 	gc           *collector
+	importer     *importer
 
 	publisher *publisher
 }
@@ -90,9 +91,10 @@ func New(now time.Time, c Config) *Planner {
 		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage, workers: p.workers, compactor: p.compactor, gc: p.gc,
 		since: now, leaders: make([]transport.Addr, len(c.Collection.Shards)),
 	}
+	p.importer = &importer{env: e}
 	p.publisher = &publisher{
-		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer,
-		editors: []editor{p.placer, p.merger, p.checkpointer, p.sealer, p.gc}, changed: c.View.Number,
+		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer, importer: p.importer,
+		editors: []editor{p.placer, p.merger, p.checkpointer, p.sealer, p.importer, p.gc}, changed: c.View.Number,
 	}
 
 	p.calls.succeeded = p.workers.noteSuccess
@@ -103,6 +105,9 @@ func New(now time.Time, c Config) *Planner {
 
 // SetCollection gives the planner a newer definition of its collection.
 func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
+
+// Collection returns the newest definition that the planner has been given.
+func (p *Planner) Collection() *catalog.Collection { return p.collection }
 
 // SetMembers tells the planner which nodes there are, in a stable order.
 func (p *Planner) SetMembers(members []meta.Member) {
@@ -148,7 +153,9 @@ func (p *Planner) Step(now time.Time) Actions {
 		if p.compactor.promoteLoaded() {
 			p.sealer.pollNow()
 		}
-		p.compactor.compact()
+		if !p.collection.Importing() { // A new coordinator must be able to recognise the imported files.
+			p.compactor.compact()
+		}
 		p.sealer.poll()
 		p.checkpointer.checkpoint()
 		p.merger.merge()

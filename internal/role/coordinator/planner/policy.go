@@ -64,7 +64,7 @@ func (p Policy) regionBytes() int {
 }
 
 // cellRows shrinks only when regions would otherwise have too few cells.
-func (p Policy) cellRows() int { return min(max(4, p.regionRows()/8), ivf.RowsPerCell) }
+func (p Policy) cellRows() int { return min(max(4, p.regionRows()/minCellsPerRegion), ivf.RowsPerCell) }
 
 const (
 	// copies is how many query nodes hold each region, unless it is hot.

@@ -39,12 +39,13 @@ type editor interface {
 // waits for the query nodes to load it, and puts it in the store. There is one draft at a time.
 type publisher struct {
 	*env
-	calls   *dispatcher
-	ingest  *ingest
-	nodes   *queryNodes
-	editors []editor // in the order in which their edits apply
-	sealer  *sealer  // its edits never wait, and it reports the health of the handoff
-	placer  *placer  // it gives owners to the regions that any edit leaves without
+	calls    *dispatcher
+	ingest   *ingest
+	nodes    *queryNodes
+	editors  []editor // in the order in which their edits apply
+	sealer   *sealer  // its edits never wait, and it reports the health of the handoff
+	placer   *placer  // it gives owners to the regions that any edit leaves without
+	importer *importer
 
 	changesFiles bool      // the draft does
 	covered      time.Time // when the draft first had a loaded copy of every region
@@ -71,7 +72,9 @@ func (p *publisher) propose() {
 		}
 	}
 	p.placer.findOwners(&next)
-	next.Trim()
+	if !p.importer.keepsDeltas() {
+		next.Trim()
+	}
 	p.draft, p.covered = &next, time.Time{}
 }
 

@@ -89,7 +89,7 @@ func (s *sealer) pollNow() { s.nextPoll = time.Time{} }
 func (s *sealer) setIntervals(intervals []*interval) {
 	s.intervals, s.ingest.sealingBytes, s.ingest.oldestSeal = intervals, 0, time.Time{}
 	if len(intervals) > 0 {
-		s.ingest.oldestSeal = intervals[0].due
+		s.ingest.oldestSeal, s.ingest.oldestBytes = intervals[0].due, intervals[0].bytes
 	}
 	for _, c := range intervals {
 		s.ingest.sealingBytes += c.bytes

@@ -21,7 +21,7 @@ const (
 	creditRegions, debtShare = 4, 0.05
 )
 
-// earnCredit accounts for a cut whose view has just been published. A bulk load earns
+// earnCredit accounts for a seal whose view has just been published. A bulk load earns
 // nothing, since it puts compaction off on purpose.
 func (c *compactor) earnCredit(bytes int) {
 	if c.ingest.bulkLoad() {

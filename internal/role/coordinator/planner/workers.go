@@ -157,7 +157,7 @@ func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
 func (w *workerPool) job(createdIn view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: w.collection.Schema.Dim, Precision: w.collection.Schema.Precision, Metric: w.collection.Metric,
-		CellRows: w.policy.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
+		CellRows: w.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
 		Prefix: w.filePrefix(createdIn),
 		// A store that can be measured is a folder, and the page cache already holds its new files.
 		Offer: w.rushing() && w.store == disk.Unlimited,

@@ -22,6 +22,7 @@ type need struct {
 	deltas []view.Delta
 	starts []hlc.Timestamp
 	from   map[view.RegionID]hlc.Timestamp // the starts of those that take sections
+	keys   segment.KeyFilter               // of all their rows, or nil
 }
 
 func needs(v *view.View, climbers []*climber) *need {
@@ -32,7 +33,33 @@ func needs(v *view.View, climbers []*climber) *need {
 		}
 	}
 	n.deltas = v.DeltasAfter(lowest)
+	if len(n.from) == 0 {
+		n.keys = filterIfFew(climbers, n.deltas)
+	}
 	return n
+}
+
+// filterIfFew returns a filter of the climbers' keys, if that is cheaper than looking up all the deltas' changes. It
+// is so for a compaction's outputs, which take no sections, and which few of a busy collection's changes concern.
+func filterIfFew(climbers []*climber, deltas []view.Delta) segment.KeyFilter {
+	const rowsPerLookup = 4 // that can be added to a filter in the time of one
+	rows, bytes := 0, 0
+	for _, r := range climbers {
+		rows += int(r.columns.rows)
+	}
+	for _, d := range deltas {
+		bytes += d.Bytes
+	}
+	if rows == 0 || climbers[0].shelf.recordBytes(int64(rows)) > rowsPerLookup*int64(bytes) {
+		return nil
+	}
+	keys := segment.NewKeyFilter(rows)
+	for _, r := range climbers {
+		for row := range r.columns.rows {
+			keys.Add(r.columns.key(row).SeededHash())
+		}
+	}
+	return keys
 }
 
 // fetch returns what the climbers need of one of their deltas.
@@ -54,5 +81,5 @@ func (s *Shelf) fetch(ctx context.Context, n *need, delta view.Delta) (*segment.
 			return share, nil
 		}
 	}
-	return segment.ReadShare(ctx, s.host.store, delta.File, wants)
+	return segment.ReadShareAmong(ctx, s.host.store, delta.File, wants, n.keys)
 }

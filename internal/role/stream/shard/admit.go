@@ -37,8 +37,17 @@ func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxB
 func (l *leader) admit(now Now, e *entry, p *proposal) {
 	wall, overfull, checked := l.logClock(now), l.overfull(), 0
 	late := lateCheck{leader: l, entry: e}
-	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
-	for s := range l.dequeue(e, l.stamped.Next(wall)) {
+	attempts, writes := 0, 0
+	for s := range l.queue.first(expectedIDs) {
+		l.ids.expect(s.ID)
+		attempts++
+		if !s.Guard.DryRun {
+			writes++
+		}
+	}
+	e.writes, p.waiters = make([]write, 0, writes), make([]waiter, 0, attempts)
+	mayCheck := func() bool { return checked < maxCheckedKeys }
+	for s := range l.dequeue(e, l.stamped.Next(wall), mayCheck) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
@@ -63,7 +72,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Skipped = append(covered, edit.skipped...)
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
-				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause, Audit: s.Audit}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				condition := s.Condition
 				if !isFilterStep(s.Attempt) {
 					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)
@@ -71,6 +80,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					condition.OrMatches = nil
 				}
 				w.Deletes = owed
+				if s.Guard.AuditOnly {
+					w.Deletes, w.AuditOnly = nil, owed
+				}
 				if len(owed) > 0 && isAhead(s.Guard.Stated, t) {
 					w.sent = s.Guard.Stated
 				}
@@ -82,7 +94,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {
-					checked += l.applyCondition(&w, &condition, e)
+					checked += late.applyCondition(&w, &condition)
 				}
 				w.skipped = append(w.skipped, covered...)
 				l.enforceBans(&w, s.Attempt, p)
@@ -98,9 +110,6 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
-		if checked >= maxCheckedKeys {
-			break
-		}
 	}
 }
 
@@ -189,4 +198,4 @@ func (l *leader) paceDelete(now time.Time, life time.Duration) bool {
 }
 
 // timeOf returns the time of the committed or proposed write that has an ID, or 0.
-func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids[id], l.proposedIDs[id]) }
+func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids.get(id), l.proposedIDs[id]) }

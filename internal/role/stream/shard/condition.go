@@ -12,13 +12,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
-// The leader checks a conditional write against the writes that follow its snapshot. That
-// is usually a few milliseconds of the log, so it scans them, and unconditional writes pay
-// for no index. The check runs on the Raft goroutine, so its cost has limits. A key that
-// cannot be checked within them is skipped, which is always safe.
+// The leader checks a conditional write against the writes that follow its snapshot. The check runs on the Raft
+// goroutine, so its cost has limits. A key that cannot be checked within them is skipped, which is always safe.
 const (
 	// maxCheckedKeys is how many later writes' keys one check may scan. A round takes no
-	// more attempts once its checks have done that much work.
+	// more attempts that need a check once it has done that much work.
 	maxCheckedKeys = 1 << 18
 	// maxFilterWork bounds the filter evaluation in one check, in the units of filter.Expr.Work.
 	maxFilterWork = 1 << 24
@@ -40,19 +38,20 @@ func isFilterStep(a *protocol.Attempt) bool {
 	return a.Takedown && a.Guard.Unkeyed && a.Condition.Set()
 }
 
-// applyCondition removes from w the keys that do not meet c, and records them in w.skipped.
-// The entry e is the one being built. It returns the work done, counted in keys.
-func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work int) {
-	if c.AutoIDs && l.upserts.covers(c.UnchangedSince) {
-		return l.upserts.check(w, c.UnchangedSince)
+// applyCondition removes from w the keys that do not meet a condition, and records them in w.skipped.
+// It returns the work done, counted in keys.
+func (c *lateCheck) applyCondition(w *write, condition *protocol.Condition) (work int) {
+	since, orMatches := condition.UnchangedSince, condition.OrMatches
+	if condition.AutoIDs && c.leader.upserts.covers(since) {
+		return c.leader.upserts.check(w, since)
 	}
-	later, work, ok := l.changesAfter(c.UnchangedSince, e)
+	later, work, ok := c.lastChanges(since, w.Deletes, w.Rows.Keys)
 	if !ok {
 		w.Write, w.skipped = partition(&w.Write, func(schema.Key) bool { return false })
 		return 0
 	}
 	states := newestStates(&w.Write, later)
-	filterWork, workPerByte := 0, c.OrMatches.Work()
+	filterWork, workPerByte := 0, orMatches.Work()
 	var meter filter.Meter
 	meter.Pause = func() error {
 		if meter.Work() > maxMeteredWork {
@@ -66,11 +65,11 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 			return true
 		}
 		cost := workPerByte * (1 + len(key.Str) + len(state.attrs))
-		if c.OrMatches == nil || state.deleted || filterWork+cost > maxFilterWork {
+		if orMatches == nil || state.deleted || filterWork+cost > maxFilterWork {
 			return false
 		}
 		filterWork += cost
-		return meter.Match(c.OrMatches, key, state.attrs)
+		return meter.Match(orMatches, key, state.attrs)
 	}
 	w.Write, w.skipped = partition(&w.Write, meets)
 	filterWork = max(filterWork, int(meter.Work())/(maxMeteredWork/maxFilterWork))
@@ -83,7 +82,7 @@ func (c *lateCheck) applyClientCondition(w *write, condition *protocol.Condition
 	since := condition.UnchangedSince
 	ours := c.leader.firstEntry() <= since && since < w.Time
 	if ours && max(c.mark(insertedKeys), c.mark(deletedKeys)) > since {
-		return c.leader.applyCondition(w, condition, c.entry)
+		return c.applyCondition(w, condition)
 	}
 	work = len(w.Deletes) + w.Rows.Len()
 	w.Write, w.skipped = partition(&w.Write, func(key schema.Key) bool {

@@ -66,7 +66,7 @@ func (a *amendment) addsKeyTo(w *schema.Write) bool {
 
 // rebaseEdit works out what an edit does as the next write of p.
 func (c *lateCheck) rebaseEdit(edit *protocol.Edit, p *proposal) (rebasedEdit, protocol.Verdict) {
-	later, work, ok := c.leader.changesAfter(edit.ReadAt, c.entry)
+	later, work, ok := c.lastChanges(edit.ReadAt, edit.Patches.Keys)
 	if !ok {
 		return rebasedEdit{}, protocol.Stale
 	}

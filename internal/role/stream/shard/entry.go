@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -37,7 +38,9 @@ const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
 	writeCause     = codec.Tag(4)
-	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Attributed
+	writeEdit      = codec.Tag(5)                  // has no contents, and needs compat.Attributed
+	writeAudit     = codec.Tag(6) | codec.Required // needs compat.Audited
+	writeAuditOnly = codec.Tag(7) | codec.Required // likewise
 )
 
 // The extensions of a snapshot.
@@ -180,6 +183,12 @@ func (x *write) encode(w *codec.Writer) {
 	if x.Cause != schema.Takedown {
 		w.Extension(writeCause, func() { w.Byte(byte(x.Cause)) })
 	}
+	if x.Audit != "" {
+		w.Extension(writeAudit, func() { w.Text(string(x.Audit)) })
+	}
+	if len(x.AuditOnly) > 0 {
+		w.Extension(writeAuditOnly, func() { schema.EncodeKeys(w, x.AuditOnly) })
+	}
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
 	}
@@ -208,6 +217,10 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 			x.Bans = ban.Decode(r)
 		case writeCause:
 			x.Cause = schema.DeleteCause(r.Byte())
+		case writeAudit:
+			x.Audit = audit.Cause(r.Text())
+		case writeAuditOnly:
+			x.AuditOnly = schema.DecodeKeys(r)
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)

@@ -64,7 +64,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 	}
 	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
 	if len(order.Deletes) > 0 {
-		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}})
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}, Audit: order.Audit}})
 	}
 	if len(order.Bans) > 0 {
 		e.time++

@@ -224,6 +224,9 @@ func (c *lateCheck) mayRepeatFromGap(deleted []schema.Key) bool {
 
 // changed reports whether a write may undo a change made after since. A delete undoes no other delete.
 func (c *lateCheck) changed(inserted, deleted []schema.Key, since hlc.Timestamp) bool {
+	if c.flags.Imported != 0 && since <= c.flags.Imported && len(inserted)+len(deleted) > 0 {
+		return true
+	}
 	return c.anyAfter(insertedKeys, inserted, since) || c.anyAfter(deletedKeys, inserted, since) || c.anyAfter(insertedKeys, deleted, since)
 }
 

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
@@ -41,6 +43,8 @@ type leader struct {
 	late    hlc.Timestamp // a gateway that lacks the delete at this time is to lose its lease
 
 	transfer transfer
+	// lighterSince says since when handing over to a follower would have evened out the load.
+	lighterSince map[transport.Addr]time.Duration
 
 	// proposedIDs is to the entries in proposals what state.ids is to the committed ones.
 	proposedIDs map[[16]byte]hlc.Timestamp
@@ -53,7 +57,7 @@ type leader struct {
 	// banScratch is the memory of the last result of bansBefore.
 	banScratch ban.Union
 
-	queue         []submission // for the next rounds
+	queue         writeQueue // for the next rounds
 	queued        queued
 	lookups       []*lookup // submissions that have left the queue for the moment
 	lookingUp     queued    // their bytes
@@ -110,6 +114,7 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
 		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery},
 		proposedIDs: map[[16]byte]hlc.Timestamp{}, anchor: reading{r.newest.Time(), now.Elapsed},
+		lighterSince: map[transport.Addr]time.Duration{},
 	}
 	l.proposedEpoch, l.elected = r.epoch, hlc.At(l.logClock(now))
 	if r.newest == 0 {
@@ -140,6 +145,7 @@ func (l *leader) logClock(now Now) time.Time {
 // tick does what depends only on the passing of time.
 func (l *leader) tick(now Now) {
 	l.yieldIfSlow(now)
+	l.spreadLoad(now)
 	l.withholdLeases(now)
 	l.expireLookups(now)
 	l.updateBudget(now)
@@ -309,7 +315,7 @@ func (l *leader) confirmed(reads []raftlog.Read) {
 func (l *leader) resign(now Now) {
 	l.abandonFences()
 	l.abandonLookups()
-	for _, s := range l.queue {
+	for s := range l.queue.first(math.MaxInt) {
 		l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: protocol.NotLeader})
 	}
 	var doubtful []waiter

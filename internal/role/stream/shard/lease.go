@@ -28,7 +28,7 @@ const (
 	gone                       // without a lease, and to be struck out by the next entry
 )
 
-// gateway is what a leader knows of one holder.
+// gateway is what a leader knows of one read replica, whether that runs in a gateway or on a stream node.
 type gateway struct {
 	id       protocol.Holder
 	addr     transport.Addr // empty until this leader hears from it
@@ -56,7 +56,7 @@ type gateway struct {
 	replying bool
 }
 
-// probe is a grant that a majority has yet to confirm.
+// probe is the answer to a barrier, which a majority has yet to confirm.
 type probe struct {
 	gateway *gateway
 	grant   protocol.Grant

@@ -21,7 +21,7 @@ import (
 type soloShard struct {
 	*Replica
 	Observer
-	t        *testing.T
+	t        testing.TB
 	fs       *raftlog.MemFS
 	store    blob.Store
 	now      Now
@@ -34,11 +34,12 @@ type soloShard struct {
 func (s *soloShard) Elected(uint64)                                        {}
 func (s *soloShard) TakedownHeld(time.Duration)                            {}
 func (s *soloShard) Yielding(transport.Addr, time.Duration, time.Duration) {}
+func (s *soloShard) Spreading(transport.Addr, int, int)                    {}
 func (s *soloShard) Link(transport.Addr) transport.Link                    { return transport.Link{} }
 func (s *soloShard) Gateways() []transport.Addr                            { return nil }
 func (s *soloShard) Trimming(uint64)                                       {}
 
-func newSoloShard(t *testing.T) *soloShard {
+func newSoloShard(t testing.TB) *soloShard {
 	s := &soloShard{t: t, fs: raftlog.NewMemFS(), store: blob.NewMemory(), now: Now{time.Second, time.Unix(1e9, 0)}, verdicts: map[uint64]protocol.Verdict{}}
 	s.restart()
 	return s

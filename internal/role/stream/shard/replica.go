@@ -1,6 +1,6 @@
 // Package shard is one replica of one shard: it turns a replicated log into a
 // growing segment and, while it leads, stamps writes, answers barriers, feeds
-// the gateways and holds back deletes until none of them can miss one.
+// the read replicas (here called gateways) and holds back deletes until none of them can miss one.
 //
 // Invariant: timestamps rise with the log, across leaders too. So an entry at T
 // says that nothing more will come at or before T, and every replica's segment
@@ -66,6 +66,12 @@ type Config struct {
 	LoadBans LoadBans
 	// IdleAfter is how long the shard goes unused before it quiesces. If zero, it never does.
 	IdleAfter time.Duration
+	// NodeLoad is shared by the replicas on one node. It is optional.
+	NodeLoad *NodeLoad
+	// BusyBytes takes the place of defaultBusyBytes. Only the simulator sets it.
+	BusyBytes int
+	// HasStore reports whether the node can reach the object store. It is optional.
+	HasStore func() bool
 }
 
 // Observer hears of a replica's notable moments.
@@ -74,6 +80,8 @@ type Observer interface {
 	Elected(term uint64)
 	// Yielding says that the leader has begun to hand over to a faster follower, and gives their delays.
 	Yielding(to transport.Addr, ours, theirs time.Duration)
+	// Spreading says that it has begun to hand over to a follower whose node sends less, and gives their bytes a second.
+	Spreading(to transport.Addr, ours, theirs int)
 	// TakedownHeld says how long a committed delete waited for the gateways.
 	TakedownHeld(time.Duration)
 	// Revoked says that a gateway has lost its lease for holding up a delete. Its
@@ -97,6 +105,7 @@ type Replica struct {
 	throttle   insertThrottle
 	brake      brake
 	slowness   slowness
+	load       protocol.Load // as of the last tick
 	quiescence quiescence
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
@@ -126,8 +135,17 @@ func New(cfg Config, now Now) *Replica {
 	if cfg.LoadBans == nil {
 		cfg.LoadBans = func(_ []ban.Record, done func(*ban.Set)) { done(new(ban.Set)) }
 	}
+	if cfg.NodeLoad == nil {
+		cfg.NodeLoad = new(NodeLoad)
+	}
+	if cfg.BusyBytes == 0 {
+		cfg.BusyBytes = defaultBusyBytes
+	}
+	if cfg.HasStore == nil {
+		cfg.HasStore = func() bool { return true }
+	}
 	r := &Replica{
-		Config: cfg, state: state{segment: growing.New(0), ids: map[[16]byte]hlc.Timestamp{}}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
+		Config: cfg, state: state{segment: growing.New(0)}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
 	if cfg.InheritsBans {
@@ -158,6 +176,9 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.clock.sample(now, from, m.Wall)
 	r.notePeerRoom(now, from, m.Room)
 	r.slowness.noteReport(now, from, m.Reach)
+	if c := r.slowness.with(from); c != nil {
+		c.load = m.Load
+	}
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
@@ -238,6 +259,7 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
 		r.wakePeers(now)
+		r.updateLoad(now)
 		r.compare(now)
 		if r.leader != nil {
 			r.leader.tick(now)
@@ -281,7 +303,7 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
-			Reach: r.slowness.reachFor(m.To), Floor: r.floor, Quiet: r.Quiet(),
+			Reach: r.slowness.reachFor(m.To), Load: r.load, Floor: r.floor, Quiet: r.Quiet(),
 		}))
 		m.Release()
 	}
@@ -296,6 +318,7 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 	}
 	for _, e := range out.Committed {
 		r.must(e.Index, r.apply(e))
+		r.slowness.noteLogged(now, len(e.Data), len(r.holders))
 		if r.leader != nil {
 			r.leader.committed(now, e.Index)
 		}

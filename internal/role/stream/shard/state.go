@@ -20,7 +20,7 @@ type state struct {
 	segment *growing.Segment
 	bans    heldBans
 	// ids indexes retries, and gives each write's time. Every replica keeps it, so an election builds nothing.
-	ids map[[16]byte]hlc.Timestamp
+	ids idTable
 	// marks are the entries after which the log may be trimmed: all that it still holds,
 	// except those that leave a write staged, since a snapshot does not hold its chunks.
 	marks    []mark
@@ -128,10 +128,13 @@ func (s *state) applyEntry(e *entry) {
 		s.began = e.time
 	}
 	for i := range e.writes {
+		s.ids.expect(e.writes[i].id)
+	}
+	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(w.change())
 		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
-		s.ids[w.id] = w.Time
+		s.ids.put(w.id, w.Time)
 		s.recentWrites.record(w)
 		s.applyBans(&w.Change)
 	}
@@ -178,9 +181,8 @@ func (s *state) restore(snapshot []byte) (err error) {
 	if len(snapshot) > 0 {
 		err = codec.Unmarshal(snapshot, &s.memory)
 	}
-	s.ids = make(map[[16]byte]hlc.Timestamp, len(s.retries))
 	for _, x := range s.retries {
-		s.ids[x.id] = x.time
+		s.ids.put(x.id, x.time)
 	}
 	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
 	s.segment.Advance(s.newest)
@@ -190,8 +192,15 @@ func (s *state) restore(snapshot []byte) (err error) {
 	return err
 }
 
+// In a snapshot, a retry without skipped keys takes at most retryBytes, and all the rest usually takes under otherSnapshotBytes.
+const retryBytes, otherSnapshotBytes = 36, 256 << 10
+
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
+	// Growing by appends would allocate five times as much, and the shard would stop while it helped the collector.
+	if size := len(m.retries) * retryBytes; size > otherSnapshotBytes {
+		w.Buf = slices.Grow(w.Buf, size+otherSnapshotBytes)
+	}
 	w.Byte(snapshotFormat)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))

@@ -62,19 +62,37 @@ func (r *Replica) forget() {
 	if r.loggedWall != 0 && r.forgottenExpiry > r.loggedWall.Add(maxRetryLife) {
 		r.forgottenExpiry = 0 // See leader.expired.
 	}
-	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
+	leaving := make([]idSlot, 0, expectedIDs)
+	remove := func() {
+		for _, x := range leaving {
+			r.ids.remove(x.id, x.time)
+		}
+		leaving = leaving[:0]
+	}
+	kept, from := r.retries[:0], 0 // Those that stay are moved a stretch at a time.
+	for i := range r.retries {
+		x := &r.retries[i]
 		expired := x.expiry < r.newest
 		if x.clientExpiry {
 			expired = x.expiry < r.loggedWall
 		}
-		if expired && x.clientExpiry {
+		if !expired {
+			continue
+		}
+		if x.clientExpiry {
 			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
 		}
-		if expired && r.ids[x.id] == x.time {
-			delete(r.ids, x.id)
+		r.ids.expect(x.id)
+		leaving = append(leaving, idSlot{x.id, x.time})
+		if len(leaving) == expectedIDs {
+			remove()
 		}
-		return expired
-	})
+		kept, from = append(kept, r.retries[from:i]...), i+1
+	}
+	remove()
+	kept = append(kept, r.retries[from:]...)
+	clear(r.retries[len(kept):])
+	r.retries = kept
 	r.recentWrites.expire(r.newest)
 }
 
@@ -93,10 +111,15 @@ func (r *Replica) trimLog(now Now) {
 	if r.room < tightRoom {
 		every = tightTrimEvery
 	}
-	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+every {
+	if n == 0 {
 		return
 	}
 	last := r.marks[n-1]
+	// A follower that is catching up would need another snapshot, and might never finish.
+	awaited := kept > 0 && freed < r.MaxBacklog && r.Log.CatchingUpTo(last.index)
+	if (awaited || freed < r.trimmed.worthFreeing()) && now.Elapsed < r.trimmed.at+every {
+		return
+	}
 	snapshot := codec.Marshal(r.asOf(floor, last.time))
 	r.Observer.Trimming(last.index)
 	r.Log.Trim(last.index, snapshot)

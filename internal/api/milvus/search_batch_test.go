@@ -1,0 +1,98 @@
+package milvus
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/parcelbright/tidewater/internal/base/task"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+)
+
+// batchingStub answers a batched search as stub does any read, once step says that it is done.
+type batchingStub struct {
+	*stub
+	step         func(context.Context, *task.Task) (task.Status, error)
+	begun, ended atomic.Int64
+}
+
+func (g *batchingStub) KnownCollection(name string) *catalog.Collection { return g.catalog.Named(name) }
+
+func (g *batchingStub) BeginSearch(ctx context.Context, _ catalog.ID, q gateway.Query) gateway.Search {
+	g.begun.Add(1)
+	return &stubSearch{gateway: g, ctx: ctx, query: q}
+}
+
+type stubSearch struct {
+	gateway *batchingStub
+	ctx     context.Context
+	query   gateway.Query
+	err     error
+}
+
+func (s *stubSearch) Step(t *task.Task) (status task.Status) {
+	status, s.err = s.gateway.step(s.ctx, t)
+	return status
+}
+
+func (s *stubSearch) End() (gateway.Answer, error) {
+	s.gateway.ended.Add(1)
+	answer, _ := s.gateway.Read(s.ctx, 0, s.query)
+	return answer, s.err
+}
+
+// searchInBatch repeats a search until it is batched. It is not if its headers happen to arrive before its body.
+func searchInBatch(ctx context.Context, g *batchingStub, client milvuspb.MilvusServiceClient) (reply *milvuspb.SearchResults, err error) {
+	for g.begun.Load() == 0 && err == nil {
+		reply, err = client.Search(ctx, validSearch(nil))
+	}
+	return reply, err
+}
+
+func TestABatchedSearchEndsAsAHandlerWould(t *testing.T) {
+	for name, c := range map[string]struct {
+		outcome func() error
+		reason  string
+	}{
+		"answered":  {func() error { return nil }, ""},
+		"redefined": {func() error { return errRedefined }, ""},
+		"dropped":   {func() error { return gateway.ErrDropped }, ""},
+		"refused":   {func() error { return admission.ErrTooManySearches }, "more searches waiting"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plain, _ := newStub(t)
+			plain.hits = oneHit(`{}`)
+			g := &batchingStub{stub: plain, step: func(context.Context, *task.Task) (task.Status, error) { return task.Done, c.outcome() }}
+			got, err := searchInBatch(t.Context(), g, milvuspb.NewMilvusServiceClient(dial(t, g)))
+			want, _ := milvuspb.NewMilvusServiceClient(dial(t, plain)).Search(t.Context(), validSearch(nil))
+			if err != nil || g.ended.Load() != 1 || proto.Equal(got, want) != (c.reason == "") || !strings.Contains(got.Status.Reason, c.reason) {
+				t.Errorf("got %v, %v; a handler gives %v", got, err, want)
+			}
+		})
+	}
+}
+
+func TestABatchedSearchEndsWhenItsCallerLeaves(t *testing.T) {
+	plain, _ := newStub(t)
+	caller, leave := context.WithCancel(t.Context())
+	defer leave()
+	noticed := make(chan struct{})
+	g := &batchingStub{stub: plain, step: func(ctx context.Context, _ *task.Task) (task.Status, error) {
+		if ctx.Err() == nil {
+			leave()
+			return task.Waiting, nil
+		}
+		close(noticed)
+		return task.Done, ctx.Err()
+	}}
+	if _, err := searchInBatch(caller, g, milvuspb.NewMilvusServiceClient(dial(t, g))); err == nil {
+		t.Error("the call succeeded")
+	}
+	<-noticed
+}

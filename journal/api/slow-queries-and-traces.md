@@ -1,0 +1,34 @@
+# Slow queries, traces and the dashboard
+
+## Problem
+
+In a new user's trial of ef1d3e8, a batch search took 107 s and left no log line. Whatever explains a search must cost the others next to nothing.
+
+## Options
+
+These are from `BenchmarkObserve`, on one core of a busy host.
+
+| Option | A query that is neither slow nor sampled |
+|---|---|
+| The usual way: start a span and six children as the call runs, and let the sampler drop them | 2,400 ns and 14 allocations |
+| **Note durations in the call, and make spans afterwards** | 9 ns with no collector, 130 ns with one, and 490 ns and 5 allocations if the caller sent a `traceparent`. Add two clock reads |
+
+A sampled query costs 11 µs, so 0.1% of them adds 11 ns to the average.
+Cost was not the main reason. Nobody knows that a query is slow until it has ended, so only the second option can trace every slow one without a collector that samples by tail.
+It also suits searches that are stepped in batches, which have no goroutine or context to carry a span.
+
+The price is detail. A stage's turns are summed, and laid end to end in the trace, and there are no spans from query nodes, so a trace does not say which of them was slow.
+
+## Erasure
+
+Logs and collectors are beyond the reach of erasure. So an entry has the filter with a question mark for each value, and an error's kind without its text. It first had the shape that the recall metrics use, but nobody would recognise `title == "x"` in `in($meta["title"])`. The test searches every file of the cluster, and the spans, for a filter's value.
+
+## Overload
+
+In an overload every query is slow, and logging each would make it worse. A gateway keeps ten a second. Those would often miss the worst, so one that is twice as slow as any other in its second is always kept.
+Lines are written by another goroutine, since a call ends on a worker that must not block.
+
+## The dashboard
+
+A test starts Debian's Prometheus against a secured cluster under load. Every query must give a series that is a number and has the labels that its legend names, and every alert must evaluate.
+Building Prometheus from its Go module was not tried, since the package is 19 MB and installs in seconds. Nothing tests that Grafana draws the panels.

@@ -1,0 +1,43 @@
+"""Bulk imports through pymilvus's gRPC calls."""
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pymilvus import BulkInsertState, DataType, connections, utility
+
+from conftest import eventually
+
+
+def test_bulk_import_completes_rows_as_an_insert_does(up):
+    k = up(stream=1)
+    client, other = k.client(), k.client(1)
+    connections.connect(uri=k.urls[0])
+    (folder := k.dir / "store" / "imports").mkdir()
+
+    def create(name, key_type, **key):
+        schema = client.create_schema(enable_dynamic_field=True)
+        schema.add_field("id", key_type, is_primary=True, **key)
+        schema.add_field("vector", DataType.FLOAT_VECTOR, dim=2)
+        schema.add_field("status", DataType.VARCHAR, max_length=9, default_value="live")
+        index = client.prepare_index_params("vector", metric_type="COSINE")
+        client.create_collection(name, schema=schema, index_params=index, properties={"collection.ttl.seconds": 3600})
+
+    def load(name, columns, **options):
+        pq.write_table(pa.table({"vector": [[1.0, float(i)] for i in range(4)], **columns}), folder / f"{name}.parquet")
+        job = utility.do_bulk_insert(name, [f"imports/{name}.parquet"], **options)
+        assert eventually(lambda: utility.get_bulk_insert_state(job).state != BulkInsertState.ImportStarted, 90)
+        state, = utility.list_bulk_insert_tasks(collection_name=name)
+        assert (state.task_id, state.state, state.progress) == (job, BulkInsertState.ImportCompleted, 100), f"the job is {state}"
+        return state.row_count
+
+    create("auto", DataType.INT64, auto_id=True)
+    client.create_partition("auto", "shoes")
+    assert load("auto", {"$meta": [f'{{"size": {i}}}' for i in range(4)]}, partition_name="shoes") == 4
+    found = other.query("auto", "id > 0", ["size", "status"], partition_names=["shoes"], consistency_level="Bounded")
+    assert sorted((r["size"], r["status"]) for r in found) == [(i, "live") for i in range(4)], f"the partition has {found}"
+    other.insert("auto", {"vector": [1.0, 1.0]})
+    assert len(other.query("auto", "id > 0", consistency_level="Strong")) == 5, "an insert took the ID of an imported row"
+
+    create("named", DataType.VARCHAR, max_length=9)
+    k.cli("ban", "named", "b", "--reason", "counterfeit")
+    assert load("named", {"id": ["a", "b", "c", "a"]}) == 2
+    found = other.query("named", 'id != ""', ["vector"], consistency_level="Strong")
+    assert {r["id"]: r["vector"][1] for r in found} == {"a": 3, "c": 2}, f"the collection has {found}"
