@@ -36,7 +36,7 @@ race: build tools ## the tests again under the race detector, less the long ones
 	$(GO_TEST) -race -short $(PACKAGES)
 
 ONLY ?=
-regression: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
+regression: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
 	test/regression/run $(ONLY)
 
 SUITE ?= full
@@ -91,10 +91,10 @@ $(TOOLS)/goclient.test: $(wildcard test/sdk/goclient/*)
 	CGO_ENABLED=0 go -C test/sdk/goclient test -c -vet=off -o $@
 	@touch $@
 
-# The last release, for the tests of upgrades. A checkout without its commit skips those.
-$(TOOLS)/tidewater-9c5d3a5:
-	@if git cat-file -e 9c5d3a5^{commit} 2>/dev/null; then \
-		mkdir -p $@.src && git archive 9c5d3a5 | tar -x -C $@.src && \
+# Earlier releases, for the tests of upgrades. A checkout without their commits skips those.
+$(TOOLS)/tidewater-%:
+	@if git cat-file -e $*^{commit} 2>/dev/null; then \
+		mkdir -p $@.src && git archive $* | tar -x -C $@.src && \
 		CGO_ENABLED=0 go -C $@.src build -buildvcs=false -trimpath -o $@ ./cmd/tidewater; built=$$?; rm -rf $@.src; exit $$built; \
 	fi
 
