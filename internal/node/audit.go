@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -31,8 +32,21 @@ func (n *node) observeGuard() {
 }
 
 func (n *node) newRecorder(env cluster.Node) *audit.Recorder {
-	return &audit.Recorder{Log: audit.Log{Store: env.Store}, Node: n.Name, Logger: n.log, Catalog: func(ctx context.Context) (*catalog.Catalog, error) {
+	newest := func(ctx context.Context) (*catalog.Catalog, error) {
 		err := env.State.Refresh(ctx)
 		return env.State.Catalog(), err
-	}}
+	}
+	active := func(ctx context.Context) bool {
+		if env.State.Catalog().Allows(compat.Audited) {
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, versionCheckTimeout)
+		defer cancel()
+		c, _ := newest(ctx) // The version may just have been raised. If that cannot be read, the cached one stands.
+		return c.Allows(compat.Audited) || c.Version == 0
+	}
+	return &audit.Recorder{Log: audit.Log{Store: env.Store}, Node: n.Name, Logger: n.log, Active: active, Catalog: newest}
 }
+
+// versionCheckTimeout keeps a store that is down from holding up an action in a cluster that has no audit log yet.
+const versionCheckTimeout = 2 * time.Second

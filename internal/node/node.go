@@ -59,6 +59,7 @@ type parts struct {
 	api     *api             // or nil
 	serving *serving.Host    // or nil
 	console *console.Console
+	audit   *audit.Recorder
 	network *transport.Network
 	store   *blob.Bound
 	state   *cluster.State
@@ -186,7 +187,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return p.state.Run(ctx) })
 	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
 	group.Go(func() error { watchStore(ctx, bound); return nil })
-	group.Go(func() error { n.rejections.Run(ctx, audit.Log{Store: store}, n.log); return nil })
+	group.Go(func() error { n.rejections.Run(ctx, p.audit); return nil })
 	if p.contact != nil {
 		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self(), p.contact); return nil })
 	}
@@ -232,7 +233,8 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	}
 	env.Contact = p.contact
 	p.members, p.borrowMembers = env.Members, env.BorrowMembers
-	operator := &admin.Server{Node: env, ClusterID: network.Cluster(), Audit: n.newRecorder(env)}
+	p.audit = n.newRecorder(env)
+	operator := &admin.Server{Node: env, ClusterID: network.Cluster(), Audit: p.audit}
 	operator.Log = n.log
 	if len(n.Etcd) == 0 {
 		operator.EtcdMembers = n.etcdEndpoints()

@@ -1,5 +1,7 @@
 # Copies that are owed at a switch
 
+This design is only in history, at e5c8c0f2. [The one that was kept](change-of-model.md) says why.
+
 ## The problem
 
 In a change of model only the application can embed a row, so it writes each row twice. The alias can be switched between the two writes.

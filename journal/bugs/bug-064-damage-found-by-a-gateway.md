@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 One bit flipped in a region's base file. A restarted gateway could not open the collection's view, and a restarted index node failed
-every seal, until somebody put the file back. It broke P69 of [the promises](../testing/promises.md).
+every seal, until somebody put the file back. It broke P69 of [the promises](../../docs/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100. It broke P59 of [the
-promises](../testing/promises.md).
+promises](../../docs/promises.md).
 
 ## Cause
 

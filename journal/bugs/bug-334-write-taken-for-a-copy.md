@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: an [independent review](../reviews/review-of-fixes-and-the-audit-log.md) of the fixes of bugs 329 and 330. No release had it.
+Found by: an [independent review](../reviews/review-of-fixes-and-the-audit-log.md) of the fixes of bugs 329 and 330. No release had it. It was a bug of [a design that stayed in history](../api/copies-owed-at-a-switch.md), and the code and tests named here are in e5c8c0f2.
 
 ## How it showed
 

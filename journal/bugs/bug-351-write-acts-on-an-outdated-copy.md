@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: the fix of bug 331, which documented it and left it. No release had it.
+Found by: the fix of bug 331, which documented it and left it. No release had it. It was a bug of [a design that stayed in history](../api/copies-owed-at-a-switch.md), and the code and tests named here are in e5c8c0f2.
 
 ## How it showed
 

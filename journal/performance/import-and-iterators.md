@@ -1,5 +1,7 @@
 # Faster imports and query iterators
 
+The changes to `tidewater import` are only in history, at e5c8c0f2. An import must now send one batch at a time, and to older gateways too (bugs 498 and 846).
+
 ## The problem
 
 Both were to be five times as fast as in ef1d3e8. **Only iterators without vectors are about that fast.** With vectors they are twice as fast, and an import two and a half to three times.

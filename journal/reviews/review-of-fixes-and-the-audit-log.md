@@ -9,7 +9,7 @@ Their fixes were read, but for that of 324. None was found to be wrong. These su
 
 ## Bugs 329 to 331
 
-Three suspicions from reading were each confirmed on a real cluster: [bug 333](../bugs/bug-333-renewed-row-lost-at-a-switch.md), and the two halves of [bug 334](../bugs/bug-334-write-taken-for-a-copy.md).
+Three suspicions from reading were each confirmed on a real cluster: [bug 333](../bugs/bug-333-row-renewed-at-last-moment.md), and the two halves of [bug 334](../bugs/bug-334-write-taken-for-a-copy.md).
 A truncate just after a switch goes the way of a delete by filter, so the fix of 331 covers it.
 
 ## The audit log

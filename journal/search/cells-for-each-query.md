@@ -1,5 +1,7 @@
 # Giving each query the cells that it needs
 
+The steeper taper and the rarer second rounds are only in history, at e5c8c0f2. They gained nothing [on a cluster](close-pairs.md#on-a-cluster), and broke the tests of bug 342.
+
 ## The problem
 
 The usual searches get a recall of 0.975, so that [the broadest categories](../bugs/bug-332-recall-of-broad-categories.md) get 0.95. The narrowest get 0.997. We expected a rule that gave every category 0.955 to save a third of the cells.

@@ -1,5 +1,7 @@
 # Scoring close pairs again, to probe fewer cells
 
+The code is only in history, at e5c8c0f2. It was left there because it gained nothing on a cluster, and kept freed regions in memory (bug 891).
+
 **Offline it saves about 6% of the cells. [A cluster](#on-a-cluster) showed no gain in cells or processor time.**
 
 ## The problem

@@ -1,6 +1,6 @@
 # The closing check
 
-An independent review listed the promises afresh from the requirements, the contract and the manual, and then compared its list with [the check's](promises.md). It extended the check, and ran it with the fault suite on an idle machine. Every run is below.
+An independent review listed the promises afresh from the requirements, the contract and the manual, and then compared its list with [the check's](../../docs/promises.md). It extended the check, and ran it with the fault suite on an idle machine. Every run is below.
 
 ## What the check had missed
 

@@ -1,6 +1,6 @@
 # Runs of the promise check
 
-[The promise check](../../test/promises/README.md) judges what clients saw against [the promises](promises.md). This file
+[The promise check](../../test/promises/README.md) judges what clients saw against [the promises](../../docs/promises.md). This file
 records every run, failures included. Add each new run, and do not repeat one in order to get a pass. Bugs are named by their
 numbers in journal/bugs/README.md.
 

@@ -16,9 +16,14 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/golden"
 )
 
-var freeze = flag.Bool("freeze", false, "record the messages of the newest cluster version, as it is released")
+var freeze = flag.Bool("freeze", false, "record the messages of the cluster versions that are being released")
 
 func releasedFile(v compat.Version) string { return fmt.Sprintf("testdata/wire-%d.released", v) }
+
+func hasRecord(v compat.Version) bool {
+	_, err := os.Stat(releasedFile(v))
+	return err == nil
+}
 
 // The flag -update does not touch the record of a released version, so the only way to change a message is to add a version.
 func TestReleasedMessagesChangeOnlyWithTheClusterVersion(t *testing.T) {
@@ -26,15 +31,16 @@ func TestReleasedMessagesChangeOnlyWithTheClusterVersion(t *testing.T) {
 		t.Skip("it links a program")
 	}
 	current := slices.Concat(describeMessages(t), encodeSamples(t))
-	if _, err := os.Stat(releasedFile(compat.Newest)); *freeze && err != nil {
-		text := strings.Join(slices.Sorted(slices.Values(current)), "\n") + "\n"
-		if err := os.WriteFile(releasedFile(compat.Newest), []byte(text), 0o644); err != nil {
-			t.Fatal(err)
-		}
+	released := compat.Newest
+	for !*freeze && released > compat.Oldest && !hasRecord(released) {
+		released-- // The newest versions are unreleased. Every earlier one must have its record.
 	}
-	for v := compat.Oldest; v <= compat.Newest; v++ {
-		if _, err := os.Stat(releasedFile(v)); err != nil && v == compat.Newest {
-			break // It is unreleased. Every earlier one must have its record.
+	for v := compat.Oldest; v <= released; v++ {
+		if *freeze && !hasRecord(v) {
+			text := strings.Join(slices.Sorted(slices.Values(current)), "\n") + "\n"
+			if err := os.WriteFile(releasedFile(v), []byte(text), 0o644); err != nil {
+				t.Fatal(err)
+			}
 		}
 		for _, problem := range departures(golden.Read(t, releasedFile(v)), current, v < compat.Newest) {
 			t.Errorf("version %d has been released (see docs/reference/formats.md), and %s", v, problem)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/storage/audit"
@@ -20,18 +21,19 @@ import (
 // auditedRoutes has the routes that the audit log records, with the fields of the request that it keeps.
 // Deletes, bans and lifts are recorded by their shards, so that they need no object store.
 var auditedRoutes = map[string][]string{
-	"cluster-version": {"Raise"},
-	"horizon":         {"Set"},
-	"audit-retention": {"Set"},
-	"drain":           {"Nodes", "Drained"},
-	"recover":         {"Shards", "AcceptLoss"},
-	"recover-etcd":    {},
-	"snapshot":        {},
-	"create":          {"Schema"},
-	"release":         {},
-	"finish-restore":  {"Until"},
-	"resume-restore":  {"Accept"},
-	"import-bans":     {},
+	"cluster-version":   {"Raise"},
+	"horizon":           {"Set"},
+	"audit-retention":   {"Set"},
+	"drain":             {"Nodes", "Drained"},
+	"recover":           {"Shards", "AcceptLoss"},
+	"recover-etcd":      {},
+	"snapshot":          {},
+	"create":            {"Schema"},
+	"release":           {},
+	"finish-restore":    {"Until"},
+	"resume-restore":    {"Accept"},
+	"import-bans":       {},
+	"resume-forwarding": {},
 }
 
 // questions has the requests with which those routes only report a setting.
@@ -119,12 +121,27 @@ func (s *Server) auditEvents(ctx context.Context, query url.Values) (AuditEvents
 	if err != nil || since <= 0 {
 		return AuditEvents{}, failure.Invalid.Errorf("since takes a positive time, such as 72h, not %.40q", query.Get("since"))
 	}
+	if err := s.checkAuditLog(ctx); err != nil {
+		return AuditEvents{}, err
+	}
 	list := audit.Log.Actions
 	if query.Get("rejected") == "true" {
 		list = audit.Log.Rejections
 	}
 	events, damaged, err := list(audit.Log{Store: s.Store}, ctx, time.Now().Add(-since))
 	return AuditEvents{events, audit.DamageWarnings(damaged)}, err
+}
+
+// checkAuditLog reads the newest catalog, and fails if its version has no audit log.
+func (s *Server) checkAuditLog(ctx context.Context) error {
+	if err := s.State.Refresh(ctx); err != nil {
+		return err
+	}
+	c := s.State.Catalog()
+	if c.Version == 0 { // Its first change will give it the newest version.
+		return nil
+	}
+	return c.Require(compat.Audited, "the audit log")
 }
 
 // AuditRetention returns how long the audit log keeps a record, after setting that unless set is nil.

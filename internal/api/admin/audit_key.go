@@ -55,7 +55,7 @@ func (s *Server) auditKey(ctx context.Context, query url.Values) (KeyAudit, erro
 	if !query.Has("key") {
 		return KeyAudit{}, failure.Invalid.Errorf("name a collection and a key")
 	}
-	if err := cmp.Or(catalog.CheckName(name), s.State.Refresh(ctx)); err != nil {
+	if err := cmp.Or(catalog.CheckName(name), s.checkAuditLog(ctx)); err != nil {
 		return KeyAudit{}, err
 	}
 	l := keyLookup{server: s, log: audit.Log{Store: s.Store}, catalog: s.State.Catalog()}

@@ -59,7 +59,7 @@ const (
 	//   - Filters may match text, and a read may search a field or count its terms.
 	//   - The catalog has Collection.Imports and AuditRetention, and a guard has Imported.
 	//   - Index nodes run the tasks of bulk imports, by protocol.ImportTaskMethod, and serve views and centroids to gateways.
-	//   - A node may have the text role.
+	//   - A node may have the text role. Until then it holds nothing, since no collection has a field for it.
 	Audited
 
 	// Add new versions above this line.

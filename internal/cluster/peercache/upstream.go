@@ -34,12 +34,13 @@ var errNoUpstream = errors.New("this node reads the object store itself")
 type Upstream struct {
 	net     *transport.Network
 	members func() []meta.Member
+	allowed func() bool
 	health  fanout.Tracker
 }
 
-// NewUpstream returns an Upstream that chooses among some members.
-func NewUpstream(net *transport.Network, members func() []meta.Member) *Upstream {
-	return &Upstream{net: net, members: members}
+// NewUpstream returns an Upstream that chooses among some members, once allowed reports that they all ServeGateways.
+func NewUpstream(net *transport.Network, members func() []meta.Member, allowed func() bool) *Upstream {
+	return &Upstream{net: net, members: members, allowed: allowed}
 }
 
 // nodes returns the index nodes to ask, in order, by rendezvous hashing. There are none in a cluster of few gateways.
@@ -53,7 +54,7 @@ func (u *Upstream) nodes() (nodes []transport.Addr) {
 			nodes = append(nodes, m.Addr)
 		}
 	}
-	if gateways <= maxDirectGateways || slices.Contains(nodes, u.net.Self()) {
+	if gateways <= maxDirectGateways || slices.Contains(nodes, u.net.Self()) || !u.allowed() {
 		return nil
 	}
 	rank := func(node transport.Addr) uint64 { return xxhash.Sum64String(string(u.net.Self() + node)) }

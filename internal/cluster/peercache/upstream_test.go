@@ -56,7 +56,7 @@ func TestManyGatewaysReadThroughAnIndexNodeOrElseTheStore(t *testing.T) {
 	byIndex, byGateway := &countingStore{Store: store}, &countingStore{Store: store}
 	cache := ServeGateways(index, byIndex, func(catalog.ID) *view.Ledger { return views }, 1<<20)
 	members := []meta.Member{{Addr: index.Self(), Roles: []string{meta.IndexRole}, Alive: true}}
-	upstream := NewUpstream(gateway, func() []meta.Member { return members })
+	upstream := NewUpstream(gateway, func() []meta.Member { return members }, func() bool { return true })
 	expect := func(when string, indexOpens, gatewayOpens int32) {
 		t.Helper()
 		for range 3 {

@@ -35,6 +35,8 @@ const (
 	// KindAwaitingStore is a message from a query node to a gateway, with no body. It is sent every
 	// StoreNoticeEvery while one of that gateway's reads waits for the object store.
 	KindAwaitingStore transport.Kind = 111
+	// KindGreeting is a message with which ca3a802a and earlier keep a link warm. Nobody handles it, so its number stays reserved.
+	KindGreeting transport.Kind = 63
 )
 
 // The kinds of the calls in methods.go.

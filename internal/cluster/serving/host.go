@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -75,7 +76,7 @@ func NewHost(node cluster.Node) *Host {
 	h.wall.Start()
 	h.adoptions = make(chan struct{}, adoptionsAtOnce)
 	h.proxy = cluster.NewProxyStore(node.Net, node.Meta.Members)
-	upstream := peercache.NewUpstream(node.Net, node.Meta.Members)
+	upstream := peercache.NewUpstream(node.Net, node.Meta.Members, func() bool { return node.State.Catalog().Allows(compat.Audited) })
 	h.atlases = cellmap.NewCache(upstream.Heads(node.Store))
 	h.atlases.Spread = atlasSpread
 	h.modes.gateway = node.Meta.Self().Has(meta.GatewayRole)

@@ -48,9 +48,7 @@ func (f *Field) Filled(stored Value) Value {
 }
 
 // Hidden reports whether f is one of Tidewater's own fields, which clients neither write nor read.
-func (f *Field) Hidden() bool {
-	return f.Name == PartitionField || f.Name == WrittenField || f.Name == DetachedField
-}
+func (f *Field) Hidden() bool { return f.Name == PartitionField || f.Name == WrittenField }
 
 // The hidden fields. A collection gains each when it first needs it.
 const (
@@ -58,8 +56,6 @@ const (
 	PartitionField = "$partition"
 	// WrittenField is the Timestamp from which a row's time to live is counted.
 	WrittenField = "$written"
-	// DetachedField is 1 in a row that was overwritten just after a change of model, and so is no longer a copy of its original.
-	DetachedField = "$detached"
 )
 
 // Schema is immutable. A later definition of its collection may have more Attrs, other limits on

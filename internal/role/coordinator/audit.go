@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
@@ -24,6 +25,9 @@ func (s *Server) maintainAuditLog(ctx context.Context) {
 	log := audit.Log{Store: s.node.Store}
 	clock := horizon.Clock{Store: log.ClockStore()}
 	horizon.EveryStep(ctx, s.auditRetention, func(retention time.Duration) {
+		if !s.node.State.Catalog().Allows(compat.Audited) {
+			return
+		}
 		round, cancel := context.WithTimeout(blob.Gently(ctx), expiryTimeout)
 		defer cancel()
 		err := errors.Join(s.expireAuditLog(round, log, &clock), log.Merge(round, retention/auditSpans))
@@ -79,6 +83,9 @@ func (p *erasureProgress) collected(kept *view.View, idle bool) (erased hlc.Time
 
 // recordErasure notes in the audit log what a collection of garbage has erased. If that fails, a later one tries again.
 func (d *driver) recordErasure(ctx context.Context, done planner.Collect) {
+	if !d.node.State.Catalog().Allows(compat.Audited) {
+		return
+	}
 	v, err := d.views.Get(ctx, done.Keep)
 	if err != nil {
 		return

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
@@ -160,7 +161,7 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	if err := blob.DeleteAll(ctx, store, dropped); err != nil {
 		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
-	if unlisted != nil {
+	if unlisted != nil || !c.Allows(compat.Audited) {
 		return unlisted
 	}
 	for id := range collections { // If this fails, a look-up finds the files gone, and records that.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -17,12 +18,15 @@ const auditListTimeout = 2 * time.Second
 // may leave the catalog, until it has succeeded. Repeated says that an earlier attempt may have stored some.
 func (r *runner) auditDeletes(ctx context.Context, changes []*growing.Change, repeated bool) error {
 	var deletions []audit.Deletion
+	active := r.server.State.Catalog().Allows(compat.Audited)
 	for _, c := range changes {
 		keys := c.Deletes
 		if len(keys) == 0 {
 			keys = c.AuditOnly
 		}
-		if len(keys) > 0 {
+		// A gateway may learn of the raised version before this node does.
+		active = active || c.Audit != ""
+		if len(keys) > 0 && active {
 			deletions = append(deletions, audit.Deletion{Time: c.Time, Keys: keys, Cause: c.Audit})
 		}
 	}

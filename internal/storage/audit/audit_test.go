@@ -226,7 +226,8 @@ func TestAnActionIsOnRecordBeforeItBegins(t *testing.T) {
 	var broken error
 	l := Log{blob.NewMemory()}
 	r := &Recorder{
-		Log: Log{&hooked{Store: l.Store, before: func() error { return broken }}}, Logger: slog.New(slog.DiscardHandler),
+		Active: func(context.Context) bool { return true },
+		Log:    Log{&hooked{Store: l.Store, before: func() error { return broken }}}, Logger: slog.New(slog.DiscardHandler),
 		Catalog: func(context.Context) (*catalog.Catalog, error) { return &catalog.Catalog{}, nil },
 	}
 	outcomes := func(collection string) (all []string) {

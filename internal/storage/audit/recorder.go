@@ -31,13 +31,15 @@ type Recorder struct {
 	Log    Log
 	Node   string
 	Logger *slog.Logger
+	// Active reports whether the cluster version has the audit log. Until then nothing is stored.
+	Active func(context.Context) bool
 	// Catalog returns the newest catalog.
 	Catalog func(context.Context) (*catalog.Catalog, error)
 }
 
 // Do records that an action begins, performs it, and records its outcome. It refuses the action if the first record cannot be stored.
 func (r *Recorder) Do(ctx context.Context, e Event, perform func() error) error {
-	if r == nil {
+	if r == nil || !r.Active(ctx) {
 		return perform()
 	}
 	e.Time, e.Node, e.ID, e.Outcome = time.Now().UTC(), r.Node, rand.Text(), Unknown
@@ -146,7 +148,7 @@ func (c *RejectionCounter) add(e Event) {
 }
 
 // Run stores the counts until ctx ends, and once more then.
-func (c *RejectionCounter) Run(ctx context.Context, log Log, logger *slog.Logger) {
+func (c *RejectionCounter) Run(ctx context.Context, r *Recorder) {
 	for stopping := false; !stopping; {
 		select {
 		case <-c.counted:
@@ -154,8 +156,10 @@ func (c *RejectionCounter) Run(ctx context.Context, log Log, logger *slog.Logger
 		case <-ctx.Done():
 		}
 		stopping = ctx.Err() != nil
-		if err := c.flush(context.WithoutCancel(ctx), log); err != nil {
-			logger.Warn("cannot add rejected credentials to the audit log", "error", err)
+		if !r.Active(ctx) {
+			c.counted.Raise() // The counts are kept until it is.
+		} else if err := c.flush(context.WithoutCancel(ctx), r.Log); err != nil {
+			r.Logger.Warn("cannot add rejected credentials to the audit log", "error", err)
 		}
 		_ = wait.Sleep(ctx, rejectionInterval)
 	}

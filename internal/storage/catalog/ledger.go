@@ -177,6 +177,9 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 			return nil, err
 		}
 		next.ClusterVersion = max(cmp.Or(next.ClusterVersion, compat.Newest), compat.Extensible)
+		if err := next.checkFeatures(); err != nil {
+			return nil, err
+		}
 		next.nonce = rand.Uint64()
 		data, err := next.encode()
 		if err != nil {
