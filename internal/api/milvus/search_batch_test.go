@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"time"
 	"context"
 	"strings"
 	"sync/atomic"
@@ -22,7 +23,11 @@ type batchingStub struct {
 	begun, ended atomic.Int64
 }
 
+var _ batchingGateway = (*batchingStub)(nil)
+
 func (g *batchingStub) KnownCollection(name string) *catalog.Collection { return g.catalog.Named(name) }
+
+func (g *batchingStub) KnownExpiryTime(def *catalog.Collection) (time.Time, bool) { return g.ExpiryTime(def), true }
 
 func (g *batchingStub) BeginSearch(ctx context.Context, _ catalog.ID, q gateway.Query) gateway.Search {
 	g.begun.Add(1)
