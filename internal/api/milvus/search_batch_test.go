@@ -1,11 +1,11 @@
 package milvus
 
 import (
-	"time"
 	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/protobuf/proto"
@@ -27,7 +27,9 @@ var _ batchingGateway = (*batchingStub)(nil)
 
 func (g *batchingStub) KnownCollection(name string) *catalog.Collection { return g.catalog.Named(name) }
 
-func (g *batchingStub) KnownExpiryTime(def *catalog.Collection) (time.Time, bool) { return g.ExpiryTime(def), true }
+func (g *batchingStub) KnownExpiryTime(def *catalog.Collection) (time.Time, bool) {
+	return g.ExpiryTime(def), true
+}
 
 func (g *batchingStub) BeginSearch(ctx context.Context, _ catalog.ID, q gateway.Query) gateway.Search {
 	g.begun.Add(1)
@@ -100,4 +102,30 @@ func TestABatchedSearchEndsWhenItsCallerLeaves(t *testing.T) {
 		t.Error("the call succeeded")
 	}
 	<-noticed
+}
+
+// uncheckedClock is a gateway whose clock needs a vote.
+type uncheckedClock struct{ *batchingStub }
+
+func (uncheckedClock) KnownExpiryTime(*catalog.Collection) (time.Time, bool) {
+	return time.Time{}, false
+}
+
+func TestACollectionWithATTLIsBatchedUnlessTheTimeIsUnknown(t *testing.T) {
+	plain, _ := newStub(t)
+	if err := plain.catalog.Named("items").SetTTL(catalog.TTL{Seconds: 60}, time.Now(), time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	g := &batchingStub{stub: plain, step: func(context.Context, *task.Task) (task.Status, error) { return task.Done, nil }}
+	waiting := milvuspb.NewMilvusServiceClient(dial(t, uncheckedClock{g}))
+	for range 20 {
+		reply, err := waiting.Search(t.Context(), validSearch(nil))
+		if err != nil || reply.Status.Code != 0 || g.begun.Load() > 0 || plain.query.Requests[0].Filter == nil {
+			t.Fatalf("with no time, %d searches were batched, and one gave %v, %v for %v", g.begun.Load(), reply, err, plain.query.Requests)
+		}
+	}
+	_, err := searchInBatch(t.Context(), g, milvuspb.NewMilvusServiceClient(dial(t, g)))
+	if err != nil || plain.query.Requests[0].Filter == nil {
+		t.Errorf("a batched search gave %v, or would show expired rows", err)
+	}
 }
