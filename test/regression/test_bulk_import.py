@@ -1,9 +1,11 @@
-"""Bulk imports through pymilvus's gRPC calls."""
+"""Bulk imports through pymilvus's gRPC calls, and through REST."""
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pymilvus import BulkInsertState, DataType, connections, utility
 
-from conftest import eventually
+from conftest import create, eventually, ids, row
+from scenarios import rest_call
+from test_market_finds import FORWARD
 
 
 def test_bulk_import_completes_rows_as_an_insert_does(up):
@@ -41,3 +43,44 @@ def test_bulk_import_completes_rows_as_an_insert_does(up):
     assert load("named", {"id": ["a", "b", "c", "a"]}) == 2
     found = other.query("named", 'id != ""', ["vector"], consistency_level="Strong")
     assert {r["id"]: r["vector"][1] for r in found} == {"a": 3, "c": 2}, f"the collection has {found}"
+
+
+def run_job(k, name, file):
+    """A job's description, once it has ended."""
+    job = k.rest("jobs/import/create", {"collectionName": name, "files": [[f"imports/{file}"]]})["data"]["jobId"]
+
+    def describe():
+        return k.rest("jobs/import/describe", {"jobId": job})["data"]
+    assert eventually(lambda: describe()["state"] in ("Completed", "Failed"), 90), "set-up: the job did not end"
+    return describe()
+
+
+def write_files(k):
+    (folder := k.dir / "store" / "imports").mkdir()
+    pq.write_table(pa.Table.from_pylist([row(key) for key in range(5)]), folder / "good.parquet")
+    (folder / "bad.parquet").write_bytes(b"not Parquet")
+
+
+def test_repeated_import_keeps_the_takedowns_since_the_first(up):
+    write_files(k := up(stream=1, gateways=1))
+    create(client := k.client(), shards=2)
+    for key in 1, 2:
+        assert run_job(k, "c", "bad.parquet")["state"] == "Failed", "set-up: the bad file was imported"
+        client.delete("c", [key])
+    job = run_job(k, "c", "good.parquet")
+    assert (job["state"], job["takenDownRows"], ids(client)) == ("Completed", 2, [0, 3, 4]), f"the job is {job}"
+
+
+def test_successor_takes_no_bulk_import_even_without_an_alias(up):
+    write_files(k := up(stream=1, gateways=1))
+    create(client := k.client(), "v1"), create(client, "v2")
+    client.alter_collection_properties("v1", {FORWARD: "v2"})
+    reply = rest_call(k, "jobs/import/create", collectionName="v2", files=[["imports/good.parquet"]])
+    assert "is the successor" in reply.get("message", ""), f"the job was not refused: {reply}"
+
+
+def test_bulk_import_on_a_node_with_every_role(up):
+    write_files(k := up(machines=1))
+    create(client := k.client())
+    job = run_job(k, "c", "good.parquet")
+    assert ids(client) == [0, 1, 2, 3, 4], f"the job is {job}"

@@ -112,6 +112,7 @@ func (r importReport) message() *milvuspb.GetImportStateResponse {
 			{Key: "failed_reason", Value: r.Reason},
 			{Key: "progress_percent", Value: strconv.Itoa(r.percent)},
 			{Key: "banned_rows", Value: strconv.FormatInt(r.Counts.Banned, 10)},
+			{Key: "taken_down_rows", Value: strconv.FormatInt(r.Counts.TakenDown, 10)},
 		},
 	}
 }

@@ -87,7 +87,7 @@ func (r importReport) record() record {
 	return record{
 		"jobId": strconv.FormatInt(r.ID, 10), "collectionName": localName(r.collection.Name),
 		"state": r.State, "progress": r.percent, "reason": r.Reason,
-		"totalRows": r.Counts.Read, "importedRows": r.Counts.Imported, "bannedRows": r.Counts.Banned,
+		"totalRows": r.Counts.Read, "importedRows": r.Counts.Imported, "bannedRows": r.Counts.Banned, "takenDownRows": r.Counts.TakenDown,
 		"createTime": r.Created.Time().UTC().Format(time.RFC3339), "completeTime": ended,
 	}
 }

@@ -67,8 +67,8 @@ type ImportResult struct {
 	Regions []view.Region   `json:",omitempty"`
 	// Bytes is the size of the rows that were scanned.
 	Bytes int64 `json:",omitempty"`
-	// Kept and Banned count a bucket's rows.
-	Kept, Banned int64 `json:",omitempty"`
+	// Kept, Banned and TakenDown count a bucket's rows.
+	Kept, Banned, TakenDown int64 `json:",omitempty"`
 }
 
 // ImportProgress says how far a running import has got.

@@ -47,7 +47,7 @@ func (b *importBuild) run(ctx context.Context) ([]view.Region, error) {
 	kept, err := b.stage(ctx, protocol.ImportDedupe, buckets, func(i int) protocol.ImportTask {
 		return protocol.ImportTask{Collection: b.def, Inputs: chunks.Files, Part: view.RegionID(i), Parts: buckets}
 	})
-	b.counts.Imported, b.counts.Banned = kept.Kept, kept.Banned
+	b.counts.Imported, b.counts.Banned, b.counts.TakenDown = kept.Kept, kept.Banned, kept.TakenDown
 	if err != nil || kept.Kept == 0 {
 		return nil, err
 	}
@@ -148,6 +148,7 @@ func combine(results []protocol.ImportResult) (all protocol.ImportResult) {
 		all.Bytes += r.Bytes
 		all.Kept += r.Kept
 		all.Banned += r.Banned
+		all.TakenDown += r.TakenDown
 		for _, part := range r.Parts {
 			parts[part] = true
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -15,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
 	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -140,19 +142,27 @@ func chunkSections(task protocol.ImportTask, rows segment.Block) []segment.Secti
 	return sections
 }
 
-// dedupeBucket chooses the last row of each key in a bucket, unless the key is banned. It writes a section of references for each chunk.
+// dedupeBucket chooses the last row of each key in a bucket, unless the key is banned or has been taken down. It writes a section of references for each chunk.
 func (w *Worker) dedupeBucket(ctx context.Context, task protocol.ImportTask) (result protocol.ImportResult, _ error) {
 	set, err := ban.NewLedger(w.store, task.Collection.RecordName()).LoadWhole(ctx, ban.ShardRange(int(task.Part), task.Parts))
 	if err != nil {
 		return result, failure.Unavailable.Errorf("cannot read the bans: %v", err)
 	}
+	down, err := w.takenDownSinceFirstJob(ctx, task.Collection)
+	if err != nil {
+		return result, err
+	}
 	type place struct{ chunk, position int32 }
-	last, bans, banned := map[schema.Key]place{}, ban.Union{set}, int64(0)
+	last, bans := map[schema.Key]place{}, ban.Union{set}
+	var banned, takenDown int64
 	err = w.gather(ctx, task.Inputs, chunkKeys+task.Part, func(chunk int, references *segment.Block) error {
 		for i, key := range references.Keys {
-			if bans.Banned(key) {
+			switch {
+			case bans.Banned(key):
 				banned++
-			} else {
+			case len(down) > 0 && down[takedown.DigestOf(key)]:
+				takenDown++
+			default:
 				last[key] = place{int32(chunk), int32(referencedPosition(references, i))}
 			}
 		}
@@ -166,7 +176,35 @@ func (w *Worker) dedupeBucket(ctx context.Context, task protocol.ImportTask) (re
 		addReference(&sections[p.chunk].Block, schema.Key{}, int(p.position))
 	}
 	result, err = w.scatter(ctx, task, sections)
-	return protocol.ImportResult{Files: result.Files, Kept: int64(len(last)), Banned: banned}, err
+	return protocol.ImportResult{Files: result.Files, Kept: int64(len(last)), Banned: banned, TakenDown: takenDown}, err
+}
+
+// takenDownSinceFirstJob returns the keys that were taken down before the active job, but after an earlier one began. That one would
+// have left them out, and so must its repeat. The collection is empty, so none of them has been listed again.
+func (w *Worker) takenDownSinceFirstJob(ctx context.Context, def *catalog.Collection) (map[takedown.Digest]bool, error) {
+	job, down := def.ActiveImport(), map[takedown.Digest]bool{}
+	if job.FirstBase == 0 {
+		return nil, nil
+	}
+	record, since := takedown.NewRecord(w.store, uint64(def.ID)), takedown.Interval{After: job.FirstBase, Through: job.Base}
+	for shard := range def.Shards {
+		gaps, err := record.ScanShard(ctx, shard, since, func(entries []takedown.Entry) error {
+			for _, e := range entries {
+				if e.Cause != schema.Expiry && e.Cause != schema.Truncate {
+					down[e.Key] = true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
+		}
+		if len(gaps) > 0 {
+			return nil, failure.Invalid.Errorf("the record of takedowns no longer reaches back to this collection's first import, so this one "+
+				"could list a row that was taken down since %s; import up-to-date files into a new collection", job.FirstBase.Time().UTC().Format(time.RFC3339))
+		}
+	}
+	return down, nil
 }
 
 // keptRows returns those of a chunk's rows that dedupeBucket chose, in order.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 )
 
@@ -25,18 +27,22 @@ type Import struct {
 	// written at Base, so every later delete applies to them.
 	Base       hlc.Timestamp `json:"Base,omitempty"`
 	LastRegion uint32        `json:"LastRegion,omitempty"`
+	// FirstBase, unless zero, is the Base of the collection's first job, which added no row. The takedowns since then apply to this one's rows too.
+	FirstBase hlc.Timestamp `json:"FirstBase,omitempty"`
 	// Counts is set before the rows are published.
 	Counts ImportCounts `json:"Counts,omitzero"`
 	// View is set on completion. Earlier views may lack the rows.
 	View uint64 `json:"View,omitempty"`
 }
 
-// ImportCounts accounts for the rows in an import's files. Those that are neither imported nor banned
+// ImportCounts accounts for the rows in an import's files. Those that are neither imported, banned nor taken down
 // were replaced by a later row with the same key.
 type ImportCounts struct {
 	Read     int64 `json:"Read"`
 	Imported int64 `json:"Imported"`
 	Banned   int64 `json:"Banned"`
+	// TakenDown counts the rows whose keys were deleted during or after an earlier job.
+	TakenDown int64 `json:"TakenDown,omitempty"`
 }
 
 // ImportState is how far an import has got. The values are those of Milvus's REST API.
@@ -91,6 +97,9 @@ const maxImports = 8
 // AddImport gives a pending job to def, which is part of a catalog that is being edited, and returns its ID.
 func (c *Catalog) AddImport(def *Collection, job Import) int64 {
 	job.ID, job.State = int64(c.Version), ImportPending
+	if n := len(def.Imports); n > 0 {
+		job.FirstBase = cmp.Or(def.Imports[n-1].FirstBase, def.Imports[n-1].Base)
+	}
 	def.Imports = append(def.Imports[max(0, len(def.Imports)+1-maxImports):], job)
 	c.Reroute(def)
 	return job.ID
