@@ -28,3 +28,7 @@ Paths into declared JSON fields are treated alike, since `info["staus"] != "live
 ## What it costs, and what it misses
 
 An honest `legal_hold != true` is refused while no row has that field. The error says to leave the condition out. A slip that some row shares, or one in a value, is not caught.
+
+## Later
+
+Milvus had changed its rule, so the first option was taken after all: see [comparisons that are unknown](json-unknown.md). The check remains for `staus is null`.

@@ -1,6 +1,6 @@
 # Bug 775: a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps
 
-State: open
+State: fixed
 
 Found by: an independent test of [the differences from Milvus](../testing/milvus-differences.md).
 
@@ -12,14 +12,18 @@ Milvus 2.6.22's own tests require that a negated comparison passes no such row, 
 
 The rule for filters is documented, so no written promise is broken. But a job that is moved from Milvus loses listings, and only the count shows it.
 
-## Likely cause
+## Cause
 
-A missing member is unequal to everything. The check in internal/api/milvus/misspelt.go refuses the delete only if no row at all has the member.
-[Its design](../api/misspelt-fields.md) assumes that Milvus has the same rule, which 2.6.22 does not.
+A missing member was unequal to everything, as in Milvus up to 2.6.19. The check of spelling refused the delete only if no row at all had the member.
 
-A fix could make the comparison unknown, or refuse a delete in which any row passes only through such a member, unless by `is null` or `not exists`.
-Either changes the end of `test_delete_by_a_misspelt_field`, which requires that `status != "live"` removes a row with no status.
+## Fix
+
+From cluster version 36 such a comparison is unknown, in reads and deletes. Stored filters keep their meaning. See [the design](../api/json-unknown.md).
 
 ## Tests
 
-`test_negated_delete_of_a_row_without_the_member`, which is expected to fail. In its control: the third row has `a` = 2.
+`test_negated_delete_of_a_row_without_the_member`, `test_negations_pass_only_members_of_their_type`, `TestAComparisonWithAMissingOrMistypedMemberIsUnknown`, and the random filters of the package and of the fuzzer.
+
+## Cost
+
+A program that relied on the old rule must add `or a is null`.

@@ -69,6 +69,23 @@ func (o operand) where(text string, holds func(v any) bool) condition {
 	}}
 }
 
+// whereTyped is where for a comparison with some constants. It is unknown, unless it holds, for a value that lacks the type of any.
+func (o operand) whereTyped(text string, constants []any, holds func(v any) bool) condition {
+	untyped := o.where(text, holds)
+	return condition{text, func(row object) truth {
+		result, v := untyped.test(row), o.value(row)
+		if result == no && slices.ContainsFunc(constants, func(c any) bool { return !sameType(v, c) }) {
+			return unknown
+		}
+		return result
+	}}
+}
+
+func sameType(a, b any) bool {
+	_, comparable := compareValues(a, b)
+	return comparable || reflect.TypeOf(a) == reflect.TypeOf(b)
+}
+
 // filterBuilder draws the parts of one filter.
 type filterBuilder struct {
 	*caller
@@ -250,11 +267,11 @@ func (b *filterBuilder) leaf() condition {
 
 var relations = []string{"==", "!=", "<", "<=", ">", ">="}
 
-// related compares two values. Values of different types are only ever unequal.
+// related compares two values. Values of different types are in no relation.
 func related(a any, relation string, b any) bool {
 	order, comparable := compareValues(a, b)
 	if relation == "!=" {
-		return !comparable || order != 0
+		return comparable && order != 0
 	}
 	return comparable && strings.Contains(relation, []string{"<", "=", ">"}[order+1])
 }
@@ -294,7 +311,7 @@ func (b *filterBuilder) comparison(o operand) condition {
 	if _, boolean := constant.(bool); boolean {
 		relation = pick(b.Rand, "==", "!=")
 	}
-	return o.where(fmt.Sprintf("%s %s %s", o.text, relation, b.literal(constant)), func(v any) bool { return related(v, relation, constant) })
+	return o.whereTyped(fmt.Sprintf("%s %s %s", o.text, relation, b.literal(constant)), []any{constant}, func(v any) bool { return related(v, relation, constant) })
 }
 
 func (b *filterBuilder) between(o operand) condition {
@@ -324,7 +341,11 @@ func holdsValue(list []any, v any) bool {
 
 func (b *filterBuilder) membership(o operand) condition {
 	values, word := b.constants(o), pick(b.Rand, "in", "not in")
-	return o.where(fmt.Sprintf("%s %s %s", o.text, word, b.list(values)), func(v any) bool { return holdsValue(values, v) == (word == "in") })
+	in := o.whereTyped(fmt.Sprintf("%s %s %s", o.text, word, b.list(values)), values, func(v any) bool { return holdsValue(values, v) })
+	if word == "in" {
+		return in
+	}
+	return condition{in.text, func(row object) truth { return yes - in.test(row) }}
 }
 
 func (b *filterBuilder) nullTest(o operand) condition {
@@ -346,7 +367,7 @@ func (b *filterBuilder) like(o operand) condition {
 	part := pick(b.Rand, "red", "bike", "k1", "7", "世")
 	forms := map[string]func(s, part string) bool{part + "%": strings.HasPrefix, "%" + part: strings.HasSuffix, "%" + part + "%": strings.Contains}
 	pattern := pick(b.Rand, part+"%", "%"+part, "%"+part+"%")
-	return o.where(fmt.Sprintf("%s like %s", o.text, spell(pattern)), func(v any) bool {
+	return o.whereTyped(fmt.Sprintf("%s like %s", o.text, spell(pattern)), []any{""}, func(v any) bool {
 		s, ok := v.(string)
 		return ok && forms[pattern](s, part)
 	})
@@ -359,7 +380,7 @@ func (b *filterBuilder) contains(o operand) condition {
 		wanted[1] = wanted[0]
 		argument = spell(wanted[0])
 	}
-	return o.where(fmt.Sprintf("%s(%s, %s)", function, o.text, argument), func(v any) bool {
+	return o.whereTyped(fmt.Sprintf("%s(%s, %s)", function, o.text, argument), []any{[]any{}}, func(v any) bool {
 		list, _ := v.([]any)
 		if function == "json_contains_all" {
 			return holdsValue(list, wanted[0]) && holdsValue(list, wanted[1])
@@ -370,7 +391,7 @@ func (b *filterBuilder) contains(o operand) condition {
 
 func (b *filterBuilder) arrayLength(o operand) condition {
 	length := b.IntN(4)
-	return o.where(fmt.Sprintf("array_length(%s) == %d", o.text, length), func(v any) bool {
+	return o.whereTyped(fmt.Sprintf("array_length(%s) == %d", o.text, length), []any{[]any{}}, func(v any) bool {
 		list, ok := v.([]any)
 		return ok && len(list) == length
 	})

@@ -148,7 +148,7 @@ func (s *server) filterIn(ctx context.Context, def *catalog.Collection, r *milvu
 	if err != nil {
 		return nil
 	}
-	which, err := next.filter(ctx, r.Expr, r.ExprTemplateValues)
+	which, err := s.filter(ctx, next, r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil
 	}

@@ -85,7 +85,7 @@ func (s *server) hashAsSent(ctx context.Context, c *collection, own uint64, mism
 func (s *server) hashFilterDelete(ctx context.Context, c *collection, r *milvuspb.DeleteRequest, which *filter.Expr, options deleteOptions) (uint64, error) {
 	hashOf := func(text []byte) uint64 { return hashKeys(c, nil) ^ xxhash.Sum64(text) ^ options.hash() }
 	if !s.gateway.Allows(compat.Fenced) {
-		return hashOf(codec.Marshal(c.inTarget(which))), nil
+		return hashOf(codec.Marshal(c.inTarget(which).Lenient())), nil
 	}
 	if options.banImplied {
 		options = deleteOptions{unchangedSince: options.unchangedSince}
@@ -104,7 +104,7 @@ func (s *server) hashFilterDelete(ctx context.Context, c *collection, r *milvusp
 	if err != nil {
 		return 0, err
 	}
-	return hashTarget(c, hashOf(codec.Marshal(which))), nil
+	return hashTarget(c, hashOf(codec.Marshal(which.Lenient()))), nil // A retry may follow the raise to compat.Stamped.
 }
 
 // sentRows is what identifies the rows of a call in any collection.

@@ -10,7 +10,7 @@ import (
 )
 
 // checkSpelling refuses a delete that would remove some row only because of a dynamic field or JSON path that no row
-// has, as staus != "live" would remove them all. A filter that only matches the values of fields costs no read.
+// has, as staus is null would remove them all. A filter that only matches the values of fields costs no read.
 // See journal/api/misspelt-fields.md.
 func (d *filterDelete) checkSpelling(ctx context.Context) error {
 	s := &d.collection.Schema

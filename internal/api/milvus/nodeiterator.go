@@ -181,7 +181,7 @@ func (s *server) followIterator(ctx context.Context, c *collection, q gateway.Qu
 	if last.Compare(it.greatest) >= 0 {
 		return nil
 	}
-	rest, err := c.filter(ctx, c.key.Name+" > {last} && "+c.key.Name+" <= {greatest}"+clause,
+	rest, err := s.filter(ctx, c, c.key.Name+" > {last} && "+c.key.Name+" <= {greatest}"+clause,
 		map[string]*schemapb.TemplateValue{"last": c.keyTemplate(last), "greatest": c.keyTemplate(it.greatest)})
 	if err != nil {
 		return err

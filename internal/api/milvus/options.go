@@ -14,6 +14,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -290,6 +291,15 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 	}
 	which, err := filter.ParseWithin(source, &c.Schema, templates, call.reserve)
 	return which.And(c.scope), err
+}
+
+// filter returns a client's filter with the meaning that every node of the cluster gives it.
+func (s *server) filter(ctx context.Context, c *collection, source string, values map[string]*schemapb.TemplateValue) (*filter.Expr, error) {
+	which, err := c.filter(ctx, source, values)
+	if !s.gateway.Allows(compat.Stamped) {
+		which = which.Lenient()
+	}
+	return which, err
 }
 
 func templateOf(value *schemapb.TemplateValue) (t filter.Template, ok bool) {

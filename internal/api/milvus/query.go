@@ -53,7 +53,7 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err := s.checkCursor(ctx, c, r.Expr, page != nil || isSDKPage(ctx, page, &o), o.limit != unset); err != nil {
 		return nil, err
 	}
-	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+	which, err := s.filter(ctx, c, r.Expr, r.ExprTemplateValues)
 	if err == nil && page == nil {
 		err = s.checkIDs(ctx, c, r.Expr, which, freshness)
 	}

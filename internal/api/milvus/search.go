@@ -64,7 +64,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 			source = enclosed
 		}
 	}
-	query, err := out.searchQuery(ctx, r, source, o)
+	query, err := s.searchQuery(ctx, &out, r, source, o)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}, nil
 }
 
-func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, source string, o options) (q gateway.Query, err error) {
+func (s *server) searchQuery(ctx context.Context, out *output, r *milvuspb.SearchRequest, source string, o options) (q gateway.Query, err error) {
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
@@ -133,7 +133,7 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, s
 	if q.Freshness, err = out.freshness(r, o); err != nil {
 		return q, err
 	}
-	if request.Filter, err = out.filter(ctx, source, r.ExprTemplateValues); err != nil {
+	if request.Filter, err = s.filter(ctx, out.collection, source, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
 	if request.Page, err = out.searchPage(&o, request.Exact); err != nil {

@@ -209,7 +209,7 @@ func (s *server) target(ctx context.Context, name, partition string) (*collectio
 }
 
 func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, r *milvuspb.DeleteRequest, options deleteOptions) (*milvuspb.MutationResult, error) {
-	which, err := c.filter(ctx, r.Expr, r.ExprTemplateValues)
+	which, err := s.filter(ctx, c, r.Expr, r.ExprTemplateValues)
 	if err != nil {
 		return nil, markUnfit(err)
 	}

@@ -51,6 +51,7 @@ const (
 	Attributed
 
 	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
 	Stamped
 
 	// Add new versions above this line.

@@ -7,8 +7,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// A dynamic field or JSON member needs no declaration, so the parser cannot tell that its name is misspelt. A row
-// that lacks it is unequal to everything, and so every row passes staus != "live". This file finds such conditions.
+// A dynamic field or JSON member needs no declaration, so the parser cannot tell that its name is misspelt. Every
+// row passes staus is null, and a lenient staus != "live". This file finds such conditions.
 
 // Path is a dynamic field, or a path into a JSON value, that a filter reads.
 type Path struct {
@@ -76,7 +76,7 @@ func (n *node) passesIfAbsent(s *schema.Schema, negated bool) []Path {
 			paths = append(paths, Path{below.pathName(s), *below})
 		}
 	})
-	if !nested && negated == (n.op == opIsNull) {
+	if !nested && (n.needsValue() || negated == (n.op == opIsNull)) {
 		return nil
 	}
 	return paths

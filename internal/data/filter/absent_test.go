@@ -17,7 +17,7 @@ func TestRowsThatPassOnlyThroughAnAbsentField(t *testing.T) {
 		}
 		return keys
 	}
-	// Each result has the absent paths, the rows that pass, and the rows that pass without those paths.
+	// The comparisons are lenient, as below cluster version 36. Each result has the absent paths, the rows that pass, and the rows that pass without those paths.
 	for source, want := range map[string]string{
 		`colur != "red"`:                          `[colur] 012 `,
 		`not (colur == "red")`:                    `[colur] 012 `,
@@ -47,6 +47,7 @@ func TestRowsThatPassOnlyThroughAnAbsentField(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		e = e.Lenient()
 		absent := slices.DeleteFunc(e.PassesIfAbsent(listings), func(p Path) bool { return passing(p.Present()) != "" })
 		var names []string
 		for _, p := range absent {

@@ -2,8 +2,8 @@
 // key and attributes.
 //
 // A null field makes a comparison unknown, as in SQL, and a row passes only if
-// the whole filter is true. A JSON path that is missing, or holds another type,
-// is merely unequal to everything, as in Milvus 2.6. A large number is never rounded,
+// the whole filter is true. So does a JSON path that is missing, or holds another type,
+// as in Milvus since 2.6.20. A large number is never rounded,
 // and a filter that could be read in two ways is refused.
 //
 // Invariant: an Expr, parsed or decoded, is at most maxDepth deep, and every
@@ -42,6 +42,7 @@ type node struct {
 	// dynamic says that opPath reads the dynamic fields. A row that has none holds a null
 	// there, but that only makes each of them missing.
 	dynamic bool
+	strict  bool       // of a comparison: see strict.go
 	spatial *geo.Query // made from the values of an opSpatial
 }
 
@@ -141,7 +142,11 @@ func (e *Expr) Encode(w *codec.Writer) {
 
 func (n *node) encode(w *codec.Writer) {
 	w.Byte(byte(n.op))
-	w.Byte(byte(n.attr))
+	if n.isComparison() { // It has no attribute, and releases before compat.Stamped leave that byte zero.
+		w.Bool(n.strict)
+	} else {
+		w.Byte(byte(n.attr))
+	}
 	if n.op == opPath {
 		w.Bool(n.dynamic)
 	}
@@ -168,7 +173,12 @@ func Decode(r *codec.Reader) *Expr {
 }
 
 func decode(r *codec.Reader, depth int) node {
-	n := node{op: op(r.Byte()), attr: int(r.Byte())}
+	n := node{op: op(r.Byte())}
+	if n.isComparison() {
+		n.strict = r.Bool()
+	} else {
+		n.attr = int(r.Byte())
+	}
 	if n.op == opPath {
 		n.dynamic = r.Bool()
 	}

@@ -56,8 +56,8 @@ var matches = map[string]string{
 	`info["size"]["eu"] >= 42`: "0", `info['tags'][1] == "b]"`: "0", `info[1] == 9007199254740993`: "2", `info[2] == true`: "2",
 	`info["q"] == "\"😀\n"`: "1", `exists info["tags"]`: "01", `info["size"] is null`: "12", `info["size"] == 1`: "",
 	`json_contains(info["tags"], 3)`: "0", `JSON_CONTAINS_ALL(info["tags"], ["a", 3.0])`: "0", `array_length(info["tags"]) == 0`: "1",
-	`json_contains_all(info["tags"], ["a", 4])`: "", `json_contains_any(info, [5, true])`: "2", `not json_contains(info, 1)`: "01",
-	`colour == "red"`: "0", `colour != "red"`: "12", `colour > 0`: "1", `colour == {colour}`: "0", `$meta["n"] + 1 > 2`: "1",
+	`json_contains_all(info["tags"], ["a", 4])`: "", `json_contains_any(info, [5, true])`: "2", `not json_contains(info, 1)`: "", `not json_contains(info, 2)`: "2",
+	`colour == "red"`: "0", `colour != "red"`: "", `colour != "blue"`: "0", `colour > 0`: "1", `colour == {colour}`: "0", `$meta["n"] + 1 > 2`: "1",
 	`colour in ["red", 7]`: "01", `colour like "r%"`: "0", `z is null`: "012", `n == 1.0`: "0", `nothing == nothing`: "",
 }
 

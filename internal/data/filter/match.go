@@ -72,11 +72,19 @@ func (r *row) test(n *node) truth {
 		v := r.value(&n.args[0])
 		return truthOf(v.Null() || v.Type == schema.JSON && v.Bytes == nil)
 	case opIn, opLike, opContainsAny, opContainsAll, opSpatial:
-		if v := r.value(&n.args[0]); !v.Null() {
-			return truthOf(r.fits(v, n))
+		v := r.value(&n.args[0])
+		if v.Null() {
+			return unknown
+		}
+		if r.fits(v, n) {
+			return yes
+		}
+		if !n.strict || n.suits(v) {
+			return no
 		}
 	case opEqual, opLess, opAtMost:
-		if a, b := r.value(&n.args[0]), r.value(&n.args[1]); !a.Null() && !b.Null() {
+		a, b := r.value(&n.args[0]), r.value(&n.args[1])
+		if !a.Null() && !b.Null() && (!n.strict || canRelate(n.op, a, b)) {
 			return truthOf(r.meter.spend(len(a.Bytes)/comparedPerUnit) && r.related(n.op, a, b))
 		}
 	default:

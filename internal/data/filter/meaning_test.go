@@ -50,8 +50,10 @@ func TestFiltersMeanWhatTheySay(t *testing.T) {
 		{where: `info != "keep"`},
 		{where: `info != "keep"`, info: " null "},
 		{where: `info["a"] != 1 or not json_contains(info, 1) or array_length(info) != 1`},
-		{where: `info["a"] != 1`, info: `{"a":null}`, want: true},
-		{where: `colour != "red" and $meta["colour"] != "red" and info is null`, want: true},
+		{where: `colour is null and $meta["colour"] is null and info is null`, want: true},
+		// So is a member that is missing, null or of another type (bug 775).
+		{where: `info["a"] != 1`, info: `{"a":null}`},
+		{where: `colour != "red" or $meta["colour"] != "red"`},
 		// JSON has one kind of number (bug 102), and declared integers are divided as such.
 		{where: "cost / 100 < 0.5", dynamic: `{"cost":75}`},
 		{where: "cost / 100 == 0.75 and 150 / n == 37.5", dynamic: `{"cost":75,"n":4}`, want: true},

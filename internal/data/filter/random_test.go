@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -378,13 +379,17 @@ func (p phrase) valueBeside(other phrase, row modelRow) any {
 	return exactDouble(x)
 }
 
-// relationOf compares two values. Those of different types, and arrays and objects, are only ever unequal.
+// relationOf compares two values. The result is unknown for those of different types.
 func relationOf(a any, relation string, b any) any {
 	if a == nil || b == nil {
 		return nil
 	}
 	order, ordered := 0, false
 	switch x := a.(type) {
+	case []any, modelRow:
+		if reflect.TypeOf(a) == reflect.TypeOf(b) && (relation == "==" || relation == "!=") {
+			return (fmt.Sprint(a) == fmt.Sprint(b)) == (relation == "==")
+		}
 	case *big.Rat:
 		if y, ok := b.(*big.Rat); ok {
 			order, ordered = x.Cmp(y), true
@@ -392,10 +397,13 @@ func relationOf(a any, relation string, b any) any {
 	case string, bool:
 		order, ordered = strings.Compare(fmt.Sprint(a), fmt.Sprint(b)), fmt.Sprintf("%T", a) == fmt.Sprintf("%T", b)
 	}
-	if relation == "!=" {
-		return !ordered || order != 0
+	if !ordered {
+		return nil
 	}
-	return ordered && strings.Contains(relation, "<=>"[order+1:order+2])
+	if relation == "!=" {
+		return order != 0
+	}
+	return strings.Contains(relation, "<=>"[order+1:order+2])
 }
 
 // subject draws something to test, and a way to draw constants that it can be compared with.
@@ -419,7 +427,7 @@ func (g *generator) stringField() phrase {
 	return g.field("title")
 }
 
-func test(text string, subject phrase, holds func(v any) bool) phrase {
+func test(text string, subject phrase, holds func(v any) any) phrase {
 	return phrase{text: text, precedence: ofComparison, value: func(row modelRow) any {
 		if v := subject.value(row); v != nil {
 			return holds(v)
@@ -431,11 +439,19 @@ func test(text string, subject phrase, holds func(v any) bool) phrase {
 func (g *generator) leaf() phrase {
 	a, draw := g.subject()
 	b, c := draw(), draw()
-	equal := func(v any, p phrase) bool { return relationOf(v, "==", p.valueBeside(a, nil)) == true }
+	equal := func(v any, p phrase) any { return relationOf(v, "==", p.valueBeside(a, nil)) }
 	switch g.IntN(14) {
 	case 0, 1, 2:
 		word := oneOf(g, "in", "not in")
-		return test(fmt.Sprintf("%s %s [%s, %s]", a.text, word, b.text, c.text), a, func(v any) bool { return (equal(v, b) || equal(v, c)) == (word == "in") })
+		return test(fmt.Sprintf("%s %s [%s, %s]", a.text, word, b.text, c.text), a, func(v any) any {
+			switch x, y := equal(v, b), equal(v, c); {
+			case x == true || y == true:
+				return word == "in"
+			case x == nil || y == nil:
+				return nil
+			}
+			return word != "in"
+		})
 	case 3:
 		words := oneOf(g, "is null", "is not null")
 		return phrase{text: a.text + " " + words, precedence: ofComparison, value: func(row modelRow) any {
@@ -445,20 +461,29 @@ func (g *generator) leaf() phrase {
 		}}
 	case 4:
 		a, part := oneOf(g, g.stringField(), g.path()), oneOf(g, "red", "世", "e")
-		return test(a.text+` like "%`+part+`%"`, a, func(v any) bool {
-			s, _ := v.(string)
+		return test(a.text+` like "%`+part+`%"`, a, func(v any) any {
+			s, ok := v.(string)
+			if !ok {
+				return nil
+			}
 			return strings.Contains(s, part)
 		})
 	case 5:
 		a, b := g.path(), g.numberConstant()
-		return test(fmt.Sprintf("json_contains(%s, %s)", a.text, b.text), a, func(v any) bool {
-			items, _ := v.([]any)
+		return test(fmt.Sprintf("json_contains(%s, %s)", a.text, b.text), a, func(v any) any {
+			items, ok := v.([]any)
+			if !ok {
+				return nil
+			}
 			return slices.ContainsFunc(items, func(item any) bool { return relationOf(item, "==", b.value(nil)) == true })
 		})
 	case 6:
 		a := g.path()
-		return test("array_length("+a.text+") != 2", a, func(v any) bool {
-			items, _ := v.([]any)
+		return test("array_length("+a.text+") != 2", a, func(v any) any {
+			items, ok := v.([]any)
+			if !ok {
+				return nil
+			}
 			return len(items) != 2
 		})
 	case 7, 8:
@@ -481,7 +506,7 @@ func (g *generator) keyList() phrase {
 		list.Values, keys = append(list.Values, v), append(keys, key)
 	}
 	list.List = true
-	return test("id in "+g.template(list), g.field("id"), func(v any) bool {
+	return test("id in "+g.template(list), g.field("id"), func(v any) any {
 		return slices.ContainsFunc(keys, func(key any) bool { return relationOf(key, "==", v) == true })
 	})
 }

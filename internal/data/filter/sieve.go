@@ -221,6 +221,10 @@ func weave(n *node, negated bool) mesh {
 	if negated {
 		t.may, t.sure = t.sure.others(), t.may.others()
 	}
+	if negated && n.needsValue() { // Most rows may lack a member. Those of other types are left to Match.
+		present := spans{{rankMissing + 1, mostRank}}
+		t.may, t.sure = intersection(t.may, present), intersection(t.sure, present)
+	}
 	return mesh{test: t.named()}
 }
 

@@ -51,6 +51,7 @@ func (p *parser) apply(op op, typ schema.Type, args ...term) term {
 	for i, arg := range args {
 		t.args[i], t.depth = arg.node, max(t.depth, arg.depth+1)
 	}
+	t.strict = t.comparesJSON()
 	if t.depth >= maxDepth { // which leaves a level for And
 		p.fail("it is nested over %d deep", maxDepth)
 	}

@@ -43,7 +43,7 @@ func TestArraysTimesAndShapes(t *testing.T) {
 		},
 		no: {
 			`array_contains(tags, "old")`, `array_contains_any(tags, [])`, `array_contains_all(tags, ["new", "old"])`, `tags == ["rare", "new"]`, `tags == ["new"]`,
-			`json_contains(info, [1])`, `info[0] == [1, "a", 2]`, `info[2] == [3]`, `listed > ISO '2026-07-31T09:00:00Z'`,
+			`json_contains(info, [1])`, `info[0] == [1, "a", 2]`, `info[1] == [3]`, `listed > ISO '2026-07-31T09:00:00Z'`,
 			`st_dwithin(place, 'POINT (-0.13 51.5)', 680)`, `st_within(place, 'POLYGON ((-1 51, 1 51, 1 52, -1 51))')`, `st_contains(area, 'POINT (0 1)')`,
 		},
 		unknown: {`tags[2] == "new"`, `array_contains(none, 1)`, `array_length(none) == 0`, `none[0] == 1`, `none == []`},
@@ -112,7 +112,8 @@ func TestJSONArraysAndObjectsAreEqualByStructure(t *testing.T) {
 	for _, class := range classes {
 		for _, other := range slices.Concat(classes...) {
 			attrs := schema.AppendAttrs(nil, []schema.Value{{Type: schema.JSON, Bytes: []byte("[" + class[0] + "," + other + "]")}})
-			if want := slices.Contains(class, other); equal.Match(schema.Key{}, attrs) != want || equal.Not().Match(schema.Key{}, attrs) == want {
+			want, sameType := slices.Contains(class, other), class[0][0] == other[0]
+			if equal.Match(schema.Key{}, attrs) != want || equal.Not().Match(schema.Key{}, attrs) != (sameType && !want) {
 				t.Errorf("%s == %s should be %v", class[0], other, want)
 			}
 		}
