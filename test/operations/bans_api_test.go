@@ -39,7 +39,7 @@ func TestBansThroughTheAPI(t *testing.T) {
 	s.check(err)
 	_, err = c.BanWhere(ctx, "a fraudulent seller", "id >= 6")
 	s.check(err)
-	if _, err := c.BanWhere(ctx, "a slip", `staus != "live"`); !errors.Is(err, client.ErrRefused) {
+	if _, err := c.BanWhere(ctx, "a slip", `staus is null`); !errors.Is(err, client.ErrRefused) {
 		t.Fatalf("a ban by a misspelt field gave %v", err)
 	}
 	_, err = c.Insert(ctx, row(7, 1), row(0, 1), row(2, 1), row(1, 1), row(8, 1))
