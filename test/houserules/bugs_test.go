@@ -13,9 +13,9 @@ import (
 
 var restElsewhere = regexp.MustCompile(`\nState: partly fixed.*bug \d+`)
 
-// The journal, its index, the known issues and the list of tests that may fail must agree about which bugs are open.
+// The journal, its index, the docs and the list of tests that may fail must agree about which bugs are open.
 func TestEveryBugIsAccountedFor(t *testing.T) {
-	knownIssues := read(t, "docs/known-issues.md")
+	published := read(t, "docs/known-issues.md") + read(t, "docs/sdk-faults.md")
 	index := read(t, "journal/bugs/README.md")
 	names, err := fs.Glob(repository, "journal/bugs/bug-[0-9]*-*.md")
 	if err != nil {
@@ -33,8 +33,8 @@ func TestEveryBugIsAccountedFor(t *testing.T) {
 		if !strings.Contains(read(t, name), "\nFound by: ") {
 			t.Errorf("%s does not say who found the bug", name)
 		}
-		if open != strings.Contains(knownIssues, fmt.Sprintf("(%d)", bug)) {
-			t.Errorf("docs/known-issues.md must name bug %d just while it is open", bug)
+		if open != strings.Contains(published, fmt.Sprintf("(%d)", bug)) {
+			t.Errorf("docs/known-issues.md or docs/sdk-faults.md must name bug %d just while it is open", bug)
 		}
 		row := regexp.MustCompile(fmt.Sprintf(`(?m)^\| \[%d\].* \| ([a-z ]+) \|$`, bug)).FindStringSubmatch(index)
 		if row == nil || (row[1] == "fixed") != fixed {
