@@ -57,8 +57,8 @@ def test_delete_by_filter_that_is_under_way_outlasts_a_switch(up, switched):
 
 
 @bug(848, case="expired")
-@bug(893, case="live")
-@pytest.mark.parametrize("seconds_left", [-100, 9999], ids=["expired", "live"])
+@bug(893, case="control")
+@pytest.mark.parametrize("seconds_left", [-100, 9999], ids=["expired", "control"])
 def test_purge_refuses_no_new_write_of_an_expired_key(up, seconds_left):
     """Each key is deleted first, so that its upserts are challenged. A purge must land just before one applies, so there are many of both."""
     k = up()

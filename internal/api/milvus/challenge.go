@@ -215,6 +215,7 @@ func (c *writeCall) followOverload(ctx context.Context) {
 //
 // This attempt may have taken longer to arrive than its send time shows. So only the round trip can
 // date the call later than its first arrival, or than the start of a stall that it may have waited for.
+// So can the reply to its own client's delete.
 func (c *writeCall) firstSent() (sent time.Time, late bool) {
 	first := &c.challenge
 	arrived := c.Arrived.Add(-c.absence - first.Elapsed)
@@ -226,6 +227,9 @@ func (c *writeCall) firstSent() (sent time.Time, late bool) {
 		}
 		transit := min(c.Client.PossibleDelay, max(c.absence-first.Soonest, 0))
 		sent = earlier(earlier(sent, latest.Add(-transit)), arrived.Add(first.FirstHeld))
+		if answered := c.afterOwnDelete(latest); answered.After(sent) {
+			sent = answered
+		}
 	}
 	return sent, arrived.Add(first.FirstHeld).Sub(sent) > protocol.RaceWindow
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -43,6 +44,9 @@ type writeCall struct {
 	*progress
 	// stopped says that the call was ended as a retry that conflicts with something newer.
 	stopped bool
+	// target and keys are those of an insert, or of a delete that has applied, if it names its keys. See ownDeletes.
+	target *collection
+	keys   []schema.Key
 }
 
 // progress is how far an attempt has got. It goes on from there if a change of definition has it decoded again.

@@ -100,6 +100,7 @@ type server struct {
 	refreshed  refreshedClients
 	passes     passTable
 	challenged challengedRequests
+	ownDeletes ownDeletes
 	restarts   sdkretry.Restarts
 
 	iterations nodeIterations

@@ -146,6 +146,9 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		result.Timestamp = uint64(at)
 		return result, err
 	}
+	if keyed {
+		call.target, call.keys = c, rows.Keys
+	}
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
@@ -225,6 +228,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	anywhere := which
 	which = c.inTarget(which)
 	call.Takedown, call.Stated = true, call.SendTime
+	defer call.noteOwnDelete()
 	defer s.outwaitStalls(ctx)
 	keys, _, sufficient := which.Keys()
 	// The keys are not sufficient if the call names a partition.
@@ -287,6 +291,9 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 		}
 		return s.explainDrop(ctx, c, err)
 	})
+	if sufficient && err == nil {
+		call.target, call.keys = c, keys
+	}
 	// A delete by filter records that it has ended. One by keys must not, since its record
 	// would say that they were absent at a time after the read.
 	confirm := gateway.Mutation{Confirm: true}
