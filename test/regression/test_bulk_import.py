@@ -5,6 +5,7 @@ from pymilvus import BulkInsertState, DataType, connections, utility
 
 from conftest import create, eventually, ids, row
 from scenarios import rest_call
+from test_availability import machines
 from test_market_finds import FORWARD
 
 
@@ -80,7 +81,7 @@ def test_successor_takes_no_bulk_import_even_without_an_alias(up):
 
 
 def test_bulk_import_on_a_node_with_every_role(up):
-    write_files(k := up(machines=1))
+    write_files(k := machines(up.__self__, 3))
     create(client := k.client())
     job = run_job(k, "c", "good.parquet")
     assert ids(client) == [0, 1, 2, 3, 4], f"the job is {job}"

@@ -147,7 +147,7 @@ func (s *server) addBranch(ctx context.Context, p *preparedSearch, r *milvuspb.S
 	}
 	o.offset, o.pageOptions = 0, whole.pageOptions
 	o.exact, o.recall = o.exact || whole.exact, cmp.Or(o.recall, whole.recall)
-	q, err := out.searchQuery(ctx, r, r.Dsl, &o)
+	q, err := s.searchQuery(ctx, &out, r, r.Dsl, &o)
 	if err != nil {
 		return err
 	}

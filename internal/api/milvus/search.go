@@ -103,7 +103,7 @@ func (s *server) prepareSearch(ctx context.Context, r *milvuspb.SearchRequest, p
 	if o.iterator {
 		err = s.preparePage(ctx, r, p)
 	} else {
-		p.query, err = p.out.searchQuery(ctx, r, r.Dsl, o)
+		p.query, err = s.searchQuery(ctx, &p.out, r, r.Dsl, o)
 	}
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (s *server) preparePage(ctx context.Context, r *milvuspb.SearchRequest, p *
 			source = enclosed
 		}
 	}
-	p.query, err = p.out.searchQuery(ctx, r, source, o)
+	p.query, err = s.searchQuery(ctx, &p.out, r, source, o)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (s *server) searchReply(ctx context.Context, r *milvuspb.SearchRequest, p *
 }
 
 // searchQuery also sets o.searched.
-func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, source string, o *options) (q gateway.Query, err error) {
+func (s *server) searchQuery(ctx context.Context, out *output, r *milvuspb.SearchRequest, source string, o *options) (q gateway.Query, err error) {
 	if err := out.checkSearch(r, o); err != nil {
 		return q, err
 	}
@@ -227,7 +227,7 @@ func (out *output) searchQuery(ctx context.Context, r *milvuspb.SearchRequest, s
 	if q.Freshness, err = out.freshness(r, *o); err != nil {
 		return q, err
 	}
-	if request.Filter, err = out.filter(ctx, source, r.ExprTemplateValues); err != nil {
+	if request.Filter, err = s.filter(ctx, out.collection, source, r.ExprTemplateValues); err != nil {
 		return q, err
 	}
 	if request.Page, err = out.searchPage(o, !request.Approximate() || len(r.FunctionScore.GetFunctions()) > 0); err != nil {

@@ -110,6 +110,7 @@ type server struct {
 	refreshed  refreshedClients
 	passes     passTable
 	challenged challengedRequests
+	ownDeletes ownDeletes
 	restarts   sdkretry.Restarts
 
 	iterations nodeIterations

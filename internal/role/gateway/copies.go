@@ -285,7 +285,7 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 		fallback = schema.Attr(stored.Attrs, attr)
 	}
 	was, from := c.old.named(original, f.Name)
-	if from == nil {
+	if from == nil || f.Type.IsVector() { // The original's vector is the old model's.
 		return fallback, nil
 	}
 	v, converts := f.Convert(was, from)

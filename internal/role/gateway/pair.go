@@ -184,6 +184,9 @@ func (p *pair) sameField(original, copied *schema.Row, name string) bool {
 	if from == nil || to == nil || was.Null() && !to.Nullable && from.Type != to.Type {
 		return true
 	}
+	if from.Type.IsVector() || to.Type.IsVector() { // Each model has its own.
+		return true
+	}
 	if was.Null() && name != p.next.Properties.TTL.Field && sameValue(is, p.defaults[name]) { // A default expiry would end a row that had none.
 		return true
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -32,6 +33,7 @@ func (g *Gateway) returnedDelete() shardclient.Retry {
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
 func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
+	ctx = audit.WithAction(ctx, audit.Returned)
 	id := old.Shard.Collection
 	lost, err := takedown.NewRecord(g.Store, uint64(id)).Lost(ctx, 0)
 	if err != nil || len(lost) == 0 {

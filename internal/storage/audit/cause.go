@@ -23,6 +23,10 @@ const (
 	Expiry         Action = "expiry"
 	Restore        Action = "restore"
 	Recovery       Action = "force-recover"
+	// Switch is that of a row in a successor whose original had been taken down.
+	Switch Action = "switch of a name"
+	// Returned is that of a delete which a replica hands over when it returns after a forced recovery.
+	Returned Action = "delete from a replaced log"
 )
 
 // Cause says who deleted some keys, how and why. It travels with the delete, and only a look-up takes it apart.

@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -64,7 +66,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 	}
 	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
 	if len(order.Deletes) > 0 {
-		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}, Audit: order.Audit}})
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}, Audit: r.auditOfForce()}})
 	}
 	if len(order.Bans) > 0 {
 		e.time++
@@ -72,4 +74,12 @@ func (r *Replica) Force(order *protocol.Force) error {
 	}
 	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
 	return err
+}
+
+// auditOfForce returns what the audit log says of the deletes that a force repeats.
+func (r *Replica) auditOfForce() audit.Cause {
+	if r.Allows == nil || !r.Allows(compat.Audited) {
+		return ""
+	}
+	return audit.NewCause(audit.Recovery, "", "repeats a delete that the lost log had committed")
 }
