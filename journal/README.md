@@ -218,3 +218,53 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of the short codes, the order of ties and compaction's budget](reviews/review-of-short-codes-and-the-budget.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
 - [The stages of CI, and the data of earlier releases](testing/ci-stages.md)
+
+## The work of e5c8c0f2
+
+These were written before the fixes that led to ca3a802a, so their figures predate those.
+
+- [Bringing it back](cluster/bringing-back-e5c8c0f2.md), and what stayed in history
+- [A stream node's fault in a busy cluster](log/saturation.md)
+- [The audit log](log/audit-log.md)
+- [Copies that are owed at a switch](api/copies-owed-at-a-switch.md)
+- [What the catalogue's features cost](api/cost-of-the-catalogue.md): grouping under load, pages by offset, and a collection that uses none
+- [Building an import's regions directly](handoff/bulk-import.md)
+- [Guessing a ceiling for searches that visit many nodes](search/guessed-ceiling.md)
+- [Giving each query the cells that it needs](search/cells-for-each-query.md)
+- [Scoring close pairs again, to probe fewer cells](search/close-pairs.md)
+- [Regrouping cells for routing: measured, not built](search/regrouping-cells.md)
+- [Overlapping the misses of the TLB](search/overlapping-misses.md)
+- [Calibrating a collection of a million cells](search/calibrating-a-large-collection.md)
+- [Why a cluster's cells are worse than fresh ones, and a quicker k-means](search/quicker-k-means.md)
+- [Larger cells, to keep the routing table under 4 GB](search/larger-cells.md)
+- [Text and further vectors are attributes, with postings inside each region](search/text-and-hybrid.md)
+- [Text nodes are a cache in front of the regions' own postings](search/text-nodes.md)
+- [A keyword search takes all of a node's regions together](search/keyword-cost.md)
+- [Hundreds of gateways](cluster/hundreds-of-gateways.md)
+- [Levelling searches as well as rows](cluster/levelling-heat.md)
+- [A mailbox for the read replica's client of the logs](cluster/follower-mailbox.md)
+- [Reloading tokens and certificates](cluster/reloading-credentials.md)
+- [Archives, containers and the chart](cluster/installing.md)
+- [IAM roles, and the other assumptions about object stores](cluster/iam-roles.md)
+- [Holding a released version's messages fixed](cluster/released-messages.md)
+- [Searches in batches](performance/batched-searches.md), [the search of growing rows](performance/growing-search.md), and [a read replica at full size](performance/replica-at-full-size.md)
+- [The full load under steady compaction](performance/steady-full-load.md)
+- [The full load, with room for a fault](performance/full-load-with-headroom.md)
+- [Cheaper checkpoints, loads and retry IDs](performance/cheaper-upkeep.md)
+- [Faster imports and query iterators](performance/import-and-iterators.md)
+- [26 cores, against the release](performance/against-the-release.md)
+- [A rehearsal for 600 machines, with 1,000 processes](performance/rehearsal-for-600-machines.md)
+- [Slow queries, traces and the dashboard](api/slow-queries-and-traces.md)
+- [A console with history](api/console.md)
+- [Results up to ef1d3e8](performance/earlier-results.md)
+- [Milvus's own tests, run whole](testing/milvus-suite.md)
+- [Checks of earlier builds](testing/earlier-checks.md)
+- [The closing check](testing/closing-check.md)
+- [An independent review of text and hybrid search](reviews/review-of-text-and-hybrid-search.md)
+- [An independent review of the fixes of bugs 310 to 331, and of the audit log](reviews/review-of-fixes-and-the-audit-log.md)
+- [An independent review of batched searches, the calibrator's limits and cheaper upkeep](reviews/review-of-batched-searches.md)
+- [An independent review of imports, tokens and the log of slow queries](reviews/review-of-imports-and-tokens.md)
+- [A new user's trial of the release](reviews/trial-of-the-release.md)
+- [A newcomer's reading: ten questions put to the docs and the code](reviews/a-newcomers-reading.md)
+- [Checks of stateless gateways, checkpoints, warm restarts and batched searches](testing/checks-of-the-new-design.md)
+- [Why a cluster with stateless gateways stalled for 50 s](testing/starved-stateless-cluster.md)

@@ -377,14 +377,27 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
 | [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | fixed |
 | [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
+| [334](bug-334-write-taken-for-a-copy.md) |  | A write after a change of model could make its row expire at once | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
+| [336](bug-336-audit-of-an-alias-missed-a-takedown.md) |  | The audit of an alias could leave out a takedown | fixed |
+| [337](bug-337-erasure-recorded-early.md) |  | The audit log could date an erasure before it had happened | fixed |
+| [338](bug-338-repeated-takedown-has-no-record.md) |  | A delete that looks like a retry and finds no row leaves no audit record | fixed |
 | [339](bug-339-convoy-on-the-growing-index.md) |  | On a starved gateway, searches formed a convoy at the growing rows' index | open |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
 | [341](bug-341-skipped-cells-inflate-searches.md) |  | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
 | [342](bug-342-nprobe-runs-away.md) |  | A gateway's searches run away to ten times the cells | fixed |
-| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) |  | At the full load, a stream node's fault overloads the others | open |
+| [343](bug-343-hybrid-search-called-too-large.md) |  | A hybrid search of ten rows was refused as too large | fixed |
+| [344](bug-344-combining-marks-split-words.md) |  | A combining mark split its word | fixed |
+| [345](bug-345-index-name-ambiguous.md) |  | An index on a JSON path could not be dropped by its own name | fixed |
+| [346](bug-346-retry-deletes-an-imported-row.md) |  | A retry of an earlier delete removed a row that a bulk import had added | fixed |
+| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) |  | At the full load, a stream node's fault overloads the others | fixed |
 | [348](bug-348-read-before-new-logs-are-up.md) |  | A read gave up on a new collection whose logs were slow to start | fixed |
+| [349](bug-349-mixed-traffic-stops-inserts.md) |  | At full size, mixed traffic made nearly every insert time out | fixed |
 | [350](bug-350-data-race-in-the-go-client.md) |  | The Go client had a data race when opening a collection was slow | fixed |
+| [351](bug-351-write-acts-on-an-outdated-copy.md) |  | Just after a change of model, a write acted on a row's earlier version | fixed |
+| [352](bug-352-renewal-across-a-switch.md) |  | A renewal whose copy spanned both its old expiry and the switch was lost | fixed |
+| [353](bug-353-replicas-stall-at-a-view.md) |  | At full size, a read replica stalled for up to two seconds at some views | fixed |
+| [355](bug-355-copies-beyond-a-guessed-ceiling.md) |  | A guessed ceiling could leave out the copies with the lowest keys | fixed |
 | [356](bug-356-compaction-debt-rises.md) |  | Compaction's debt counted regions that were not due, and a new coordinator made half the collection due | fixed |
 | [357](bug-357-scan-returns-a-replaced-row.md) |  | A query that chose its keys first could return the sealed version of a replaced row | fixed |
 | [358](bug-358-calls-in-flight-at-a-stop.md) |  | A gateway that was stopped politely failed its calls in flight | fixed |
