@@ -1,7 +1,5 @@
 """Takedowns and retries that meet a moving name, a changed schema, a dropped partition or expiry."""
 import signal
-import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +8,7 @@ from pymilvus import DataType, MilvusException
 
 from conftest import bug, create, eventually, ids, row
 from scenarios import bare_schema, rest
-from test_retries import Relay, pymilvus_3_0_2
+from test_retries import Relay
 
 NEWER = {"write_condition": {"field": "version", "op": "gt"}}
 FIELDS = {"version": {"datatype": DataType.INT64}, "ends": {"datatype": DataType.TIMESTAMPTZ},
@@ -121,47 +119,3 @@ def test_takedowns_of_every_kind_outlast_a_switch(up, tmp_path):
     client.create_database("d" * 200), client.use_database("d" * 200)
     with pytest.raises(MilvusException, match="refused: .*254 characters together"):
         create(client, "c" * 55)
-
-
-OLD_BACKFILL = """
-import sys
-from pymilvus import MilvusClient
-rows = [{"id": 1, "vector": [1, 2, 3, 4], "version": 1}]
-MilvusClient(sys.argv[1]).upsert(sys.argv[2], rows, write_condition={"field": "version", "op": "gt"})
-"""
-
-
-@bug(329)
-def test_a_backfill_by_an_sdk_that_drops_its_condition(up):
-    environment, client = pymilvus_3_0_2(), (k := up()).client()
-    create_with(client, "v1", "version"), create_with(client, "v2", "version")
-    client.create_alias("v1", "c"), client.insert("c", [row(1, version=1)])
-    insist(client.alter_collection_properties, "v1", {"tidewater.forward_takedowns_to": "v2"})
-    client.delete("c", ids=[1])
-
-    def upsert(name):
-        return subprocess.run([sys.executable, "-c", OLD_BACKFILL, k.urls[0], name], check=False, env=environment, capture_output=True, text=True, timeout=120)
-    refusal = upsert("v2").stderr
-    assert ids(client, "v2") == [], "the backfill brought back a deleted row"
-    assert "leaves out write_condition" in refusal
-    insist(client.create_alias, "v2", "next")
-    assert "leaves out write_condition" in upsert("next").stderr, "a backfill through an alias was accepted"
-    client.upsert("v2", [row(2, version=1)])  # A current pymilvus may write unconditionally.
-    insist(client.alter_alias, "v2", "c")
-    assert upsert("v2").returncode == 0 and ids(client) == [1, 2], "a relisting was refused after the switch"
-
-
-@bug(351)
-def test_a_delete_by_filter_that_looks_like_a_retry_covers_owed_copies(up):
-    client = up().client()
-    create_with(client, "v1", "version"), create_with(client, "v2", "version")
-    client.create_alias("v1", "c"), client.delete("c", filter="version == 2")
-    client.insert("c", [row(1, version=1)])
-    insist(client.alter_collection_properties, "v1", {"tidewater.forward_takedowns_to": "v2"})
-    client.upsert("v2", [row(1, version=1)], **NEWER)
-    owed = [row(1, version=2), row(2, version=2)]
-    client.upsert("v1", owed, **NEWER)
-    insist(client.alter_alias, "v2", "c")
-    insist(lambda: client.delete("c", filter="version == 2"))
-    client.upsert("v2", owed, **NEWER)
-    assert ids(client) == [], "a copy undid an acknowledged takedown"

@@ -1,5 +1,4 @@
 """A cluster of ca3a802a is upgraded one node at a time. It gains text search, bulk import and the audit log only once its version is raised."""
-import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -36,16 +35,17 @@ def test_old_and_new_nodes_serve_each_other(released, layout):
     create(k.client(), shards=2)
     stop, kept, clients = threading.Event(), [], [k.client(0), k.client(1)]
 
+    def sell_one(key, writer, reader):
+        assert eventually(lambda: writer.upsert("c", [row(key), row(key + 1)]), 90), "an upsert kept failing"
+        assert eventually(lambda: writer.delete("c", [key + 1]), 90), "a delete kept failing"
+        found = attempt(reader.search, "c", [NEAR], filter=f"id >= {key}", consistency_level="Strong")
+        assert found is None or keys(found[0]) == [key], f"a search found {found}, and not just key {key}"
+        kept.append((key, found is not None))
+
     def sell():
-        for key in itertools.count(0, 2):
-            if stop.is_set():
-                return
-            writer, reader = clients[key // 2 % 2], clients[1 - key // 2 % 2]
-            assert eventually(lambda: writer.upsert("c", [row(key), row(key + 1)]), 90), "an upsert kept failing"
-            assert eventually(lambda: writer.delete("c", [key + 1]), 90), "a delete kept failing"
-            found = attempt(reader.search, "c", [NEAR], filter=f"id >= {key}", consistency_level="Strong")
-            assert found is None or keys(found[0]) == [key], f"a search found {found}, and not just key {key}"
-            kept.append((key, found is not None))
+        while not stop.is_set():
+            sell_one(2 * len(kept), *clients)
+            clients.reverse()
 
     def await_searches():
         before = len(kept)
