@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -95,7 +96,7 @@ func (s *Server) finishOpening(ctx context.Context, def *catalog.Collection, req
 		Positions: maps.Clone(from.Positions), catchUpOnly: true,
 	}
 	err := s.catchUp(ctx, f)
-	if !errors.Is(err, errBehind) && !errors.Is(err, errWritesUnrecorded) {
+	if !errors.Is(err, errBehind) && !errors.Is(err, gateway.ErrWritesUnrecorded) {
 		return Unreplayed{}, err
 	}
 	f.Positions = from.Positions
@@ -225,7 +226,7 @@ func (s *Server) replayRecorded(ctx context.Context, f Finish, forOperator bool)
 	slices.SortFunc(keys, schema.Key.Compare)
 	for batch := range slices.Chunk(keys, keysPerDelete) {
 		err := s.deleteRestored(ctx, f.Target, batch)
-		if errors.Is(err, errWritesUnrecorded) {
+		if errors.Is(err, gateway.ErrWritesUnrecorded) {
 			u.Keys = append(u.Keys, batch...)
 		} else if err != nil {
 			return u, err

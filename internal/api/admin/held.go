@@ -3,10 +3,8 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,15 +15,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
-	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
-
-// settledName names a file after its checksum. Such files hold digests and no keys, and are deleted with the collection.
-func settledName(id catalog.ID, file []byte) string {
-	return fmt.Sprintf("%s%x", gateway.SettledFolder(id), sha256.Sum256(file))
-}
 
 type settledFile struct {
 	Collection catalog.ID
@@ -38,11 +30,7 @@ func (c Client) StoreSettled(ctx context.Context, id catalog.ID, file []byte) er
 }
 
 func (s *Server) storeSettled(ctx context.Context, r settledFile, _ reply) error {
-	err := s.Store.Put(ctx, settledName(r.Collection, r.File), r.File)
-	if err != nil && !errors.Is(err, blob.ErrExists) {
-		return failure.Unavailable.Errorf("cannot store the list of held rows: %v", err)
-	}
-	return nil
+	return s.Gateway.StoreSettled(ctx, r.Collection, r.File)
 }
 
 // Settled passes to visit the intact files of StoreSettled, and returns how many others there are.
@@ -59,7 +47,7 @@ func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
 	damaged := 0
 	for _, object := range objects {
 		file, err := s.Store.Get(ctx, object.Name)
-		if err != nil || settledName(id, file) != object.Name {
+		if err != nil || gateway.SettledName(id, file) != object.Name {
 			damaged++
 		} else if err := out.data(file, 0); err != nil {
 			return err

@@ -14,7 +14,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 const (
@@ -32,8 +31,6 @@ const (
 
 // errBehind means that the caller of FinishRestore must replay more deletes from the store.
 var errBehind = errors.New("the gateway's mirrors lack some deletes that have not been replayed")
-
-var errWritesUnrecorded = errors.New("its record of writes has a gap, so the restore's rows cannot be told from those written since")
 
 var errStaleReplay = errors.New("the last replay of deletes is too old to open the collection on")
 
@@ -229,46 +226,7 @@ func (s *Server) stillRestored(ctx context.Context, target catalog.ID, keys []sc
 	if def.Restoring() {
 		return keys, logs.Through, nil
 	}
-	return s.unchangedSinceOpening(ctx, def, keys)
-}
-
-// unchangedSinceOpening returns those keys that a restored collection has taken no write of since it opened, and the strong
-// snapshot up to which that is so.
-func (s *Server) unchangedSinceOpening(ctx context.Context, def *catalog.Collection, keys []schema.Key) ([]schema.Key, hlc.Timestamp, error) {
-	recent, err := s.Gateway.ChangesAfter(ctx, def.ID, def.Origin.Opened)
-	if err != nil {
-		return nil, 0, err
-	}
-	unchanged := make(map[schema.Key]takedown.Digest, len(keys))
-	for _, key := range keys {
-		unchanged[key] = takedown.DigestOf(key)
-	}
-	for _, change := range recent.Changes {
-		for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
-			delete(unchanged, key)
-		}
-	}
-	if sealed := (takedown.Interval{After: def.Origin.Opened, Through: recent.After}); sealed.After < sealed.Through {
-		byDigest := make(map[takedown.Digest]schema.Key, len(unchanged))
-		for key, digest := range unchanged {
-			byDigest[digest] = key
-		}
-		gaps, err := takedown.NewWriteRecord(s.Store, uint64(def.ID)).Scan(ctx, sealed, len(def.Shards), func(writes []takedown.Entry) error {
-			for _, w := range writes {
-				if key, ok := byDigest[w.Key]; ok {
-					delete(unchanged, key)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, 0, err
-		}
-		if len(gaps) > 0 {
-			return nil, 0, failure.Invalid.Errorf("collection %q: %w", def.Name, errWritesUnrecorded)
-		}
-	}
-	return slices.Collect(maps.Keys(unchanged)), recent.Through, nil
+	return s.Gateway.UnchangedSinceOpening(ctx, def, keys)
 }
 
 // leavePhase moves the target on from the phase that def shows, unless it has left that phase since.

@@ -13,9 +13,8 @@ type Settings struct {
 	Properties catalog.Properties
 	Expired    map[string]int64 `json:",omitempty"`
 	Successor  catalog.ID       `json:",omitempty"`
-	// LapsedSuccessor and BackupTime are those of its catalog.Origin.
-	LapsedSuccessor catalog.GlobalID `json:",omitempty"`
-	BackupTime      hlc.Timestamp    `json:",omitempty"`
+	// BackupTime is that of its catalog.Origin.
+	BackupTime hlc.Timestamp `json:",omitempty"`
 	// TTLAsOf is the time of its catalog.GivenTTL, if it still has that TTL.
 	TTLAsOf hlc.Timestamp `json:",omitempty"`
 }
@@ -24,7 +23,7 @@ type Settings struct {
 func SettingsOf(def *catalog.Collection) Settings {
 	settings := Settings{Properties: def.Properties, Expired: def.Expired, Successor: def.Naming.Successor}
 	if def.Origin != nil {
-		settings.LapsedSuccessor, settings.BackupTime = def.Origin.LapsedSuccessor, def.Origin.BackupTime
+		settings.BackupTime = def.Origin.BackupTime
 		if given := def.Origin.GivenTTL; given.TTL == def.Properties.TTL {
 			settings.TTLAsOf = given.AsOf
 		}

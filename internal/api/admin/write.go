@@ -69,6 +69,9 @@ func originAt(o catalog.Origin, active compat.Version) *catalog.Origin {
 	if active < compat.Fenced {
 		o.LapsedSuccessor, o.Beside, o.GivenTTL = "", 0, catalog.GivenTTL{}
 	}
+	if active >= compat.Stamped { // Until then a gateway may be one that checks a switch by these, and not by the name's takedowns.
+		o.LapsedSuccessor, o.Beside = "", 0
+	}
 	if active < compat.Attributed {
 		o.Nonce = ""
 	}

@@ -201,7 +201,7 @@ func (d *draft) recordDeletes(ctx context.Context, keys *keySorter) error {
 	}
 	if d.Collection.Origin != nil {
 		_, err = readSettled(ctx, d.records, d.Collection.ID, func(x deletion) error {
-			if x.flags.has(banned) {
+			if x.flags.has(banned | withdrawn) {
 				return nil
 			}
 			if x.flags.has(held|applied) || d.wasUndone(x) {

@@ -2,11 +2,9 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -32,21 +30,17 @@ type deletion struct {
 	flags flags
 }
 
-// flags are what a backup or a restore has found out about a delete. They are stored, so their values must not change.
+// flags are takedown.Flags.
 type flags uint8
 
 const (
-	// known means that the backup was made with the delete in sight, and had the row all the same.
-	known flags = 1 << iota
-	// applied means that the delete is in the backed-up collection's own history, so the row is a later one.
-	applied
-	// settled means that a restore has seen the delete, and held that it left the row out for it.
-	settled
-	held
-	// released means that an operator has since had the row written to the restored collection.
-	released
-	// banned marks an entry that is no delete. It says that a restore left the row out because its key was banned.
-	banned
+	known     = flags(takedown.Known)
+	applied   = flags(takedown.Applied)
+	settled   = flags(takedown.Settled)
+	held      = flags(takedown.Held)
+	released  = flags(takedown.Released)
+	banned    = flags(takedown.Banned)
+	withdrawn = flags(takedown.Withdrawn)
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
@@ -73,13 +67,8 @@ func (t *collectionTable) number(c collection) uint32 {
 	return n
 }
 
-const (
-	deletionsFormat = 1
-	// deletionsPerFile makes files of about 7 MB.
-	deletionsPerFile = 1 << 18
-	// deletionBytes is the least that a deletion takes in a file.
-	deletionBytes = len(takedown.Digest{}) + 8 + 1 + 1
-)
+// deletionsPerFile makes files of about 7 MB.
+const deletionsPerFile = 1 << 18
 
 // deletionWriter writes deletions as a series of files. Whoever stores those keeps their checksums.
 type deletionWriter struct {
@@ -100,57 +89,24 @@ func (w *deletionWriter) flush() error {
 	if len(w.pending) == 0 {
 		return nil
 	}
-	var collections collectionTable
-	var body, file codec.Writer
-	body.Count(len(w.pending))
-	for _, x := range w.pending {
-		body.Raw(x.key[:])
-		body.Uint64(uint64(x.time))
-		body.Uint(uint64(collections.number(x.in)))
-		body.Byte(byte(x.flags))
+	stored := make([]takedown.Deletion, len(w.pending))
+	for i, x := range w.pending {
+		in := takedown.Collection{Cluster: x.in.cluster, ID: uint64(x.in.id), Name: x.in.name, Restored: x.in.restored}
+		stored[i] = takedown.Deletion{Key: x.key, Time: x.time, In: in, Flags: takedown.Flags(x.flags)}
 	}
-	file.Byte(deletionsFormat)
-	file.Count(len(collections.list))
-	for _, c := range collections.list {
-		file.Text(c.cluster)
-		file.Uint(uint64(c.id))
-		file.Text(c.name)
-		file.Bool(c.restored)
-	}
-	file.Raw(body.Buf)
-	file.EndExtensions()
 	w.pending = w.pending[:0]
-	return w.store(file.Buf)
+	return w.store(takedown.MarshalDeletions(stored))
 }
 
 // readDeletions reads one file of a deletionWriter.
 func readDeletions(file []byte, visit func(deletion) error) error {
-	r := codec.NewReader(file)
-	if format := r.Byte(); format != deletionsFormat {
-		return fmt.Errorf("a list of deletes has version %d, and this program reads only %d", format, deletionsFormat)
-	}
-	collections := make([]collection, r.Count(4))
-	for i := range collections {
-		collections[i] = collection{r.Text(), catalog.ID(r.Uint()), r.Text(), r.Bool()}
-	}
-	deletions := make([]deletion, r.Count(deletionBytes))
-	for i := range deletions {
-		x := &deletions[i]
-		copy(x.key[:], r.Take(len(x.key)))
-		x.time = hlc.Timestamp(r.Uint64())
-		if n := r.Uint(); n < uint64(len(collections)) {
-			x.in = collections[n]
-		} else {
-			r.Fail("a delete names no collection")
-		}
-		x.flags = flags(r.Byte())
-	}
-	r.Extensions(nil)
-	if err := r.Finish(); err != nil {
+	stored, err := takedown.UnmarshalDeletions(file)
+	if err != nil {
 		return err
 	}
-	for _, x := range deletions {
-		if err := visit(x); err != nil {
+	for _, x := range stored {
+		in := collection{x.In.Cluster, catalog.ID(x.In.ID), x.In.Name, x.In.Restored}
+		if err := visit(deletion{x.Key, x.Time, in, flags(x.Flags)}); err != nil {
 			return err
 		}
 	}

@@ -133,6 +133,7 @@ type Released struct {
 // Release writes the chosen rows to the collection. It may be repeated after an error, and uses up the list.
 func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error) {
 	r := &release{HeldList: l, pending: newRowSet(l.plan.Rows), written: newRowSet(l.plan.Rows), checked: l.Target.Origin.Opened}
+	r.withdrawnAt = map[uint64]hlc.Timestamp{}
 	if err := l.plan.readDeletes(ctx); err != nil {
 		return Released{}, err
 	}
@@ -194,6 +195,8 @@ type release struct {
 	pending, written rowSet
 	// No pending row's key has changed in the target between its opening and checked.
 	checked hlc.Timestamp
+	// withdrawnAt has the times of takedown.Withdrawn, by row. No change until then counts.
+	withdrawnAt map[uint64]hlc.Timestamp
 	// acceptErased says that the operator does without the target's erased filters.
 	acceptErased bool
 }
@@ -212,13 +215,19 @@ func (r *release) choose(choice Choice, bannedRows rowSet) error {
 			return nil
 		}
 		byName, deletedSince := anyHas(deletions, held), false
+		var withdrawnAt hlc.Timestamp
+		for _, x := range deletions {
+			if x.flags.has(withdrawn) {
+				withdrawnAt = x.time
+			}
+		}
 		for _, x := range deletions {
 			if disregarded(x) {
 				unseenNames = slices.DeleteFunc(unseenNames, func(name string) bool { return name == x.in.name && x.flags.has(held) })
 				continue
 			}
 			byName = byName && !x.flags.has(held)
-			deletedSince = deletedSince || !x.flags.has(settled|known)
+			deletedSince = deletedSince || !x.flags.has(settled|known) && x.time > withdrawnAt
 		}
 		switch chosen := byName || unseen[row.key]; {
 		case chosen && bannedRows.has(row.number):
@@ -227,6 +236,9 @@ func (r *release) choose(choice Choice, bannedRows rowSet) error {
 			r.Changed++
 		case chosen:
 			r.pending.add(row.number)
+			if withdrawnAt != 0 {
+				r.withdrawnAt[row.number] = withdrawnAt
+			}
 		}
 		delete(unseen, row.key)
 		return nil
@@ -323,14 +335,14 @@ func (r *release) dropChanged(ctx context.Context) error {
 	changes := newDeleteSet(r.plan.keys)
 	defer changes.close()
 	through, err := r.gateway.Changes(ctx, r.Target.ID, r.checked, eachEntry(func(e takedown.Entry) error {
-		return changes.add(deletion{key: e.Key})
+		return changes.add(deletion{key: e.Key, time: e.Time})
 	}))
 	if err != nil {
 		return err
 	}
 	r.checked = through
-	return changes.each(func(row row, _ []deletion) error {
-		if r.pending.has(row.number) {
+	return changes.each(func(row row, changed []deletion) error {
+		if r.pending.has(row.number) && changed[len(changed)-1].time > r.withdrawnAt[row.number] {
 			r.pending.remove(row.number)
 			r.Changed++
 		}

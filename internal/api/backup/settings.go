@@ -108,18 +108,10 @@ func (p *Plan) chooseSettings() {
 			p.inheritExpired(&def)
 		}
 	}
-	p.Settings = Settings{Last: last, Target: def, Successor: last.LapsedSuccessor}
+	p.Settings = Settings{Last: last, Target: def}
 	if last.Successor != 0 {
 		p.Settings.Successor = last.Successor.In(cluster)
 	}
-}
-
-// beside returns the target's catalog.Origin.Beside.
-func (p *Plan) beside() catalog.ID {
-	if s := p.lastInPlace(func(s *source) bool { return s.local && !s.Dropped }); s != nil && p.target != p.Collection.Name {
-		return s.ID
-	}
-	return 0
 }
 
 // givenTTL returns the target's catalog.Origin.GivenTTL. A TTL gets no newer by being restored and backed up again.

@@ -208,7 +208,7 @@ func (p *Plan) origin() *catalog.Origin {
 	origin := &catalog.Origin{
 		Root: p.Collection.Root(p.Cluster), Parent: p.Collection.ID.In(p.Cluster), BackupTime: p.Time, Phase: catalog.RestoreLoading,
 		Clusters: p.clusters(), HeldRows: new(p.Held.Total()), Namesakes: &catalog.Namesakes{},
-		LapsedSuccessor: p.Settings.Successor, Beside: p.beside(), GivenTTL: p.givenTTL(),
+		LapsedSuccessor: p.Settings.Successor, GivenTTL: p.givenTTL(),
 		Replayed: map[catalog.GlobalID]hlc.Timestamp{}, Drops: map[catalog.GlobalID]hlc.Timestamp{},
 	}
 	for _, s := range p.sources.all {

@@ -14,6 +14,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // repairReplicas replaces the log replicas of stream nodes that cannot or should not keep them, and evens out the rest.
@@ -144,12 +146,23 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	defer cancel()
 	var dropped []blob.Object
 	var unlisted error
+	hasTakedowns := map[catalog.ID]bool{}
+	tellsOfRelistings := func(id catalog.ID, object string) bool {
+		if !lastwrite.IsWritten(object) {
+			return false
+		}
+		if _, known := hasTakedowns[id]; !known {
+			shards, err := takedown.NewRecord(store, uint64(id)).ShardsWithDeletes(ctx)
+			hasTakedowns[id], unlisted = shards > 0 || err != nil, errors.Join(unlisted, err)
+		}
+		return hasTakedowns[id]
+	}
 	for _, root := range []string{"collections/", "logs/"} {
 		objects, err := store.List(ctx, root)
 		unlisted = errors.Join(unlisted, err)
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
-			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) && !c.KeepsFilter(id, object.Name, time.Now()) {
+			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) && !c.KeepsFilter(id, object.Name, time.Now()) && !tellsOfRelistings(id, object.Name) {
 				dropped = append(dropped, object)
 			}
 		}

@@ -52,6 +52,9 @@ func (g *Gateway) importBansIntoHeirs(ctx context.Context, name string, holder *
 	}
 	now := cmp.Or(current.Get(holder.ID), holder).Naming
 	heirs := slices.Concat(holder.Naming.BanHeirs, now.BanHeirs, []catalog.ID{now.Successor})
+	for _, taker := range slices.Concat(holder.Naming.Takers, now.Takers) {
+		heirs = append(heirs, taker.ID)
+	}
 	for _, def := range current.Collections {
 		inherits := slices.Contains(heirs, def.ID) || def.HasName(name) || slices.ContainsFunc(holder.Naming.Aliases, def.HasName)
 		if !inherits || def.ID == holder.ID || def.Dropping() {
@@ -115,23 +118,30 @@ func (g *Gateway) DeleteBannedRows(ctx context.Context, name string, always bool
 }
 
 func (g *Gateway) scanForBanned(ctx context.Context, def *catalog.Collection, bans ban.Union) (deleted int, err error) {
+	err = g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
+		keys = slices.DeleteFunc(keys, func(key schema.Key) bool { return !bans.Banned(key) })
+		n, err := g.DeleteIfBanned(ctx, def.ID, keys) // A ban may have been lifted since the scan began.
+		deleted += n
+		return err
+	})
+	return deleted, err
+}
+
+// eachKeyPage visits the keys of a collection's stored rows, in order.
+func (g *Gateway) eachKeyPage(ctx context.Context, def *catalog.Collection, visit func([]schema.Key) error) error {
 	request := read.Scan(nil, min(read.MaxLimit, scanPageBytes/max(def.Schema.Key.MaxLength, 1)))
 	for {
 		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{request}})
 		if err != nil {
-			return deleted, err
+			return err
 		}
 		hits := answer.Results[0].Hits
-		var keys []schema.Key
-		for _, hit := range hits {
-			if bans.Banned(hit.Key) {
-				keys = append(keys, hit.Key)
-			}
+		keys := make([]schema.Key, len(hits))
+		for i := range hits {
+			keys[i] = hits[i].Key
 		}
-		n, err := g.DeleteIfBanned(ctx, def.ID, keys) // A ban may have been lifted since the scan began.
-		deleted += n
-		if err != nil || len(hits) < request.Limit {
-			return deleted, err
+		if err := visit(keys); err != nil || len(hits) < request.Limit {
+			return err
 		}
 		request.Filter = (*filter.Expr)(nil).After(&def.Schema, hits[len(hits)-1].Key)
 	}

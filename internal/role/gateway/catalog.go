@@ -341,7 +341,6 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 		}
 		marked.MarkDropped(g.Clock(def))
 		c.RecordDrop(def.Name, call)
-		c.LeaveLapse(marked)
 		return nil
 	})
 	return marked, err

@@ -78,6 +78,13 @@ func (c *changedKeys) look(ctx context.Context) error {
 	return nil
 }
 
+// lose makes every later take fail.
+func (c *changedKeys) lose() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lost = true
+}
+
 // take returns the keys of all the changes that have been acknowledged since it was last called.
 func (c *changedKeys) take(ctx context.Context) ([]schema.Key, error) {
 	keys, err := c.drain(ctx)

@@ -31,6 +31,9 @@ type Gateway struct {
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
 	handovers   sync.Map // an *unattended by the IDs of its two collections
+	takeovers   sync.Map // each *takeover that a call has left, by its takeoverKey
+	guarded     sync.Map // a *guardProgress by its catalog.Taker
+	history     catalog.History
 	wholeBans   sync.Map // has, by a ledger's name, the fingerprint with which it last passed CheckBans
 	ttlEnds     sync.Map // a collection's last ttlEnd, by its ID
 	lodged      lodgedRequests

@@ -33,9 +33,6 @@ const (
 
 // passName publishes a change that gives to a name which from has, or last had.
 func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
-	if err := cmp.Or(g.checkNotLapsed(from, to), g.State.Catalog().CheckNoLapseLeft(name, to, g.Net.Cluster())); err != nil {
-		return err
-	}
 	brief, stop := context.WithTimeout(ctx, takenWait)
 	taken, err := g.Now(brief, to.ID)
 	stop()
@@ -85,16 +82,6 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 		return failure.Unknown.Errorf("the name has moved, but a takedown that failed during this call may have reached only %q: %v", from.Name, err)
 	}
 	return nil
-}
-
-// checkNotLapsed refuses to pass a name to a successor that has missed takedowns since a restore. Only the operator
-// knows whether it is still a copy, which must get them, or is in use by now, so that they would remove live rows.
-func (g *Gateway) checkNotLapsed(from, to *catalog.Collection) error {
-	if from == nil || !from.HasLapsedSuccessor(to, g.Net.Cluster()) || g.State.Catalog().IsSideCopy(from) {
-		return nil
-	}
-	return failure.Invalid.Errorf("the name has not moved, because %q has forwarded no takedown to %q since it was restored; "+
-		"set its property tidewater.forward_takedowns_to again, or drop that property to switch without a check", from.Name, to.Name)
 }
 
 // renewSuccessor does nothing unless from's successor has been dropped. If to has been restored or made anew since the

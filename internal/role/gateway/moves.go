@@ -71,8 +71,12 @@ func (g *Gateway) finishAbandonedMoves(ctx context.Context) {
 
 // recordFence may fail, since finishAbandonedMoves tries again.
 func (g *Gateway) recordFence(ctx context.Context, move catalog.Move) {
+	left, err := g.Now(ctx, move.From)
+	if err != nil && !g.State.Catalog().Closed(move.From) {
+		return
+	}
 	_ = g.change(ctx, func(c *catalog.Catalog) error {
-		c.MarkFenced(move)
+		c.MarkFenced(move, left)
 		return nil
 	})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// This file moves names between collections. A collection has every ban of a name before it takes
-// that name, and the one that loses it refuses writes under it before the move is acknowledged.
+// This file moves names between collections. Before a collection takes a name it has every ban of that name, and
+// shows none of its takedowns. The one that loses it refuses writes under it before the move is acknowledged.
 
 // CatalogCall is what is known of a call that may be a late retry.
 type CatalogCall struct {
@@ -141,8 +141,8 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 	})
 }
 
-// takeFreeName gives def the bans of a free name, and then publishes the change that gives it the name.
-func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def *catalog.Collection, name string, take func(*catalog.Catalog) error) error {
+// takeFreeName checks def against the takedowns of a free name, gives it the bans, and then publishes the change that gives it the name.
+func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def *catalog.Collection, name string, take func(*catalog.Catalog) error) (err error) {
 	ledgers, clearLinks, err := g.freeNameLedgers(ctx, name)
 	if err == nil {
 		err = g.fenceChanged(ctx, lastHolder(before, name)) // It must have stopped taking bans under the name.
@@ -153,14 +153,23 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if errors.Is(err, ban.ErrLost) {
 		return errBansLost(name, err)
 	}
-	if err == nil {
-		err = g.copyBans(ctx, g.BanSource(name), def)
+	if err != nil {
+		return errBansNotCopied(name, err)
 	}
+	t, err := g.checkTakedowns(ctx, before, name, def)
+	if err != nil {
+		return err
+	}
+	defer func() { t.end(err) }()
+	err = g.copyBans(ctx, t.checkedBans(g.BanSource(name)), def)
 	if err == nil {
 		err = failpoint.Hit("alias/copied")
 	}
 	if err != nil {
 		return errBansNotCopied(name, err)
+	}
+	if err := t.settleChanges(ctx); err != nil {
+		return err
 	}
 	err = g.passName(ctx, name, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
@@ -198,7 +207,7 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
 		}
-		if err := cmp.Or(call.Check(from.AliasedIn(alias), before.DropsOf(alias)), to.CheckAliasRoom(), g.checkNotLapsed(from, to)); err != nil {
+		if err := cmp.Or(call.Check(from.AliasedIn(alias), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
 			return err
 		}
 		if err := g.checkBansWhole(ctx, from, alias); err != nil {
@@ -207,36 +216,12 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		if err := g.renewSuccessor(ctx, before, from, to); err != nil {
 			return err
 		}
-		// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
-		stopForwarding := func(n *catalog.Naming) {
-			if i := slices.Index(n.BanHeirs, to.ID); i >= 0 {
-				n.BanHeirs = slices.Delete(n.BanHeirs, i, i+1)
-			}
-		}
-		err = g.forward(ctx, before, from, to, func(n *catalog.Naming) {
-			n.BanHeirs = append(slices.DeleteFunc(n.BanHeirs, before.Dropped), to.ID)
-		})
-		if err == nil {
-			err = failpoint.Hit("alias/copied")
-		}
-		if errors.Is(err, errOvertaken) {
+		t, err := g.checkTakedowns(ctx, before, alias, to)
+		if err != nil {
 			return err
 		}
-		if err != nil {
-			_ = g.editNaming(ctx, from.ID, stopForwarding) // If this fails too, bans go to both until either is dropped.
-			return errBansNotCopied(alias, err)
-		}
-		err = g.passName(ctx, alias, from, to, func(c *catalog.Catalog) error {
-			if err := checkUnchanged(before, c, alias, collection); err != nil {
-				return err
-			}
-			stopForwarding(&c.Get(from.ID).Naming)
-			c.RemoveAlias(c.Get(from.ID), alias, g.departure(from, call.ID))
-			return c.AddAlias(c.Get(to.ID), alias)
-		})
-		if err != nil && !errors.Is(err, failure.Unknown) {
-			_ = g.editNaming(ctx, from.ID, stopForwarding)
-		}
+		err = g.switchAlias(ctx, before, alias, from, to, t, call)
+		t.end(err)
 		if err != nil {
 			return err
 		}
@@ -245,6 +230,64 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		}
 		return g.repeatBans(ctx, from, to)
 	})
+}
+
+// switchAlias gives to the bans of an alias, and then publishes the switch. The takeover is nil for a declared successor.
+func (g *Gateway) switchAlias(ctx context.Context, before *catalog.Catalog, alias string, from, to *catalog.Collection, t *takeover, call CatalogCall) error {
+	// New bans go to both collections while the earlier ones are copied, so none is missing at the switch.
+	guarded := t != nil && before.Allows(compat.Stamped)
+	var taker catalog.Taker
+	var err error
+	if guarded {
+		taker, err = g.markTaker(ctx, before, from, to)
+	} else {
+		err = g.forward(ctx, before, from, to, func(n *catalog.Naming) {
+			n.BanHeirs = append(slices.DeleteFunc(n.BanHeirs, before.Dropped), to.ID)
+		})
+	}
+	stopForwarding := func(n *catalog.Naming) (wasMarked bool) {
+		if i := slices.Index(n.BanHeirs, to.ID); i >= 0 && !guarded {
+			n.BanHeirs = slices.Delete(n.BanHeirs, i, i+1)
+		}
+		return n.RemoveTaker(taker)
+	}
+	if errors.Is(err, errOvertaken) {
+		return err
+	}
+	err = errBansNotCopied(alias, err)
+	if err == nil {
+		err = t.settle(ctx)
+	}
+	if err == nil && guarded {
+		err = errBansNotCopied(alias, g.copyBans(ctx, t.checkedBans(g.BanSource(alias)), to))
+	}
+	if err == nil {
+		err = errBansNotCopied(alias, failpoint.Hit("alias/copied"))
+	}
+	if err == nil {
+		err = t.settleChanges(ctx)
+	}
+	if err == nil {
+		err = g.passName(ctx, alias, from, to, func(c *catalog.Catalog) error {
+			if err := checkUnchanged(before, c, alias, to.Name); err != nil {
+				return err
+			}
+			holder := c.Get(from.ID)
+			isNewDrop := func(id int64) bool { return !slices.Contains(from.DroppedPartitions, id) } // Its purge may follow the switch.
+			if marked := stopForwarding(&holder.Naming); guarded && (!marked || slices.ContainsFunc(holder.DroppedPartitions, isNewDrop)) {
+				return errVetoed
+			}
+			c.RemoveAlias(holder, alias, g.departure(from, call.ID))
+			return c.AddAlias(c.Get(to.ID), alias)
+		})
+	}
+	if err != nil && !errors.Is(err, failure.Unknown) {
+		lasting, cancel := outliveCaller(ctx)
+		defer cancel()
+		// If this fails too, an heir gets bans until either is dropped, and a taker until its mark is overdue.
+		_ = g.editNaming(lasting, from.ID, func(n *catalog.Naming) { stopForwarding(n) })
+	}
+	return err
 }
 
 func (g *Gateway) editNaming(ctx context.Context, id catalog.ID, edit func(*catalog.Naming)) error {
@@ -312,30 +355,7 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 				return err
 			}
 		}
-		if err := g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID)); err != nil {
-			return err
-		}
-		return g.forgetLapsedSuccessor(ctx, from, successor == "")
-	})
-}
-
-// forgetLapsedSuccessor follows a call that has set or dropped def's successor.
-// By dropping it, the operator also accepts that def has missed the takedowns of a collection that is gone.
-func (g *Gateway) forgetLapsedSuccessor(ctx context.Context, def *catalog.Collection, dropped bool) error {
-	missed := func(d catalog.Drop) bool { return dropped && def.IsOrRestores(d.LapsedSuccessor, g.Net.Cluster()) }
-	if (def.Origin == nil || def.Origin.LapsedSuccessor == "") && !slices.ContainsFunc(g.State.Catalog().Drops, missed) {
-		return nil
-	}
-	return g.change(ctx, func(c *catalog.Catalog) error {
-		if newest := c.Get(def.ID); newest != nil && newest.Origin != nil {
-			newest.Origin.LapsedSuccessor = ""
-		}
-		for i, d := range c.Drops {
-			if missed(d) {
-				c.Drops[i].LapsedSuccessor = ""
-			}
-		}
-		return nil
+		return g.forward(ctx, before, from, to, before.SettingSuccessor(to.ID))
 	})
 }
 
@@ -348,7 +368,7 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 		naming := &c.Get(from.ID).Naming
 		earlier := naming.Successor
 		edit(naming)
-		if next := c.Get(naming.Successor); next != nil && next.ID != earlier && !from.HasLapsedSuccessor(next, g.Net.Cluster()) {
+		if next := c.Get(naming.Successor); next != nil && next.ID != earlier && !from.MayBeRestoredBehind(next) {
 			next.Naming.VersionField = "" // Another change of model begins.
 		}
 		if c.Allows(compat.Fenced) {
@@ -407,6 +427,10 @@ func (g *Gateway) copyBans(ctx context.Context, from ban.Source, to *catalog.Col
 	return err
 }
 
+// errBansNotCopied makes a refusal of any error.
 func errBansNotCopied(name string, err error) error {
+	if err == nil {
+		return nil
+	}
 	return failure.Unavailable.Errorf("the name %q has not moved, because its bans could not be carried over: %v", name, err)
 }

@@ -180,6 +180,7 @@ func (p Purger) Run(ctx context.Context) error {
 		p.Gateway.Panics.Supervise(ctx, "", "the clearing of abandoned moves and old filters", func() {
 			for wait.Sleep(ctx, purgeInterval) == nil {
 				p.Gateway.finishAbandonedMoves(ctx)
+				p.Gateway.clearAbandonedTakers(ctx)
 				p.Gateway.eraseOldFilters(ctx, filtersErased)
 			}
 		})

@@ -55,7 +55,12 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	if err := g.checkEarlierHolders(ctx, def, name, &w); err != nil {
 		return 0, nil, err
 	}
-	return g.sendAndForward(ctx, c, def, w)
+	if len(def.Naming.Takers) == 0 {
+		return g.sendAndForward(ctx, c, def, w)
+	}
+	guarded := guardedWriteOf(&w)
+	at, skipped, err = g.sendAndForward(ctx, c, def, w)
+	return at, skipped, g.guardTakers(ctx, def, guarded, skipped, err)
 }
 
 // keysOf returns the keys that a write inserts, and those that it deletes.

@@ -152,6 +152,9 @@ func (r *runner) recordTail(ctx context.Context, floor hlc.Timestamp, changes []
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err
 	}
+	if err := r.lastWrites.AddWrittenTail(ctx, floor, changes); err != nil { // A drop may be the only way to free a full store.
+		r.server.Log.Warn("cannot record the last writes of a dropped collection, so its relisted keys may count as taken down", "shard", r.id, "error", err)
+	}
 	unrecorded := r.recordLastKeys(ctx, floor, changes)
 	err := takedown.NewRecord(r.server.Store, uint64(r.id.Collection)).AddTail(blob.UsingReserve(ctx), r.id.Index, floor, takedowns(changes))
 	if err != nil || unrecorded == nil {

@@ -145,11 +145,9 @@ type Origin struct {
 	// Namesakes is what the restore found out about the earlier collections of this name.
 	// It is nil if an older program made the restore.
 	Namesakes *Namesakes `json:"Namesakes,omitempty"`
-	// LapsedSuccessor got the takedowns of the collection that this one replaces. It is cleared when
-	// a successor is set or dropped, and no name passes to it until then. It needs compat.Fenced.
+	// LapsedSuccessor and Beside are no longer read. Restores set the first until compat.Stamped, for the gateways of ca3a802a.
 	LapsedSuccessor GlobalID `json:"LapsedSuccessor,omitempty"`
-	// Beside is the original, if that was live at the restore. LapsedSuccessor counts only once the copy has replaced it. It needs compat.Fenced.
-	Beside ID `json:"Beside,omitempty"`
+	Beside          ID       `json:"Beside,omitempty"`
 	// GivenTTL is zero if the restore took a TTL that was set after the backup. It needs compat.Fenced.
 	GivenTTL GivenTTL `json:"GivenTTL,omitzero"`
 	// Nonce is random, and tells a restore that repeats its call to create the collection from another restore. It needs compat.Attributed.

@@ -11,7 +11,7 @@ type Drop struct {
 	Version uint64 `json:"Version,omitempty"` // of the catalog that recorded it
 	Call    uint64 `json:"Call,omitempty"`    // an idempotency key, if the client gave one
 	Key     string `json:"Key,omitempty"`     // the name of the collection's key, if there was a collection
-	// LapsedSuccessor is that of the collection's Origin, once the collection has been dropped. It needs compat.Attributed.
+	// LapsedSuccessor is no longer used. Stored catalogs may have it.
 	LapsedSuccessor GlobalID `json:"LapsedSuccessor,omitempty"`
 }
 

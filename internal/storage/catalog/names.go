@@ -52,6 +52,8 @@ type Naming struct {
 	PausedIn uint64 `json:"PausedIn,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
+	// Takers stand in for BanHeirs that are not the successor. They need compat.Stamped.
+	Takers []Taker `json:"Takers,omitempty"`
 }
 
 // RecordOf says where a collection's records are.
@@ -75,6 +77,8 @@ type Move struct {
 	Taken hlc.Timestamp `json:"Taken,omitempty"`
 	// Unfenced is set until it is known that no gateway can use From under the name. It needs compat.Fenced.
 	Unfenced bool `json:"Unfenced,omitempty"`
+	// Left, unless zero, is a time in From's logs that follows its last write under the name, as At need not. It needs compat.Stamped.
+	Left hlc.Timestamp `json:"Left,omitempty"`
 }
 
 // RecordName is the name under which c's bans and last writes are stored, and by which metrics know it. It never changes, and no other live
@@ -293,9 +297,12 @@ func (c *Catalog) UnfencedMoves() (moves []Move) {
 }
 
 // MarkFenced takes a move out of UnfencedMoves.
-func (c *Catalog) MarkFenced(move Move) {
+func (c *Catalog) MarkFenced(move Move, left hlc.Timestamp) {
 	if i := slices.Index(c.Moves, move); i >= 0 {
 		c.Moves[i].Unfenced = false
+		if c.Allows(compat.Stamped) {
+			c.Moves[i].Left = left
+		}
 	}
 }
 

@@ -26,18 +26,3 @@ func TestACollectionServesANameFromWhenItTookIt(t *testing.T) {
 		}
 	}
 }
-
-// Bug 761.
-func TestACopyReplacesAnOriginalThatIsDroppedOrGivesItAName(t *testing.T) {
-	original := &Collection{ID: 1, Name: "v1", Naming: Naming{AllAliases: []string{"live"}}}
-	for _, c := range []struct {
-		alias string
-		live  []*Collection
-		want  bool
-	}{{"staging", []*Collection{original}, true}, {"live", []*Collection{original}, false}, {"staging", nil, false}} {
-		restored := &Collection{ID: 2, Name: "copy", Origin: &Origin{Beside: 1}, Naming: Naming{AllAliases: []string{c.alias}}}
-		if got := (&Catalog{Collections: c.live}).IsSideCopy(restored); got != c.want {
-			t.Errorf("%+v: got %t", c, got)
-		}
-	}
-}

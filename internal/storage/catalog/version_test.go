@@ -66,13 +66,3 @@ func TestAChangedCatalogLocksOutUnversionedReleases(t *testing.T) {
 		}
 	}
 }
-
-func TestADropKeepsNoLapsedSuccessorBeforeTheUpgradeIsFinished(t *testing.T) {
-	for version, want := range map[compat.Version]GlobalID{compat.Fenced: "", compat.Attributed: "next"} {
-		c := Catalog{ClusterVersion: version, Drops: []Drop{{Name: "c", Key: "id"}}}
-		c.LeaveLapse(&Collection{ID: 1, Name: "c", Origin: &Origin{LapsedSuccessor: "next"}})
-		if got := c.Drops[0].LapsedSuccessor; got != want {
-			t.Errorf("at version %d the drop has %q, want %q", version, got, want)
-		}
-	}
-}

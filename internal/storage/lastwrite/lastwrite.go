@@ -44,6 +44,8 @@ const (
 
 	// root has a folder for each collection name.
 	root = "last-writes/"
+	// writtenFolder follows the name of a shard's log.
+	writtenFolder = "/written/"
 	// shardFolderFormat gives a collection's ID, a shard's index, and the number of shards.
 	shardFolderFormat = "%d/%d-of-%d/"
 	// refreshEvery is the pause between reads of a record that is growing. The replica's tables reach back much further.
@@ -117,9 +119,9 @@ func (s Shard) lasting() *folder {
 	return &folder{store: s.Store, path: s.nameFolder() + fmt.Sprintf(shardFolderFormat, s.ID.Collection, s.ID.Index, s.Shards), owner: &s.ID}
 }
 
-// written returns the folder of written keys, which is removed with the collection's logs.
+// written returns the folder of written keys, which is kept with the collection's logs. See IsWritten.
 func (s Shard) written() *folder {
-	return &folder{store: s.Store, path: "logs/" + s.ID.LogName() + "/written/"}
+	return &folder{store: s.Store, path: "logs/" + s.ID.LogName() + writtenFolder}
 }
 
 // AddSealed stores the changes in (after, through]. It may be repeated, and intervals may overlap.
