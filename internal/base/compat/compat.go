@@ -52,7 +52,7 @@ const (
 
 	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
-	//   - The catalog has Naming.Takers and Move.Left.
+	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
 	Stamped
 
 	// Add new versions above this line.

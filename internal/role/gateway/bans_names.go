@@ -232,13 +232,18 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 	if err == nil {
 		err = g.checkFreeNameBans(ctx, name, cmp.Or(naming.Records, name)) // Its replicas check its own ledger.
 	}
-	switch {
-	case errors.Is(err, ban.ErrLost):
+	if errors.Is(err, ban.ErrLost) {
 		return naming, errBansLost(name, err)
-	case err != nil:
-	case taken:
+	}
+	if err != nil {
+		return naming, errBansUnread(name, err)
+	}
+	if err := g.checkKeyType(ctx, before, name, def); err != nil {
+		return naming, err
+	}
+	if taken {
 		_, err = ban.NewLedger(g.Store, naming.Records).Save(ctx, g.BanSource(name))
-	default:
+	} else {
 		others := slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger == name })
 		_, err = own.Save(ctx, g.ledgerSource(others...))
 		if err == nil {
@@ -253,7 +258,11 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 		}
 	}
 	if err != nil {
-		return naming, failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)
+		return naming, errBansUnread(name, err)
 	}
 	return naming, nil
+}
+
+func errBansUnread(name string, err error) error {
+	return failure.Unavailable.Errorf("cannot read the bans that were made under the name %q: %v", name, err)
 }

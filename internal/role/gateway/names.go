@@ -267,6 +267,9 @@ func (g *Gateway) switchAlias(ctx context.Context, before *catalog.Catalog, alia
 	if err == nil {
 		err = t.settleChanges(ctx)
 	}
+	if err == nil && t != nil {
+		err = errNotChecked(alias, failpoint.Hit("alias/compared"))
+	}
 	if err == nil {
 		err = g.passName(ctx, alias, from, to, func(c *catalog.Catalog) error {
 			if err := checkUnchanged(before, c, alias, to.Name); err != nil {

@@ -50,6 +50,9 @@ type takeover struct {
 // checkTakedowns scans a collection that is to take a name, and settles what it finds. It returns nil if there is nothing to check.
 // Otherwise the caller must settle again just before the move, and then call end.
 func (g *Gateway) checkTakedowns(ctx context.Context, before *catalog.Catalog, name string, to *catalog.Collection) (_ *takeover, err error) {
+	if err := g.checkKeyType(ctx, before, name, to); err != nil {
+		return nil, err
+	}
 	var history []*catalog.Collection
 	if before.NeedsHistory(name, to) {
 		history, err = g.history.Through(ctx, g.Store, before.Version)
