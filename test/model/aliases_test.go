@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,10 +160,21 @@ func passBansOn(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 	create := func(name string) *client.Collection[string] {
 		return open[string](t, nodes, client.Spec{Name: name, Dim: 2})
 	}
-	stocked := func(name string) string {
-		_, err := create(name).Insert(ctx, row("0"), row("kept"))
+	// take has a new collection take the name, which it can only once it has no banned row.
+	take := func(name string, move func(ctx context.Context) error) {
+		stocked := create(name)
+		_, err := stocked.Insert(ctx, row("0"), row("kept"))
 		must(t, err)
-		return name
+		insist(t, func(ctx context.Context) error {
+			err := move(ctx)
+			if err != nil && strings.HasSuffix(err.Error(), `1 in all: "0"`) {
+				return nil
+			}
+			return cmp.Or(err, errors.New("the name has passed to a banned row"))
+		})
+		_, err = stocked.Delete(ctx, "0")
+		must(t, err)
+		insist(t, move)
 	}
 	rename := func(from, to string) {
 		insist(t, func(ctx context.Context) error { return admin.Rename(ctx, from, to) })
@@ -171,15 +183,16 @@ func passBansOn(t *testing.T, nodes *local.Cluster, admin *client.Client) {
 	for step, handOn := range []func(){
 		func() { create("shop") },
 		func() { rename("shop", "first"); create("shop") },
-		func() { rename("shop", "second"); rename(stocked("third"), "shop") },
 		func() {
-			drop("shop")
-			stocked("fourth")
-			insist(t, func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", "fourth") })
+			rename("shop", "second")
+			take("third", func(ctx context.Context) error { return admin.Rename(ctx, "third", "shop") })
 		},
 		func() {
-			stocked("fifth")
-			insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", "fifth") })
+			drop("shop")
+			take("fourth", func(ctx context.Context) error { return admin.CreateAlias(ctx, "shop", "fourth") })
+		},
+		func() {
+			take("fifth", func(ctx context.Context) error { return admin.AlterAlias(ctx, "shop", "fifth") })
 		},
 		func() {
 			insist(t, func(ctx context.Context) error { return admin.DropAlias(ctx, "shop") })

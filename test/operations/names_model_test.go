@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/parcelbright/tidewater/client"
@@ -44,8 +46,43 @@ func (m *modelCluster) take(name string, c *modelCollection) {
 	for key, state := range m.free[name] {
 		c.bans[key] = max(c.bans[key], state)
 	}
-	maps.DeleteFunc(c.rows, func(key int64, _ float32) bool { return c.bans[key] == inForce })
+	for key := range c.rows {
+		if c.bans[key] == inForce {
+			m.t.Fatalf("%s has passed to a row of the banned key %d", name, key)
+		}
+	}
 	m.holders[name] = c
+}
+
+// pass gives a name to c. If that is refused, it must be for rows of c whose keys the name has banned, which it then deletes.
+func (m *modelCluster) pass(name string, c *modelCollection, move func() error) {
+	err := move()
+	if err == nil {
+		return
+	}
+	_, list, refused := strings.Cut(err.Error(), " in all: ")
+	if !refused {
+		m.t.Fatal(err)
+	}
+	bans, holder := m.free[name], m.holders[name]
+	if holder != nil {
+		bans = holder.bans
+	}
+	for text := range strings.SplitSeq(list, ", ") {
+		key, err := strconv.ParseInt(text, 10, 64)
+		m.check(err)
+		_, live := c.rows[key]
+		if holder != nil {
+			_, shown := holder.rows[key]
+			live = live && !shown
+		}
+		if !live || bans[key] == neverBanned {
+			m.t.Fatalf("key %d is no reason to refuse %s", key, name)
+		}
+		m.delete(c.name, key)
+		delete(c.rows, key)
+	}
+	m.check(move())
 }
 
 // relist writes every key that is not banned.
@@ -130,10 +167,10 @@ func TestRandomHistoriesOfNamesLoseNoRowAndFreeNoBan(t *testing.T) {
 				m.take(name, &modelCollection{name: name, rows: rows{}})
 				m.relist(m.holders[name])
 			case c == nil && action < 4:
-				m.check(m.client.CreateAlias(ctx, name, other.name))
+				m.pass(name, other, func() error { return m.client.CreateAlias(ctx, name, other.name) })
 				m.take(name, other)
 			case c == nil:
-				m.check(m.client.Rename(ctx, other.name, name))
+				m.pass(name, other, func() error { return m.client.Rename(ctx, other.name, name) })
 				m.take(name, other)
 				m.leave(other.name)
 				other.name = name
@@ -153,7 +190,7 @@ func TestRandomHistoriesOfNamesLoseNoRowAndFreeNoBan(t *testing.T) {
 			case name == c.name:
 				m.dropWithAliases(c)
 			case other != nil:
-				m.check(m.client.AlterAlias(ctx, name, other.name))
+				m.pass(name, other, func() error { return m.client.AlterAlias(ctx, name, other.name) })
 				m.leave(name)
 				m.take(name, other)
 			default:

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -123,6 +124,8 @@ func TestTheNamesAndBansOf9c5d3a5OpenWhole(t *testing.T) {
 	s.expect("final", want)
 	s.fill(s.create("next"), 4)
 	s.check(s.client.DropAlias(t.Context(), "live"))
+	s.says(fmt.Sprint(s.client.CreateAlias(t.Context(), "live", "next")), "2 in all: 1, 2")
+	s.delete("next", 1, 2)
 	s.check(s.client.CreateAlias(t.Context(), "live", "next"))
 	s.drop("final")
 	s.run("restore", "draft", backups)

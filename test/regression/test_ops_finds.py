@@ -192,7 +192,7 @@ def test_O7_takedowns_are_still_forwarded_after_a_restore(up, tmp_path, restored
     client.delete("listings", ids=[2])
     if restored == "v1":  # Only the operator can say that v2 is still a copy (bug 622), so the switch may ask.
         reply = rest_call(k, "aliases/alter", collectionName="v2", aliasName="listings")
-        if "forward_takedowns_to again" in reply.get("message", ""):
+        if "set the property tidewater.forward_takedowns_to" in reply.get("message", ""):
             client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
     client.alter_alias("v2", "listings")
     assert 2 not in ids(client, "listings"), f"a row that was taken down shows again at the switch; the restore printed {printed!r}"
@@ -205,15 +205,18 @@ def test_switch_after_restores_of_both_ends_waits_for_the_operators_choice(up, t
     client = k.client()
     for name in "v1", "v2":
         create(client, name)
+        client.insert(name, [row(1), row(2)])
     client.alter_collection_properties("v1", {"tidewater.forward_takedowns_to": "v2"})
     for name in "v1", "v2", "v1":
         k.cli("backup", name, place)
         k.rest("collections/drop", {"collectionName": name})
         k.cli("restore", name, place)
+    client.delete("v1", ids=[1])
     client.rename_collection("v1", "old")
     reply = rest_call(k, "collections/rename", collectionName="v2", newCollectionName="v1")
-    assert "since it was restored" in reply.get("message", ""), f"a name passed to a successor that gets no takedowns: {reply}"
-    client.drop_collection_properties("old", ["tidewater.forward_takedowns_to"])
+    assert reply.get("message", "").endswith("1 in all: 1"), f"a name passed to a successor that missed a takedown: {reply}"
+    assert ids(client, "v2") == [1, 2], "a collection that may be in use by now lost a row"
+    client.delete("v2", ids=[1])
     client.rename_collection("v2", "v1")
 
 
@@ -343,8 +346,12 @@ def test_O11_free_name_keeps_the_bans_that_it_had_when_it_was_freed(up):
     client.rename_collection("listings", "evidence")
     k.cli("unban", "evidence", "1", "--reason", "for the investigators")
     k.cli("ban", "evidence", "2", "--reason", "a test")
+    reply = rest_call(k, "collections/rename", collectionName="v2", newCollectionName="listings")
+    assert reply.get("message", "").endswith("1 in all: 1"), f"only key 1 was banned under the name: {reply}"
+    client.delete("v2", ids=[1])
     client.rename_collection("v2", "listings")
     client.create_alias("listings", "live")
+    rest_call(k, "entities/upsert", collectionName="live", data=[row(1)])
     assert ids(client, "live") == [0, 2], "a ban or a lift that was made in evidence reached the next holder of its old names"
 
 

@@ -172,6 +172,7 @@ def test_restore_reports_the_bans_that_only_a_staging_copys_alias_brought(up, tm
     client.create_alias("fixtures", "qa")
     k.cli("ban", "qa", "1", "--reason=test")
     if case == "alias_moved":
+        k.cli("bans", "copy", "qa", "staging")  # Without this the switch is refused (bug 488).
         client.alter_alias("staging", "qa")
     client.drop_collection("c")
     done = k.cli("restore", "c", place, "--ignore-deletes-in", "staging", check=False)

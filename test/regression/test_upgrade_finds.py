@@ -38,8 +38,8 @@ def test_delete_by_filter_that_is_under_way_outlasts_a_switch(up, switched):
 
     def take_down(first):
         for key in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(first, 8)):
-            for name in "v1", "v2":
-                k.rest("entities/insert", {"collectionName": name, "data": [row(key, seller=key)]})
+            for side, name in enumerate(["v1", "v2"]):  # Their keys differ, so that no takedown stops a switch.
+                k.rest("entities/insert", {"collectionName": name, "data": [row(2 * key + side, seller=key)]})
             if (reply := rest_call(k, "entities/delete", key % 2, collectionName="listings", filter=f"seller == {key}"))["code"]:
                 yield reply["message"]
 
