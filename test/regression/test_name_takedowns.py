@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymilvus import MilvusException
 
-from conftest import bug, create, eventually, ids, row
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import await_release, background, rest_call
+from test_operators_names_finds import old_cluster, previous, run_with  # noqa: F401
 
-FORWARD = "tidewater.forward_takedowns_to"
 REFUSED = "were taken down or banned under"
 layouts = pytest.mark.parametrize("layout", ["local", "remote"])
 
@@ -260,8 +260,7 @@ def test_a_row_that_is_copied_during_the_scan(up):
     client.delete("c", ids=[1])
     seal(k, client, "v1")
     k.failpoint(["gateway-1"], "alias/scanning", "sleep 4s")
-    with pytest.raises(Exception, match="(?i)deadline|repeat the call"):
-        client.alter_alias("v2", "c", timeout=1)
+    assert not attempt(client.alter_alias, "v2", "c", timeout=1), "set-up: the scan ended within one call"
     client.insert("v2", [row(1, seller=1)])
     assert refused(reply := switch(k, "v2"), "1"), reply
 
@@ -321,6 +320,47 @@ def test_a_lost_record_of_takedowns_stops_the_switch(up):
         file.unlink()
     assert "are missing or cannot be read" in (reply := switch(k, "v2")).get("message", ""), reply
     assert keys_in(client, "c") == [2, 3], "the name has moved"
+
+
+@bug(1001)
+@pytest.mark.parametrize("switched_by", [0, 1], ids=["same_gateway", "other_gateway"])
+def test_a_collection_that_was_created_by_a_fast_clock(up, switched_by):
+    k = up()
+    client = k.client()
+    fill(client, "v1"), client.create_alias("v1", "c")
+    k.failpoint(["gateway-1"], "clock", "shift 10m")
+    k.rest("collections/create", {"collectionName": "v2", "dimension": 4})
+    other = k.client(1)
+    other.insert("v2", [row(1)]), other.delete("c", ids=[1])
+    assert refused(reply := switch(k, "v2", switched_by), "1"), reply
+
+
+@bug(1000)
+def test_a_copy_that_was_restored_before_the_horizon_is_refused(up):
+    k = up(gateways=1)
+    client = k.client()
+    restored_copy(k, client)
+    client.delete("c", ids=[1])
+    seal(k, client, "v1")
+    k.cli("horizon", "10s")
+    assert eventually(lambda: not any((k.dir / "store/takedowns").rglob("*-1-false-*")), 90), "set-up: the record did not expire"
+    assert switch(k, "v2")["code"] and keys_in(client, "c") == [2, 3], "a takedown came back once its record had expired"
+
+
+@bug(1000)
+@bug(1001)
+def test_a_switch_is_checked_before_an_upgrade_is_finished(old_cluster):  # noqa: F811
+    """Only the gateway has been upgraded, and the other nodes must still read what it stores."""
+    k = old_cluster
+    run_with(k, BINARY, "gateway-1")
+    client = k.client()
+    restored_copy(k, client)
+    fill(client, "v3")
+    client.delete("c", ids=[1])
+    assert refused(reply := switch(k, "v3"), "1"), reply
+    client.alter_alias("v2", "c")
+    client.delete("c", ids=[2])
+    assert keys_in(client, "c") == [3], "the switch undid a takedown"
 
 
 @bug(424)

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 func TestSweepTakesOnlyDroppedCollections(t *testing.T) {
@@ -31,6 +33,29 @@ func TestSweepTakesOnlyDroppedCollections(t *testing.T) {
 		if _, err := store.Get(t.Context(), name); (err == nil) != want {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// Bug 1001.
+func TestSweepKeepsTheWrittenKeysOfACollectionWithTakedownsOnRecord(t *testing.T) {
+	store := blob.NewMemory()
+	err := takedown.NewRecord(store, 1).AddTail(t.Context(), 0, 0, []takedown.Entry{{Time: 5}})
+	for _, name := range []string{"logs/1/0/written/a", "logs/1/0/members/a", "logs/2/0/written/a"} {
+		err = errors.Join(err, store.Put(t.Context(), name, nil))
+	}
+	if err := errors.Join(err, sweep(t.Context(), store, &catalog.Catalog{Version: 3})); err != nil {
+		t.Fatal(err)
+	}
+	left, err := store.List(t.Context(), "logs/")
+	if err != nil || len(left) != 1 || left[0].Name != "logs/1/0/written/a" {
+		t.Fatalf("left %v: %v", left, err)
+	}
+	err = takedown.Prune(t.Context(), store, func(uint64) hlc.Timestamp { return hlc.Max })
+	if err := errors.Join(err, sweep(t.Context(), store, &catalog.Catalog{Version: 3})); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := store.List(t.Context(), "logs/"); len(left) > 0 {
+		t.Errorf("%v outlives the record of takedowns", left)
 	}
 }
 

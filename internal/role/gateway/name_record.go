@@ -52,12 +52,41 @@ func isTakedown(cause schema.DeleteCause) bool {
 	return cause != schema.Expiry && cause != schema.Truncate
 }
 
-func (g *Gateway) newNameRecord(tenures []catalog.Tenure) *nameRecord {
-	r := &nameRecord{g: g, tenures: tenures, last: map[takedown.Digest]lastDelete{}}
-	for _, t := range tenures {
-		r.through = append(r.through, t.After)
+// begin finds from when each tenure's deletes concern a collection.
+func (r *nameRecord) begin(ctx context.Context, to catalog.ID) error {
+	for _, t := range r.tenures {
+		since, err := r.g.sinceInHolder(ctx, t, to)
+		if err != nil {
+			return fmt.Errorf("collection %q: %w", t.Holder.Name, err)
+		}
+		r.through = append(r.through, max(t.After, since))
 	}
-	return r
+	return nil
+}
+
+// sinceInHolder returns a tenure's Since, less the time by which the holder's logs are now behind the clock that it is from.
+func (g *Gateway) sinceInHolder(ctx context.Context, t catalog.Tenure, to catalog.ID) (_ hlc.Timestamp, err error) {
+	now := hlc.At(failpoint.Wall())
+	if t.IsCopy {
+		now, err = g.presentIn(ctx, to)
+	}
+	if err != nil || t.Since > now { // That clock was ahead, by an unknown amount.
+		return 0, err
+	}
+	if g.State.Catalog().Closed(t.Holder.ID) || t.Since == 0 {
+		return t.Since, nil
+	}
+	present, err := g.presentIn(ctx, t.Holder.ID)
+	return t.Since.Add(min(present.Time().Sub(now.Time()), 0)), err
+}
+
+// presentIn is Now, except that it shows the time of logs that have been idle too.
+func (g *Gateway) presentIn(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
+	def := g.State.Catalog().Get(id)
+	if def == nil {
+		return 0, ErrDropped
+	}
+	return g.Write(Decoded(ctx, "", def), id, Mutation{Confirm: true})
 }
 
 // update reads the deletes that have been acknowledged since it last succeeded.
@@ -127,7 +156,8 @@ func (r *nameRecord) add(tenure int, e takedown.Entry) bool {
 	return isTakedown(e.Cause)
 }
 
-// checkGaps allows only the gaps that the horizon explains.
+// checkGaps allows only the gaps that the horizon explains. A restored copy is known to have
+// the holder's listings, so like a restore it must be able to prove that it knows every delete.
 func (r *nameRecord) checkGaps(t catalog.Tenure, gaps []takedown.Interval) error {
 	now := failpoint.Wall()
 	expired := hlc.At(now.Add(-r.g.State.Catalog().EffectiveHorizon(now)))
@@ -135,6 +165,10 @@ func (r *nameRecord) checkGaps(t catalog.Tenure, gaps []takedown.Interval) error
 		end := min(gap.Through, t.Through)
 		if r.g.State.Catalog().Dropped(t.Holder.ID) {
 			end = min(end, t.Holder.DroppedAt())
+		}
+		if end > gap.After && end <= expired && t.IsCopy {
+			return failure.Invalid.Errorf("the name has not moved, because the other collection was restored before the horizon, and the record of the deletes in %q since then "+
+				"has expired; restore a newer backup, or set the property tidewater.forward_takedowns_to of %[1]q", t.Holder.Name)
 		}
 		if end > max(gap.After, expired) {
 			return fmt.Errorf("some files under takedowns/%d/ in the object store, which have the deletes in %q until %s, are missing or cannot be read. "+

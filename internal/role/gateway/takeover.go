@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // This file checks a collection that is about to take a name, unless it is the declared successor of the name's holder.
@@ -111,7 +112,7 @@ func (g *Gateway) beginTakeover(name string, to, holder *catalog.Collection, ten
 	var running sync.WaitGroup
 	t := &takeover{
 		takeoverKey: takeoverKey{name, to.ID}, g: g, keyType: to.Schema.Key.Type, scanned: make(chan struct{}),
-		record: g.newNameRecord(tenures), suspects: map[schema.Key]bool{},
+		record: &nameRecord{g: g, tenures: tenures, last: map[takedown.Digest]lastDelete{}}, suspects: map[schema.Key]bool{},
 		close: func() {
 			cancel()
 			running.Wait()
@@ -190,6 +191,9 @@ func (t *takeover) end(err error) {
 
 // scan finds the first suspects. It reads the collection's keys only if some that are down are known by their digests alone.
 func (t *takeover) scan(ctx context.Context) error {
+	if err := t.record.begin(ctx, t.to); err != nil {
+		return err
+	}
 	if err := t.record.update(ctx); err != nil {
 		return err
 	}

@@ -17,6 +17,10 @@ type Tenure struct {
 	Holder *Collection
 	// The deletes in (After, Through] count as the name's. Through is hlc.Max unless the holder has outlived the tenure.
 	After, Through hlc.Timestamp
+	// No delete before Since concerns the rows of the name's next holder. It is in that one's
+	// logs if IsCopy, which is its IsRestoredCopyOf this holder, and otherwise by a gateway's clock.
+	Since  hlc.Timestamp
+	IsCopy bool
 }
 
 // Taker is a collection to which an alias is about to be switched, with no forwarding. Until then, each takedown in the
@@ -68,8 +72,8 @@ func (c *Catalog) NeedsHistory(name string, to *Collection) bool {
 	return slices.ContainsFunc(c.DropsOf(name), mayBeDrop)
 }
 
-// TenuresBefore returns a name's tenures since a collection last had it, oldest first. Each begins no earlier than
-// that collection can have got its rows, so it may be empty. The history is History's, and may be nil unless NeedsHistory.
+// TenuresBefore returns a name's tenures since a collection last had it, oldest first.
+// The history is History's, and may be nil unless NeedsHistory.
 func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collection, cluster string) (tenures []Tenure) {
 	for _, t := range c.tenuresOf(name, history) {
 		if t.Holder.ID == to.ID {
@@ -80,10 +84,9 @@ func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collecti
 		if t.Holder.Origin != nil { // Its earlier deletes were a restore's.
 			t.After = max(t.After, t.Holder.Origin.Opened)
 		}
-		if to.IsRestoredCopyOf(t.Holder, cluster) {
-			t.After = max(t.After, to.Origin.Opened)
-		} else {
-			t.After = max(t.After, to.rowsSince())
+		t.Since, t.IsCopy = to.rowsSince(), to.IsRestoredCopyOf(t.Holder, cluster)
+		if t.IsCopy {
+			t.Since = to.Origin.Opened
 		}
 		tenures = append(tenures, t)
 	}
@@ -109,7 +112,7 @@ func (c *Catalog) tenuresOf(name string, history []*Collection) (tenures []Tenur
 	var taken hlc.Timestamp // when the next holder took the name, if it existed before
 	add := func(holder *Collection, through hlc.Timestamp) {
 		if holder != nil && !holder.Restoring() {
-			tenures = append(tenures, Tenure{holder, taken, through})
+			tenures = append(tenures, Tenure{Holder: holder, After: taken, Through: through})
 		}
 		taken = 0
 	}
