@@ -22,26 +22,31 @@ backup or snapshot, or has dropped writes that it had synced.
 
 Otherwise acknowledged writes may be lost. The command then only says what is
 at stake, unless it is given --accept-data-loss. Leave the gateways running,
-because the deletes that they have seen are applied again. Make sure that the
-missing nodes are really stopped, and not merely cut off.
+because the deletes that they have seen are applied again.
+
+A replica that is merely silent may be cut off and still taking writes, so it is
+not given up. Stop its node, or start an empty one at its address. If neither is
+possible, because its machine is gone for good, say so with --destroyed.
 
 If a majority of the meta nodes have stopped too, those that are left then start
 a new etcd, so that regions are placed and rows are sealed again. That loses nothing.`
 
 func forceCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "force-recover [SHARD...]",
-		Short:   "Bring back shards that are waiting for stream nodes that will not return",
-		Long:    forceHelp,
-		Example: "  tidewater force-recover\n  tidewater force-recover listings/0 --accept-data-loss",
+		Use:   "force-recover [SHARD...]",
+		Short: "Bring back shards that are waiting for stream nodes that will not return",
+		Long:  forceHelp,
+		Example: "  tidewater force-recover\n  tidewater force-recover listings/0 --accept-data-loss\n" +
+			"  tidewater force-recover --accept-data-loss --destroyed stream-2 --destroyed stream-3",
 	}
 	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has; no gain was
 	// measured. It is off because those acknowledged writes are then lost, and deleted rows can return. Give it only
 	// after reading what a run without it reports, and when the missing nodes are stopped for good. See
 	// journal/log/force-recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead even where acknowledged writes may be lost")
+	destroyed := cmd.Flags().StringArray("destroyed", nil, "state that the silent node with this `name` or address will never run again; repeat for each")
 	operate(cmd, func(node admin.Client, shards []string) error {
-		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, shards...)
+		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, *destroyed, shards...)
 		if err != nil {
 			return err
 		}
@@ -86,6 +91,13 @@ func describeRecovery(r admin.Recovery) string {
 	loss := r.Loss
 	if loss == nil {
 		return lines[0] + "\n  Nothing is lost, provided that no remaining replica's disk is an old copy."
+	}
+	if len(r.Silent) > 0 {
+		lines = append(lines, fmt.Sprintf("These nodes are silent, and must first be stopped, replaced, or named with --destroyed: %s.", strings.Join(r.Silent, ", ")))
+	}
+	if len(r.Destroyed) > 0 {
+		lines = append(lines, fmt.Sprintf("You have stated that these nodes are destroyed: %s. If they still run, they can acknowledge writes that are lost.",
+			strings.Join(r.Destroyed, ", ")))
 	}
 	if loss.EarlierForce {
 		lines = append(lines, "An earlier force-recover went on without this log, and the log that took its place cannot be reached.")

@@ -28,8 +28,6 @@ const (
 	rollCallWait = 2*pollEvery + 500*time.Millisecond
 	// cutOffAfter is how long a look for roll calls keeps a node in contact, counted from its start.
 	cutOffAfter = 8 * time.Second
-	// lastCallWait outlasts the contact that any earlier look gave.
-	lastCallWait = cutOffAfter + 200*time.Millisecond
 )
 
 func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/" }
@@ -37,11 +35,6 @@ func rollCallAnswers(id string) string { return "roll-calls/answers/" + id + "/"
 // CallRoll returns the nodes that run AnswerRollCalls and can reach the store. It takes a few seconds.
 func CallRoll(ctx context.Context, store blob.Store) ([]meta.Member, error) {
 	return callRoll(ctx, store, func() error { return wait.Sleep(ctx, rollCallWait) })
-}
-
-// CallLastRoll is CallRoll, but takes so long that the Contact of every node which does not answer has lapsed meanwhile.
-func CallLastRoll(ctx context.Context, store blob.Store) ([]meta.Member, error) {
-	return callRoll(ctx, store, func() error { return wait.Sleep(ctx, lastCallWait) })
 }
 
 func callRoll(ctx context.Context, store blob.Store, awaitAnswers func() error) (present []meta.Member, err error) {
@@ -112,8 +105,7 @@ func (n Node) Lapses() uint64 {
 // NewContact returns the Contact of a node that has just read the store.
 func NewContact() *Contact { return &Contact{began: time.Now()} }
 
-// CutOff reports whether the node has lost the store, so that force-recover may soon take it for gone.
-// A lease in etcd does not show otherwise, since etcd may be cut off with it.
+// CutOff reports whether the node has lost the store, so that it may miss a forced recovery.
 func (n Node) CutOff() bool { return n.CutOffWithin(0) }
 
 // CutOffWithin reports whether the node is cut off, or will be after some time unless it reaches the store.

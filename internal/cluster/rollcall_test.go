@@ -47,7 +47,7 @@ func (s poorStore) List(ctx context.Context, folder string) ([]blob.Object, erro
 }
 
 // Bugs 732 and 733.
-func TestANodeAnswersTheLastRollCallOrItsContactLapses(t *testing.T) {
+func TestANodeAnswersALongRollCallOrItsContactLapses(t *testing.T) {
 	const opens = 20 * time.Second
 	for delay := time.Duration(0); delay < 12*time.Second; delay += 550 * time.Millisecond {
 		for outage := time.Duration(0); outage < 10*time.Second; outage += 700 * time.Millisecond {
@@ -57,7 +57,7 @@ func TestANodeAnswersTheLastRollCallOrItsContactLapses(t *testing.T) {
 				go AnswerRollCalls(t.Context(), poor, meta.Member{Addr: "a:1"}, node.Contact)
 				time.Sleep(opens)
 				before := node.Lapses()
-				present, err := CallLastRoll(t.Context(), store)
+				present, err := callRoll(t.Context(), store, func() error { return wait.Sleep(t.Context(), cutOffAfter+200*time.Millisecond) })
 				lapsed := node.CutOff() || node.Lapses() > before
 				if err != nil || len(present) == 0 && !lapsed {
 					t.Errorf("with listings of %v and an outage of %v, an absent node is still in contact (%v)", delay, outage, err)

@@ -4,6 +4,8 @@ State: partly fixed. The rest is [bug 572](bug-572-every-replica-cut-off-during-
 
 Found by: the independent [review of the log](../reviews/review-of-the-log.md).
 
+This fix has since been replaced: see [Forced recovery needs proof](../log/force-needs-proof.md). Its tests now expect the command to refuse.
+
 ## How it showed
 
 Two replicas and a gateway were cut off from the other nodes, from etcd and from the object store, but not from their clients.
@@ -25,8 +27,7 @@ were only paused are [fenced](bug-129-paused-majority-after-a-force.md).
 
 ## Tests
 
-`test_force_recover_beside_a_majority_that_keeps_etcd` and the case `stays away` of `test_force_recover_beside_a_majority_that_is_cut_off` must now pass, as must
-`TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter`.
+`test_force_recover_beside_a_majority_that_keeps_etcd` and the case `stays away` of `test_force_recover_beside_a_majority_that_is_cut_off` must now pass.
 
 ## Cost
 

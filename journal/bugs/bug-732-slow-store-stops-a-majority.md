@@ -26,4 +26,4 @@ A node has up to five looks under way while the store is slow. Its contact can l
 
 ## Tests
 
-`test_takedown_with_a_slow_store_and_one_follower_down` and `TestANodeAnswersTheLastRollCallOrItsContactLapses`.
+`test_takedown_with_a_slow_store_and_one_follower_down` and `TestANodeAnswersALongRollCallOrItsContactLapses`.

@@ -4,6 +4,8 @@ State: fixed
 
 Found by: an independent test of the fixes of the core.
 
+This fix has since been replaced: see [Forced recovery needs proof](../log/force-needs-proof.md). Its tests now expect the command to refuse.
+
 ## How it showed
 
 Two replicas and a gateway were cut off from the other nodes, etcd and the store. The store answered them for 1.7 s, just after the first roll call of `force-recover --accept-data-loss`.
@@ -25,4 +27,4 @@ No format changed. The guarantee needs the new program on the node that runs the
 
 ## Tests
 
-`test_force_recover_beside_a_majority_whose_store_comes_and_goes` and `TestANodeAnswersTheLastRollCallOrItsContactLapses`.
+`test_force_recover_beside_a_majority_whose_store_comes_and_goes` and `TestANodeAnswersALongRollCallOrItsContactLapses`.

@@ -4,6 +4,8 @@ State: fixed
 
 Found by: the work on [bug 572](bug-572-every-replica-cut-off-during-a-force.md), of which it is a part.
 
+This fix has since been replaced: see [Forced recovery needs proof](../log/force-needs-proof.md). Its tests now expect the command to refuse.
+
 ## How it showed
 
 Every replica of a shard was cut off, with a gateway, from the store, etcd and three other stream nodes. Those took the shard over, and the old replicas went on acknowledging takedowns.
@@ -14,7 +16,7 @@ A replica that had lost the store asked only whether it heard the other voters. 
 
 ## Fix
 
-A node that has lost the store now [pings](../../internal/role/stream/stranded.go) the stream nodes that were alive and are not drained. It does not lead while two of them are silent, or while one is and etcd is away too.
+A node that has lost the store now [pings](../../internal/role/stream/unproved_force.go) the stream nodes that were alive and are not drained. It does not lead while two of them are silent, or while one is and etcd is away too.
 Stopping at the first silent node would close more cases, but one failure during an outage would then stop every shard's takedowns.
 
 ## Tests

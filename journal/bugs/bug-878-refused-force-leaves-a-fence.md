@@ -1,6 +1,6 @@
 # Bug 878: A force-recover that is refused at its last roll call leaves the shard stalled
 
-State: open
+State: fixed
 
 Found by: the case `slow` of `test_force_recover_beside_a_majority_with_a_poor_store`, on a busy machine. It failed in one run of four, and in one of three before the fix of bug 875.
 
@@ -14,8 +14,11 @@ The command records the new epoch, which fences the old log, before its last rol
 
 ## Fix
 
-None was tried. Running the command again recovers the shard, so the set-up of bug 641's cases now does that after a refusal.
+The command looks for proof before it records the epoch, so a refusal fences nothing. See [Forced recovery needs proof](../log/force-needs-proof.md).
+A node that starts between that proof and the record is found by a second one. The command then plans again with that node's log, and does not give up.
+
+If the command is interrupted after the record, or such a node falls silent for the rest of its 52 s, it fails and must be run again. Lifting the fence would need a record that takes back another, which a replica could read in either order.
 
 ## Tests
 
-`test_shard_recovers_after_a_force_that_was_refused_late` is expected to fail.
+`test_shard_recovers_after_a_force_that_was_refused_late` and `test_replicas_that_start_between_the_two_proofs`.

@@ -75,4 +75,4 @@ entries must survive it. With the test for a missing majority removed from the p
 
 A majority of the old replicas that keeps running behind a partition, along with a gateway, is fenced only through the object
 store ([bug 6](../bugs/bug-006-second-force-recover.md)). The command refuses if etcd, a [roll call](../bugs/bug-007-force-recover-without-etcd.md)
-or any gateway that it can reach shows a sign of them. See also [bug 129](../bugs/bug-129-paused-majority-after-a-force.md) and [bug 131](../bugs/bug-131-majority-cut-off-from-everything.md).
+or any gateway that it can reach shows a sign of them, and now also [if they are silent](force-needs-proof.md). See also [bug 129](../bugs/bug-129-paused-majority-after-a-force.md) and [bug 131](../bugs/bug-131-majority-cut-off-from-everything.md).

@@ -104,6 +104,18 @@ def await_release(k, shard="c/0"):
     assert eventually(lambda: all(line in k.page(node, "/metrics").splitlines() for node in replicas), 60), "set-up: the log is not trimmed"
 
 
+def force_is_refused(k, silent, node="meta-1"):
+    """Runs force-recover --accept-data-loss, which must name one of the silent nodes, and fence no log."""
+    done = k.cli("force-recover", "--accept-data-loss", node=node, check=False)
+    assert done.returncode and any(name in done.stdout for name in silent), f"the command gave up a node that may be running: {done.stdout}"
+    epochs = [int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/[0-9]*")]
+    assert not any(epochs), f"the command was refused after it had fenced the log: {done.stdout}"
+
+
+def destroyed(nodes):
+    return [f"--destroyed={node}" for node in nodes]
+
+
 def one_sealed_row(k):
     """Makes the collection c with key 1, and returns a client and the shard's replicas."""
     client = k.client()

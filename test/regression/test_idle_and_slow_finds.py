@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymilvus import DataType, MilvusException
 
-from conftest import OPEN_BUGS, attempt, bug, create, eventually, ids, row
-from scenarios import background, bare_schema, live, one_sealed_row, rest, restart, rows_within
+from conftest import attempt, bug, create, eventually, ids, row
+from scenarios import background, bare_schema, force_is_refused, live, one_sealed_row, rest, restart, rows_within
 from test_log import set_links
 from test_retries import Relay
 
@@ -27,8 +27,8 @@ def await_quiet(k):
 
 
 def write_after_a_force(k, client, far, store_faults, route, **body):
-    """Cuts two replicas and a gateway from the other nodes and etcd, forces the third replica, and then writes through that gateway.
-    Returns whether the write was acknowledged, and the live keys once the cut has healed."""
+    """Cuts two replicas and a gateway from the other nodes and etcd, fails to force the third replica, and then writes through that gateway.
+    Returns the live keys once the cut has healed."""
     far = [*far, "gateway-2"]
     meta = k.nodes["meta-1"]["argv"]
     host, port = meta[meta.index("--addr") + 1].split(":")
@@ -40,18 +40,13 @@ def write_after_a_force(k, client, far, store_faults, route, **body):
 
     cut("fail")
     time.sleep(4)
-    forced = k.cli("force-recover", "--accept-data-loss", node="meta-1", check=False)
-    reply = forced.returncode == 0 and attempt(rest, k, 1, route, collectionName="c", **body)
+    force_is_refused(k, far)
+    assert eventually(lambda: rest(k, 1, route, collectionName="c", **body)["code"] == 0), "the majority takes no write"
     cut("")
-    fenced = any("was forced to go on" in log.read_text() for log in k.dir.glob("logs/stream-*.log"))
-    if stalled := 878 in OPEN_BUGS and forced.returncode and fenced and rows_within(client, 10) is None:
-        k.cli("force-recover", "--accept-data-loss", node="meta-1")
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
     found = rows_within(client, 20)
     assert found is not None, "set-up: reads did not resume"
-    if stalled:
-        pytest.xfail("bug 878 is open: the command was refused after it had fenced the log")
-    return bool(reply) and reply["code"] == 0, found
+    return found
 
 
 @pytest.mark.parametrize("case", ["idle", "control"])
@@ -64,8 +59,8 @@ def test_force_recover_beside_an_idle_majority(up, case):
     assert live(k, gateway=1) == [], "set-up: the second gateway cannot read"
     if case == "idle":
         await_quiet(k)
-    inserted, found = write_after_a_force(k, client, far, {"blob/read": "fail", "blob/write": "fail"}, "entities/insert", data=[row(1)])
-    assert found or not inserted, "an insert that was acknowledged after the recovery is lost"
+    found = write_after_a_force(k, client, far, {"blob/read": "fail", "blob/write": "fail"}, "entities/insert", data=[row(1)])
+    assert found == [1], "an insert that was acknowledged after the command is lost"
 
 
 @pytest.mark.parametrize("reads,writes", [("sleep 5s", "sleep 5s"), ("", "fail"), ("fail", "fail")], ids=["slow", "read-only", "control"])
@@ -74,8 +69,8 @@ def test_force_recover_beside_a_majority_with_a_poor_store(up, reads, writes):
     k = up()
     client, (*far, _) = one_sealed_row(k)
     assert live(k, gateway=1) == [1], "set-up: the row is not there"
-    deleted, found = write_after_a_force(k, client, far, {"blob/read": reads, "blob/write": writes}, "entities/delete", filter="id in [1]")
-    assert not (deleted and found), "a takedown that was acknowledged after the recovery is lost"
+    found = write_after_a_force(k, client, far, {"blob/read": reads, "blob/write": writes}, "entities/delete", filter="id in [1]")
+    assert found == [], "a takedown that was acknowledged after the command is lost"
 
 
 @pytest.mark.parametrize("case", ["idle", "control"])

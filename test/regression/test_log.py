@@ -8,7 +8,7 @@ import pytest
 from pymilvus import DataType
 
 from conftest import BINARY, attempt, bug, create, eventually, ids, row
-from scenarios import SECRET, background, comes_back, live, metric, one_sealed_row, put_disk, reconnect, rest, rows_within, set_flag
+from scenarios import SECRET, background, comes_back, destroyed, force_is_refused, live, metric, one_sealed_row, put_disk, reconnect, rest, rows_within, set_flag
 
 
 def test_force_recover_on_lagging_replica(up):
@@ -459,13 +459,14 @@ def test_force_recover_on_logs_that_an_earlier_one_left_behind(up):
 @bug(7)
 def test_force_recover_when_the_lost_machines_are_silent(up):
     """Two machines are lost, each with a stream node and a gateway. Unlike killed processes, they do not refuse connections, but
-    never answer. force-recover --accept-data-loss brings the shard back."""
+    never answer. force-recover --accept-data-loss brings the shard back, once it is told that they are destroyed."""
     k = up(gateways=3)
     client, (*lost, _) = one_sealed_row(k)
     for node in *lost, "gateway-2", "gateway-3":
         k.signal(node, SIGSTOP)
     time.sleep(3)
-    forced = k.cli("force-recover", "--accept-data-loss", node="meta-1", check=False)
+    force_is_refused(k, lost)
+    forced = k.cli("force-recover", "--accept-data-loss", *destroyed(lost), node="meta-1", check=False)
     for node in *lost, "gateway-2", "gateway-3":
         k.kill(node)
     assert forced.returncode == 0, forced.stdout
@@ -483,7 +484,7 @@ def set_links(k, nodes, peers, action):
 @bug(129)
 @pytest.mark.parametrize("store", ["slow", "down"])
 def test_paused_majority_wakes_after_a_force(up, store):
-    """Two replicas and a gateway are paused, and taken for lost. force-recover goes on from the third, and row 1 is taken down.
+    """Two replicas and a gateway are paused, and said to be destroyed. force-recover goes on from the third, and row 1 is taken down.
     They wake, with calls waiting at the gateway. Either they reach the store in 0.3 s and the third replica not at all,
     or the third replica in 0.05 s and the store not at all. They acknowledge no write that is then lost, and do not show row 1."""
     k = up()
@@ -496,7 +497,8 @@ def test_paused_majority_wakes_after_a_force(up, store):
     for node in paused:
         k.signal(node, SIGSTOP)
     time.sleep(3)
-    k.cli("force-recover", "--accept-data-loss", node="meta-1")
+    force_is_refused(k, paused)
+    k.cli("force-recover", "--accept-data-loss", *destroyed(paused[:2]), node="meta-1")
     assert eventually(lambda: client.delete("c", ids=[1], timeout=8)), "set-up: the forced shard does not work"
 
     calls = [background(rest, k, 1, "entities/delete", collectionName="c", filter="id in [2]"), background(live, k, gateway=1)]
@@ -517,7 +519,7 @@ def test_paused_majority_wakes_after_a_force(up, store):
 @pytest.mark.parametrize("store", [pytest.param("returns", marks=bug(129)), pytest.param("stays away", marks=bug(129))])
 def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
     """Two replicas and a gateway are cut off from the other nodes, from etcd and from the store, and go on working. force-recover
-    takes them for lost. The store returns to them just as the command records its decision, or stays away. The command does not
+    is refused until they are stopped. They start again once it has recorded its decision, with or without the store. The command does not
     report success while they still acknowledge takedowns."""
     k = up()
     client, (*far, _) = one_sealed_row(k)
@@ -531,11 +533,22 @@ def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
     for name in "blob/read", etcd:
         k.failpoint(far, name, "fail")
     time.sleep(4)
+    force_is_refused(k, far)
+    for node in far[:2]:
+        k.kill(node)
     command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
     forced_epoch = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/*"))
     assert eventually(forced_epoch, 30, every=0.01), "set-up: the command recorded nothing"
     if store == "returns":
-        k.failpoint(far, "blob/read", "")
+        k.failpoint(["gateway-2"], "blob/read", "")
+    else:
+        assert command.result().returncode == 0, f"set-up: {command.result().stdout}"
+    for node in far[:2]:
+        k.start(node)
+    assert eventually(lambda: all(k.status(node) for node in far)), "set-up: the replicas did not start"
+    if store != "returns":
+        k.failpoint(far, "blob/read", "fail")
+        set_links(k, far, near, "fail")
     succeeded = eventually(lambda: command.done() and command.result().returncode == 0, 10)
     deleted = succeeded and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
     for name in "blob/read", etcd:
@@ -549,7 +562,7 @@ def test_force_recover_beside_a_majority_that_is_cut_off(up, store):
 @bug(131)
 def test_force_recover_beside_a_majority_that_keeps_etcd(up):
     """As above, and the store stays away. But the meta node is on the side that is cut off, and to that side the store and one
-    stream node merely seem to be down. The command does not report success while they still acknowledge takedowns."""
+    stream node merely seem to be down. The command is refused, and the takedowns that they go on acknowledging are kept."""
     k = up()
     client, (*far, survivor) = one_sealed_row(k)
     assert live(k, gateway=1) == [1]
@@ -565,16 +578,16 @@ def test_force_recover_beside_a_majority_that_keeps_etcd(up):
 
     cut("fail")
     time.sleep(5)
-    forced = k.cli("force-recover", "--accept-data-loss", node=survivor, check=False).returncode == 0
-    deleted = forced and (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
+    force_is_refused(k, far, node=survivor)
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1]")["code"] == 0), "the majority takes no takedown"
     cut("")
     assert eventually(lambda: all(k.status(node)["ready"] for node in k.streams), 30), "set-up: the shard did not recover"
-    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery is lost"
+    assert rows_within(client, 20) == [], "a takedown that was acknowledged after the command is lost"
 
 
-def force_recover_without(k, replicas, new_spares=True):
-    """Cuts off a shard's replicas with the second gateway, and forces the shard to go on. Returns a function that heals the cut.
-    New spares start only after the cut, so the replicas miss no stream node, and go on."""
+def cut_off_replicas(k, replicas, new_spares=False):
+    """Cuts off a shard's replicas with the second gateway. Returns a function that heals the cut.
+    New spares start only after the cut, so the replicas miss no stream node."""
     spares = [node for node in k.streams if node not in replicas and new_spares]
     for node in spares:
         k.kill(node)
@@ -583,7 +596,6 @@ def force_recover_without(k, replicas, new_spares=True):
             status = k.cli("status", check=False).stdout
             return all(re.search(rf"^{node} .*\b(?i:dead|down)\b", status, re.M) for node in spares)
         assert eventually(are_dead), f"set-up: the spares did not leave: {k.cli('status', check=False).stdout}"
-        time.sleep(10)  # for which a dead stream node is still missed
     far = [*replicas, "gateway-2"]
     near = k.nodes.keys() - far
     meta = k.nodes["meta-1"]["argv"]
@@ -602,9 +614,16 @@ def force_recover_without(k, replicas, new_spares=True):
     for node in spares:
         k.start(node)
     assert eventually(lambda: all(k.status(node) for node in spares)), "set-up: the spares did not start"
-    forced = k.cli("force-recover", "--accept-data-loss", node="gateway-1", check=False)
-    assert forced.returncode == 0, f"set-up: {forced.stdout}"
     return lambda: cut("")
+
+
+def force_recover_without(k, replicas):
+    """Cuts off a shard's replicas with the second gateway, and forces the shard to go on by stating, falsely, that they are
+    destroyed. Returns a function that heals the cut."""
+    heal = cut_off_replicas(k, replicas)
+    forced = k.cli("force-recover", "--accept-data-loss", *destroyed(replicas), node="gateway-1", check=False)
+    assert forced.returncode == 0, f"set-up: {forced.stdout}"
+    return heal
 
 
 @pytest.mark.parametrize("case", ["running_spares", "new_spares"])
@@ -615,9 +634,12 @@ def test_force_recover_beside_every_replica(up, case):
     k = up(stream=6)
     client, replicas = one_sealed_row(k)
     assert live(k, gateway=1) == [1], "set-up: the row is not there"
-    force_recover_without(k, replicas, new_spares=case == "new_spares")
-    deleted = (attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]") or {}).get("code") == 0
-    assert rows_within(client, 20) == ([] if deleted else [1]), "a takedown that was acknowledged after the recovery still shows"
+    heal = cut_off_replicas(k, replicas, new_spares=case == "new_spares")
+    force_is_refused(k, replicas, node="gateway-1")
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1]")["code"] == 0), "the replicas take no takedown"
+    assert not live(k), "the other side shows a row whose takedown was acknowledged"
+    heal()
+    assert rows_within(client, 20) == [], "a takedown that was acknowledged after the command still shows"
 
 
 @pytest.mark.parametrize("replicas_are", ["reconnected", "restarted"])

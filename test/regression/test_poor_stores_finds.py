@@ -3,8 +3,8 @@ import time
 
 import pytest
 
-from conftest import attempt, bug, create, eventually, row
-from scenarios import S3Request, background, live, one_sealed_row, rest, rows_within, s3  # noqa: F401
+from conftest import bug, create, eventually, row
+from scenarios import S3Request, background, force_is_refused, live, one_sealed_row, rest, rows_within, s3  # noqa: F401
 from test_log import set_links
 
 
@@ -45,7 +45,7 @@ def test_takedown_with_a_slow_store_and_one_follower_down(up, delay):
 @pytest.mark.parametrize("case", ["brief_return", "control"])
 @bug(733)
 def test_force_recover_beside_a_majority_whose_store_comes_and_goes(up, case):
-    """Two replicas and a gateway are cut off from everything. The store answers them only between the command's two roll calls."""
+    """Two replicas and a gateway are cut off from everything. The store answers them only just after the command's roll call."""
     k = up()
     client, (*far, _) = one_sealed_row(k)
     assert live(k, gateway=1) == [1], "set-up: the row is not there"
@@ -61,12 +61,14 @@ def test_force_recover_beside_a_majority_whose_store_comes_and_goes(up, case):
 
     cut("fail")
     time.sleep(4)
-    force = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
+    force = background(force_is_refused, k, far)
     assert eventually(calling, every=0.01) and eventually(lambda: not calling(), every=0.01), "set-up: there was no roll call"
     if case != "control":
         k.failpoint(far, "blob/read", "")
         time.sleep(1.7)
         k.failpoint(far, "blob/read", "fail")
-    reply = force.result().returncode == 0 and attempt(rest, k, 1, "entities/delete", collectionName="c", filter="id in [1]")
-    deleted = bool(reply) and reply["code"] == 0
-    assert not (deleted and rows_within(client, 10)), "a takedown that the old majority acknowledged after the recovery still shows"
+    assert force.result(), "the command was not refused"
+    assert eventually(lambda: rest(k, 1, "entities/delete", collectionName="c", filter="id in [1]")["code"] == 0), "the majority takes no takedown"
+    assert not rows_within(client, 3), "a takedown that the majority acknowledged after the command still shows"
+    cut("")
+    assert rows_within(client, 20) == [], "a takedown that the majority acknowledged after the command is lost"

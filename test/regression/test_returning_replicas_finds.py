@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import bug, eventually, ids, row
-from scenarios import background, live, one_sealed_row, rest, rows_within
+from scenarios import force_is_refused, live, one_sealed_row, rest, rows_within
 from test_log import force_recover_without, set_links
 from test_market_finds import FORWARD, copy, create_listings
 
@@ -96,20 +96,15 @@ def test_returning_ban_spares_a_listing_that_followed_its_lift(up):
 
 @bug(878)
 def test_shard_recovers_after_a_force_that_was_refused_late(up):
-    """Two paused replicas wake during the command's last roll call, but their links stay cut until it has failed."""
+    """Two paused replicas wake once the command has been refused. test_force_needs_proof.py has nodes that return later."""
     k = up()
-    client, (*far, survivor) = one_sealed_row(k)
+    client, (*far, _) = one_sealed_row(k)
     near = k.nodes.keys() - far
     set_links(k, far, near, "fail")
     for node in far:
         k.signal(node, SIGSTOP)
-    forced = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
-    assert eventually(lambda: "was forced to go on" in (k.dir / f"logs/{survivor}.log").read_text(), 50), "set-up: the log was not fenced"
+    force_is_refused(k, far)
     for node in far:
         k.signal(node, SIGCONT)
-    forced.result()
     set_links(k, far, near, "")
-    recovered = rows_within(client, 10) == [1]
-    k.cli("force-recover", "--accept-data-loss", node="meta-1")
-    assert rows_within(client, 30) == [1], "set-up: a second command did not recover the shard"
-    assert recovered, "with all its nodes back, the shard stayed stalled until the command was repeated"
+    assert rows_within(client, 10) == [1], "with all its nodes back, the shard stayed stalled"

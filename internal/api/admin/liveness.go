@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 )
@@ -21,9 +20,8 @@ type liveness struct {
 	cluster.Node
 	present atomic.Pointer[[]meta.Member] // at the last roll call
 
-	mu     sync.Mutex   // held during callRoll's roll call, which all the shards share
-	called time.Time    // when the latest one ended
-	next   func() error // holds the last roll call that shards may still join, or is nil
+	mu     sync.Mutex // held during a roll call, which all the shards share
+	called time.Time  // when the latest one ended
 }
 
 // callRoll holds a roll call, unless there has just been one.
@@ -33,31 +31,7 @@ func (l *liveness) callRoll(ctx context.Context) error {
 	if time.Since(l.called) < rollCallLife {
 		return nil
 	}
-	return l.note(cluster.CallRoll(ctx, l.Store))
-}
-
-// callLastRoll holds a cluster.CallLastRoll that begins after this call does. Shards that ask at about the same time share one.
-func (l *liveness) callLastRoll(ctx context.Context) error {
-	l.mu.Lock()
-	if l.next == nil {
-		l.next = sync.OnceValue(func() error {
-			_ = wait.Sleep(ctx, 2*inspectEvery) // If ctx has ended, the roll call fails.
-			l.mu.Lock()
-			l.next = nil
-			l.mu.Unlock()
-			present, err := cluster.CallLastRoll(ctx, l.Store)
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			return l.note(present, err)
-		})
-	}
-	call := l.next
-	l.mu.Unlock()
-	return call()
-}
-
-// note keeps the result of a roll call. The caller holds mu.
-func (l *liveness) note(present []meta.Member, err error) error {
+	present, err := cluster.CallRoll(ctx, l.Store)
 	if err == nil {
 		l.present.Store(&present)
 		l.called = time.Now()

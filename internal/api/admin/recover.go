@@ -28,7 +28,7 @@ import (
 
 const (
 	// recoverTimeout bounds the work on one shard. It outlasts etcd's noticing that a node
-	// has died, the roll calls, an election, and the replay of a full log.
+	// has died, a roll call, an election, and the replay of a full log.
 	recoverTimeout = 52 * time.Second
 	// inspectTimeout is how long a replica gets to answer.
 	inspectTimeout = 2 * time.Second
@@ -46,6 +46,7 @@ const (
 type recoverRequest struct {
 	Shards     []string
 	AcceptLoss bool
+	Destroyed  []string
 }
 
 // Outcome is what Recover did about a shard.
@@ -68,6 +69,9 @@ type Recovery struct {
 	// Best names the node with the best log, and Missing those whose replicas did not answer.
 	Best    string
 	Missing []string
+	// Silent names the nodes that may hold a log and may still be running, so that the shard cannot be forced yet.
+	// Destroyed names those that were given up on the operator's word.
+	Silent, Destroyed []string
 	// SilentGateways names the gateways that seem to have stopped. Loss does not count what only they saw.
 	SilentGateways []string
 	// Loss is nil if nothing can be lost, provided that no disk that answered is an old copy.
@@ -88,9 +92,10 @@ type Loss struct {
 }
 
 // Recover brings back the named shards, or all, if they are waiting for replicas that are gone.
-// Without acceptLoss it leaves alone any shard that might lose an acknowledged write.
-func (c Client) Recover(ctx context.Context, acceptLoss bool, shards ...string) (recoveries []Recovery, err error) {
-	err = c.call(ctx, "recover", recoverRequest{shards, acceptLoss}, &recoveries, nil)
+// Without acceptLoss it leaves alone any shard that might lose an acknowledged write. With it, a replica
+// that is merely silent is given up only if destroyed has its node's name or address.
+func (c Client) Recover(ctx context.Context, acceptLoss bool, destroyed []string, shards ...string) (recoveries []Recovery, err error) {
+	err = c.call(ctx, "recover", recoverRequest{shards, acceptLoss, destroyed}, &recoveries, nil)
 	return recoveries, err
 }
 
@@ -104,7 +109,8 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 		for i, placed := range collection.Shards {
 			if name := collection.ShardName(i); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
 				id := catalog.ShardID{Collection: collection.ID, Index: i}
-				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes, acceptLoss: request.AcceptLoss})
+				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes,
+					acceptLoss: request.AcceptLoss, destroyed: request.Destroyed})
 			}
 		}
 	}
@@ -121,7 +127,7 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 			r := job.run(ctx)
 			r.Shard = job.name
 			if r.Outcome != Untouched { // The operator's connection may break before the reply.
-				s.Log.Warn("force-recover", "shard", r.Shard, "outcome", r.Outcome, "best", r.Best, "missing", r.Missing, "loss", r.Loss)
+				s.Log.Warn("force-recover", "shard", r.Shard, "outcome", r.Outcome, "best", r.Best, "missing", r.Missing, "destroyed", r.Destroyed, "loss", r.Loss)
 			}
 			recoveries[i] = r
 			return nil
@@ -136,15 +142,17 @@ type shardRecovery struct {
 	id         catalog.ShardID
 	name       string
 	placed     []transport.Addr // the catalog's members
+	holders    []transport.Addr // every member that the catalog or the record has named meanwhile
 	nodes      *liveness
 	acceptLoss bool
+	destroyed  []string
 }
 
 // assessment is one look at a shard.
 type assessment struct {
 	raftlog.Plan
 	replicas []transport.Addr // those that answered
-	stopped  []transport.Addr // the missing ones whose nodes are not running
+	reports  []raftlog.Report // theirs
 	force    protocol.Force   // the order to send, if the plan is to force
 	summary  Recovery
 }
@@ -158,6 +166,7 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		ordered   *assessment // behind the last Force that was sent, whose reply may have been lost
 		candidate *assessment // the first of an unbroken run of assessments that would force the same log
 		since     time.Time   // when that was made
+		refused   bool        // the last look for proof found none
 		obstacle  = errors.New("the cluster did not answer in time")
 	)
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, inspectEvery) {
@@ -191,11 +200,30 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 			candidate, since = &a, time.Now()
 		case time.Since(since) < forceAfter:
 			candidate = previous
-		case a.summary.Loss != nil && !j.acceptLoss:
-			return a.summary.as(NeedsConsent)
-		case !slices.ContainsFunc(j.placed, func(node transport.Addr) bool { return slices.Contains(a.replicas, node) }):
-			obstacle = cmp.Or(j.place(ctx, a.Best.Addr), obstacle)
 		default:
+			var absent absence
+			if !a.Complete {
+				absent = j.probe(ctx, a, a.Best.Record)
+			}
+			a.summary.Silent, a.summary.Destroyed = absent.silent, absent.destroyed
+			if a.summary.Loss != nil && !j.acceptLoss {
+				return a.summary.as(NeedsConsent)
+			}
+			err = absent.err()
+			// A node that is restarting is silent for a moment. And once the old log is fenced, giving up would leave the shard stalled.
+			if len(absent.silent) > 0 && ordered == nil && refused {
+				done.Silent, done.Error = absent.silent, err.Error()
+				return done
+			}
+			refused = err != nil
+			if refused {
+				obstacle, candidate = err, previous
+				continue
+			}
+			if !slices.ContainsFunc(j.placed, func(node transport.Addr) bool { return slices.Contains(a.replicas, node) }) {
+				obstacle = cmp.Or(j.place(ctx, a.Best.Addr), obstacle)
+				continue
+			}
 			ordered = &a
 			err = j.force(ctx, a)
 			if err == nil {
@@ -221,11 +249,17 @@ func (j *shardRecovery) place(ctx context.Context, node transport.Addr) error {
 // force records a new epoch, which fences every older log even if the best replica is lost a moment later, and then orders it.
 // It also records the interval whose deletes are given up, so that a restore can warn of it.
 func (j *shardRecovery) force(ctx context.Context, a assessment) error {
-	if err := raftlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member); err != nil {
+	err := j.recordDestroyed(ctx, a.force.LogEpoch, a.summary.Destroyed)
+	if err == nil {
+		err = raftlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot record the recovery in the object store: %w", err)
 	}
-	if !a.Complete && len(a.stopped) > 0 {
-		if err := j.confirmStopped(ctx, a.stopped); err != nil {
+	// A node that starts from now on reads the new record first. One that started since the last proof has not seen it.
+	if !a.Complete {
+		err = j.probe(ctx, a, raftlog.ForceRecord(a.force.LogEpoch, a.Best.Member)).err()
+		if err != nil {
 			return err
 		}
 	}
@@ -239,23 +273,8 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 			return fmt.Errorf("cannot remove the lost writes from the record in the object store: %w", err)
 		}
 	}
-	_, err := protocol.ForceMethod.Call(ctx, j.Net, a.Best.Addr, a.force)
+	_, err = protocol.ForceMethod.Call(ctx, j.Net, a.Best.Addr, a.force)
 	return err
-}
-
-// confirmStopped fails if any of the nodes, which may be a majority, has come back. One that wakes or starts from now
-// on reads the new record first. One that did so a moment ago has not seen it, and may be acknowledging writes.
-func (j *shardRecovery) confirmStopped(ctx context.Context, nodes []transport.Addr) error {
-	if err := j.nodes.callLastRoll(ctx); err != nil {
-		return fmt.Errorf("cannot find out which nodes are running: %w", err)
-	}
-	members := j.nodes.members(ctx)
-	for _, node := range nodes {
-		if isAlive(members, node) {
-			return fmt.Errorf("%s has come back", nameOf(members, node))
-		}
-	}
-	return nil
 }
 
 func (r Recovery) as(outcome Outcome) Recovery {
@@ -277,11 +296,10 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 			a.replicas = append(a.replicas, node)
 		}
 	}
-	var reports []raftlog.Report
 	for _, node := range a.replicas {
-		reports = append(reports, inspections[node].Log)
+		a.reports = append(a.reports, inspections[node].Log)
 	}
-	a.Plan, err = raftlog.PlanRecovery(reports)
+	a.Plan, err = raftlog.PlanRecovery(a.reports)
 	if err == nil && a.Action == raftlog.NoAction {
 		return a, nil
 	}
@@ -291,7 +309,7 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 		}
 		return j.assess(ctx, false)
 	}
-	if len(reports) == 0 {
+	if len(a.reports) == 0 {
 		a.Plan, err = j.planAfresh(members, failures)
 	}
 	if err != nil {
@@ -301,9 +319,6 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 	a.summary.Best = nameOf(members, a.Best.Addr)
 	for _, node := range a.Missing {
 		a.summary.Missing = append(a.summary.Missing, nameOf(members, node))
-		if !isAlive(members, node) {
-			a.stopped = append(a.stopped, node)
-		}
 	}
 	suspects := slices.Concat(a.Missing, j.placed)
 	if a.Action == raftlog.ActionForce { // The best log may be too old to name every node that holds a better one.
@@ -348,10 +363,13 @@ func (j *shardRecovery) inspect(ctx context.Context, members []meta.Member) (map
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read the record of its members: %w", err)
 	}
-	nodes := slices.Concat(j.placed, withRole(members, meta.StreamRole))
+	j.holders = append(j.holders, j.placed...)
 	for _, m := range record.Members {
-		nodes = append(nodes, m.Addr)
+		j.holders = append(j.holders, m.Addr)
 	}
+	slices.Sort(j.holders)
+	j.holders = slices.Compact(j.holders)
+	nodes := slices.Concat(j.holders, withRole(members, meta.StreamRole))
 	slices.Sort(nodes)
 	ask := protocol.AskInspection{ShardID: j.id, Record: record}
 	inspections, failures := askAll(ctx, j.Net, inspectTimeout, slices.Compact(nodes), protocol.InspectMethod, ask)

@@ -16,7 +16,7 @@ const (
 	firstRecordCheck, lastRecordCheck = time.Second, 8 * time.Second
 	// recordTimeout bounds one visit to the object store.
 	recordTimeout = 10 * time.Second
-	// longPause is the shortest pause in which a node can miss a roll call, and so be taken for lost by force-recover.
+	// longPause is the shortest pause in which a node can miss a roll call, so that force-recover believes an operator who calls it destroyed.
 	longPause = 2 * time.Second
 	// pauseCheckWait is how long a replica stands still for the record after such a pause. It is too short to start an
 	// election, so a step of the wall clock costs none while the store is prompt.

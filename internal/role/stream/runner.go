@@ -281,20 +281,18 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 			r.checkAfterPause(ctx, log)
 		}
 		before = now
-		if r.server.CutOffWithin(shard.WakeBeforeCutOff) {
-			replica.Wake()
-		}
 		if r.cutOff() != cutOff {
 			cutOff = !cutOff
 			log.NoteRecord(*r.record.Load())
-			log.SetCutOff(cutOff)
 			if cutOff {
 				r.doubtEpoch()
-				r.log.Warn("this node has lost the object store, so it leads only while it hears from every replica")
+				r.log.Warn("this node has lost the object store, and goes on without it")
 			}
 		}
-		if stranded := r.server.stranded.Load(); r.server.CutOff() { // Once the store is back, it holds until the record has been read.
-			log.SetStranded(stranded)
+		barred := cutOff && r.mayBeForcedPast()
+		log.SetBarred(barred)
+		if barred {
+			replica.Wake()
 		}
 		for _, e := range events {
 			e(replica, now)

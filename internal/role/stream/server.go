@@ -45,7 +45,7 @@ type Server struct {
 
 	gateways     atomic.Pointer[[]transport.Addr] // whose links are watched
 	leftOut      atomic.Bool                      // see watchForLeftOut
-	stranded     atomic.Bool                      // see watchForStranding
+	reached      atomic.Pointer[reach]            // see watchReach
 	room         atomic.Int64                     // see roomForInserts
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
@@ -155,7 +155,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	workers.Go(func() { s.watchForLeftOut(ctx) })
-	workers.Go(func() { s.watchForStranding(ctx) })
+	workers.Go(func() { s.watchReach(ctx) })
 	workers.Go(func() { s.deliverSaved(ctx) })
 	go s.migrateLastWrites(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
 	go s.mendLastWrites(ctx)    // Nor for these.

@@ -89,7 +89,7 @@ func (r *Replica) awaitsDisks() bool {
 }
 
 func (r *Replica) campaign() {
-	if r.fitToLead() && !r.mayBeLeftBehind() {
+	if r.fitToLead() && !r.barred {
 		_ = r.node.Campaign() // It cannot fail.
 	}
 	r.awaitVotes()

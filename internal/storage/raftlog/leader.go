@@ -105,7 +105,7 @@ func (r *Replica) CaughtUp(addr transport.Addr) bool {
 // govern gives Raft what the leader has queued since the last Ready.
 func (r *Replica) govern() {
 	o := r.office
-	if o.forsaken || r.barredFor > 0 || r.mayBeLeftBehind() {
+	if o.forsaken || r.barredFor > 0 || r.barred {
 		r.abdicate()
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
@@ -34,8 +33,6 @@ const (
 	// PauseCheckTimeout is how long a replica that has been paused waits for the record, or for word from a later epoch,
 	// before it may lead again. It cannot wait for ever, because writes must go on without the object store.
 	PauseCheckTimeout = 5 * time.Second
-	// CutOffSilence is how long a replica that is cut off goes on without word from another voter. It is shorter than a roll call.
-	CutOffSilence = 3 * time.Second
 )
 
 // Record is a committed list of members. If Index is zero, it is instead the decision to force its
@@ -106,10 +103,15 @@ func writeRecord(ctx context.Context, store blob.Store, shard string, rec Record
 	return nil
 }
 
+// ForceRecord returns the record of the decision to force a replica into an epoch.
+func ForceRecord(epoch uint64, survivor Member) Record {
+	survivor.Voter = true
+	return Record{Epoch: epoch, Members: []Member{survivor}}
+}
+
 // RecordForce records that a replica is about to be forced into an epoch. It must succeed before Force is called.
 func RecordForce(ctx context.Context, store blob.Store, shard string, epoch uint64, survivor Member) error {
-	survivor.Voter = true
-	return writeRecord(ctx, store, shard, Record{Epoch: epoch, Members: []Member{survivor}})
+	return writeRecord(ctx, store, shard, ForceRecord(epoch, survivor))
 }
 
 // SyncRecord writes what a replica's Unrecorded returned, unless that is the zero value, and returns the latest record.
@@ -175,32 +177,8 @@ func (r *Replica) NotePause() (note func(Record)) {
 	}
 }
 
-// SetCutOff says whether the node has lost the object store for so long that force-recover may take it for
-// gone. The shard could then be forced to go on from any replica that this one does not hear, and nothing would say so.
-// So while it is cut off, a replica leads only if it hears from every voter.
-func (r *Replica) SetCutOff(cutOff bool) {
-	if cutOff && !r.cutOff {
-		r.heardAt = map[transport.Addr]time.Duration{}
-	}
-	r.cutOff, r.stranded = cutOff, r.stranded && cutOff
-}
-
-// SetStranded says whether a node that is cut off has also lost nodes on which the shard could be started afresh. It then does not lead.
-func (r *Replica) SetStranded(stranded bool) { r.stranded = stranded && r.cutOff }
-
-// mayBeLeftBehind reports whether the replica is stranded, or is cut off and misses a voter.
-func (r *Replica) mayBeLeftBehind() bool {
-	return r.stranded || r.cutOff && slices.ContainsFunc(r.known.members, func(m Member) bool {
-		if !m.Voter || m.ID == r.id {
-			return false
-		}
-		if r.office != nil {
-			return r.office.follower(m.Addr).quiet >= CutOffSilence
-		}
-		at, heard := r.heardAt[m.Addr]
-		return !heard || r.uptime-at >= CutOffSilence
-	})
-}
+// SetBarred says whether the replica is barred from leading. If so, it follows and votes, but gives up the lead at the next Ready and does not campaign.
+func (r *Replica) SetBarred(barred bool) { r.barred = barred }
 
 func (r *Replica) obeyRecord() {
 	switch {

@@ -314,31 +314,18 @@ func TestPausedMajorityCommitsNothingAfterAForce(t *testing.T) {
 	}
 }
 
-// Bug 131. The nodes have lost the store. They go on while they are all in touch, and only then.
-func TestAMajorityThatIsCutOffLeadsOnlyWithEveryVoter(t *testing.T) {
+func TestBarredReplicasVoteButDoNotLead(t *testing.T) {
 	c := running(t, 0, 3, 0)
-	leader, follower, survivor := c.roles()
-	term := leader.Status().Term
-	for _, n := range c.nodes {
-		n.SetCutOff(true)
+	leader, follower, other := c.roles()
+	c.isolate(other)
+	leader.SetBarred(true)
+	follower.SetBarred(true)
+	c.run(4 * TickEvery)
+	if c.within(10*time.Second, func() bool { return leader.Status().Leading || follower.Status().Leading }) {
+		c.fail("a barred replica leads")
 	}
-	c.run(2 * CutOffSilence)
-	if c.commit(1); leader.Status().Term != term {
-		c.fail("an outage of the store cost an election")
-	}
-	for _, mended := range []string{"the link", "the store"} {
-		c.isolate(survivor)
-		c.run(CutOffSilence + 4*TickEvery)
-		if c.within(10*time.Second, func() bool { return leader.Status().Leading || follower.Status().Leading }) {
-			c.fail("a replica leads, though the shard may have gone on without it")
-		}
-		if mended == "the link" {
-			clear(c.cut)
-		} else {
-			follower.SetCutOff(false)
-		}
-		c.commit(1)
-	}
+	follower.SetBarred(false)
+	c.commit(1)
 }
 
 func TestPausedReplicasLeadAgain(t *testing.T) {

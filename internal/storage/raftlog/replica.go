@@ -51,11 +51,7 @@ type Replica struct {
 
 	pauses    int           // calls of NotePause
 	barredFor time.Duration // how much longer it may not lead, since the last of them
-
-	cutOff   bool                             // see SetCutOff
-	stranded bool                             // see SetStranded
-	uptime   time.Duration                    // the sum of its ticks
-	heardAt  map[transport.Addr]time.Duration // the uptime at each address's last message, while it is cut off
+	barred    bool          // see SetBarred
 
 	out, handed Ready // the one being filled, and the one that the owner holds
 	status      Status
@@ -112,7 +108,6 @@ func (r *Replica) startRaft() {
 func (r *Replica) Tick(elapsed time.Duration) {
 	// Time in which this process did not run says nothing about its peers.
 	elapsed = min(elapsed, 2*TickEvery)
-	r.uptime += elapsed
 	r.barredFor = max(r.barredFor-elapsed, 0)
 	r.disk.tick(elapsed, r.log)
 	r.tickRecovery(elapsed)
@@ -139,9 +134,6 @@ func (r *Replica) Receive(from transport.Addr, data []byte) error {
 	in.TrailingExtensions(nil)
 	if err := in.Finish(); err != nil {
 		return fmt.Errorf("message for shard %s from %s: %w", r.cfg.Shard, from, err)
-	}
-	if r.cutOff {
-		r.heardAt[from] = r.uptime
 	}
 	switch {
 	case e.epoch < r.known.epoch:

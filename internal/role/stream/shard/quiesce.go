@@ -16,8 +16,6 @@ const (
 	quiesceWithin = time.Second
 	// quietStepEvery is the pause between the steps of a replica that has quiesced. Its owner must be able to tell it from a stall.
 	quietStepEvery = time.Second
-	// WakeBeforeCutOff is how early an owner must wake a replica whose node is losing the store, for it to know in time which voters it hears.
-	WakeBeforeCutOff = raftlog.CutOffSilence + quietStepEvery
 	// askToJoinEvery is how long a replica that is not a member waits for a leader's call before it wakes the others.
 	askToJoinEvery = 500 * time.Millisecond
 )
