@@ -620,7 +620,7 @@ def cut_off_replicas(k, replicas, new_spares=False):
 def force_recover_without(k, replicas):
     """Cuts off a shard's replicas with the second gateway, and forces the shard to go on by stating, falsely, that they are
     destroyed. Returns a function that heals the cut."""
-    heal = cut_off_replicas(k, replicas)
+    heal = cut_off_replicas(k, replicas, new_spares=True)
     forced = k.cli("force-recover", "--accept-data-loss", *destroyed(replicas), node="gateway-1", check=False)
     assert forced.returncode == 0, f"set-up: {forced.stdout}"
     return heal
