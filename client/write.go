@@ -28,7 +28,7 @@ type Row[K Key] struct {
 func (r Row[K]) lacksKey() bool { return r.Key == *new(K) }
 
 // Insert writes rows, each replacing any with its key, and returns the write's
-// timestamp. It is atomic on each shard.
+// timestamp. It is atomic on each shard. Unless c names a partition, a row stays in the one that it is in.
 //
 // In a collection with auto IDs, rows with the zero key are new, and are written as by InsertNew.
 func (c *Collection[K]) Insert(ctx context.Context, rows ...Row[K]) (Timestamp, error) {

@@ -1,6 +1,6 @@
 # Bug 752: a takedown of a key with a further condition silently misses a row that has moved
 
-State: open
+State: fixed
 
 Found by: an independent test of the fix of bug 489.
 
@@ -19,6 +19,10 @@ The promise check's sellers keep rows in several partitions, and send `stall == 
 
 Those sellers and this bug's moderator send the same calls, and need opposite results. A delete by keys alone is still checked (bug 489), since that is how a takedown is made.
 
+## Fix
+
+The upsert no longer moves the row: see [the design](../api/upserts-keep-partitions.md). An insert that names no partition still does, as it is told to.
+
 ## Tests
 
-`test_takedown_of_a_moved_key_with_a_further_condition`, expected to fail. The `definitions` profile of the promise check shows the other history.
+`test_takedown_of_a_moved_key_with_a_further_condition`. The `definitions` profile of the promise check shows the other history.

@@ -212,8 +212,12 @@ func (c *caller) usePartition() error {
 	back := slices.Clone(keys[:1+len(keys)/4])
 	c.partition = partition
 	moved := c.putRows("upsert", c.randomRows("upsert", keys))
-	c.partition = ""
+	c.partition = "_default"
 	certain := moved.err == nil && c.putRows("upsert", c.randomRows("upsert", back)).err == nil
+	c.partition = ""
+	if certain { // This leaves each row where it is.
+		certain = c.putRows("upsert", c.randomRows("upsert", keys[:1+len(keys)/2])).err == nil
+	}
 	if oneIn(c.Rand, 2) {
 		err = errors.Join(err, c.flush())
 	}

@@ -30,7 +30,7 @@ def test_iterator_shows_no_version_that_was_dropped_before_it_began(up, during):
         assert eventually(lambda: ids(client) == [1, 2, 4]), "set-up: the drop has not begun"
     pages = client.query_iterator("c", batch_size=1, filter="id >= 0", output_fields=["title"])
     rows = list(pages.next())
-    client.upsert("c", [row(3, title="new")])
+    client.upsert("c", [row(3, title="new")], partition_name="_default")
     k.failpoint(["gateway-1"], "gateway/purge", "")
     client.drop_partition("c", "shop")
     while page := pages.next():

@@ -53,7 +53,7 @@ def test_iterator_keeps_a_row_that_left_a_partition_as_its_drop_began(up, during
     drop = background(k.client(1).drop_partition, "c", "shop", timeout=60)
     time.sleep(1)
     pages = pages or begin()
-    client.upsert("c", [row(3)])
+    client.upsert("c", [row(3)], partition_name="_default")
     assert ids(client) == [1, 2, 3, 4, 5], "set-up: the drop took effect before the row had moved"
     k.failpoint(["gateway-2"], "blob/write", "")
     drop.result()

@@ -130,10 +130,10 @@ func (c *writeCall) unguarded() shardclient.Retry {
 }
 
 // writeIfUnchanged applies the part of m whose keys are unchanged since a snapshot. Content is a hash of m.
-func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writeCall, m gateway.Mutation, content uint64, since hlc.Timestamp) (hlc.Timestamp, error) {
+func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writeCall, m gateway.Mutation, upsert bool, content uint64, since hlc.Timestamp) (hlc.Timestamp, error) {
 	call.Identify(sdkretry.Keyed, codec.Mix(content+uint64(since)))
 	m.Retry = call.unguarded()
-	at, skipped, err := s.gateway.WriteIf(ctx, c.ID, m, protocol.Condition{UnchangedSince: since, FromClient: true})
+	at, skipped, err := s.writeRows(ctx, c, m, upsert, protocol.Condition{UnchangedSince: since, FromClient: true})
 	if err == nil && len(skipped) == 0 {
 		s.stickyIDs.Wrote(&call.Age, m.Rows.Keys)
 	}

@@ -147,5 +147,5 @@ func (s *server) deleteUnguarded(ctx context.Context, c *collection, call *write
 	if len(keys) > read.MaxLimit || gateway.ConditionalBatch(keys) < len(keys) {
 		return 0, invalid("a delete with %s may list up to %d keys, and 1 MiB of them", conditionKey, read.MaxLimit)
 	}
-	return s.writeIfUnchanged(ctx, c, call, gateway.Mutation{Deletes: keys, Ban: options.ban}, hashKeys(c, keys)^options.hash(), options.unchangedSince)
+	return s.writeIfUnchanged(ctx, c, call, gateway.Mutation{Deletes: keys, Ban: options.ban}, false, hashKeys(c, keys)^options.hash(), options.unchangedSince)
 }

@@ -151,6 +151,10 @@ func (g *stub) WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, _
 	return t, nil, err
 }
 
+func (g *stub) Upsert(ctx context.Context, id catalog.ID, m gateway.Mutation, c protocol.Condition, _ func(int64) error) (hlc.Timestamp, []schema.Key, error) {
+	return g.WriteIf(ctx, id, m, c)
+}
+
 func (g *stub) TakeAutoIDs(_ context.Context, _ catalog.ID, _ int, n int64) (int64, hlc.Timestamp, error) {
 	g.autoIDs += n
 	return 1<<32 + g.autoIDs - n, snapshotTime, nil

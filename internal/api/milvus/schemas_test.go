@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -92,12 +93,12 @@ func (g *unleased) Describe(ctx context.Context, name string) (*catalog.Collecti
 	return g.stub.Describe(ctx, name)
 }
 
-func (g *unleased) Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error) {
+func (g *unleased) WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, c protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
 	if g.old != nil {
 		g.old = nil
-		return 0, gateway.DecodeAgainError(false)
+		return 0, nil, gateway.DecodeAgainError(false)
 	}
-	return g.stub.Write(ctx, id, m)
+	return g.stub.WriteIf(ctx, id, m, c)
 }
 
 func TestAnAddedFieldIsNotConfusedWithADynamicOne(t *testing.T) {

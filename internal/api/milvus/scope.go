@@ -119,7 +119,7 @@ func (c *collection) inTarget(which *filter.Expr) *filter.Expr {
 }
 
 // checkMovedKeys follows a delete in a named partition, and fails if that listed a key which is live in the default one.
-// A write that names no partition moves its row there, so the caller may believe that the row has been taken down.
+// An insert that names no partition moves its row there, so the caller may believe that the row has been taken down.
 // A filter that tests more than keys does not say that it expects each of their rows to go.
 func (s *server) checkMovedKeys(ctx context.Context, c *collection, which *filter.Expr) error {
 	if _, _, byKeysAlone := which.Keys(); !byKeysAlone || c.target == nil || c.target[0].ID == 0 {
@@ -134,7 +134,7 @@ func (s *server) checkMovedKeys(ctx context.Context, c *collection, which *filte
 		return nil
 	}
 	// It is no refusal, since this attempt or an earlier one may have deleted other rows.
-	return failure.Unknown.Errorf("key %.200s was not deleted, since it is in %q and not in %q; a write that names no partition moves its row there. "+
+	return failure.Unknown.Errorf("key %.200s was not deleted, since it is in %q and not in %q; an insert that names no partition moves its row there. "+
 		"To take it down, name no partition", answer.Results[0].Hits[0].Key, catalog.DefaultPartition, c.target[0].Name)
 }
 

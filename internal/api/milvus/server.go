@@ -55,6 +55,7 @@ type Gateway interface {
 	FirstVersionAfter(time.Time) uint64
 	Write(ctx context.Context, id catalog.ID, m gateway.Mutation) (hlc.Timestamp, error)
 	WriteIf(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error)
+	Upsert(ctx context.Context, id catalog.ID, m gateway.Mutation, condition protocol.Condition, reserve func(int64) error) (hlc.Timestamp, []schema.Key, error)
 	Edit(ctx context.Context, id catalog.ID, e gateway.Edit) (hlc.Timestamp, []schema.Key, error)
 	CheckInsert(ctx context.Context, id catalog.ID, keys []schema.Key, retry shardclient.Retry) error
 	Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error)

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -36,8 +37,8 @@ func (s *server) insert(ctx context.Context, r *milvuspb.InsertRequest) (*milvus
 	return s.put(ctx, r, false)
 }
 
-// put writes rows, each replacing any with its key. An upsert differs only in
-// bringing its own keys to a collection with auto IDs.
+// put writes rows, each replacing any with its key. An upsert differs in bringing its own keys
+// to a collection with auto IDs, and in leaving a row in its partition unless it names one.
 func (s *server) put(ctx context.Context, r putRequest, upsert bool) (*milvuspb.MutationResult, error) {
 	sent := &sentRows{
 		kind: func(c *collection) sdkretry.WriteKind {
@@ -142,7 +143,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		if err := call.pace(ctx, &rows, &call.Retry); err != nil {
 			return nil, err
 		}
-		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, hash, since)
+		at, err := s.writeIfUnchanged(ctx, c, &call, gateway.Mutation{Rows: rows}, upsert, hash, since)
 		result.Timestamp = uint64(at)
 		return result, err
 	}
@@ -162,11 +163,19 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 			result.Timestamp, result.IDs = uint64(t), idsOf(c.key.Type, keys, itself)
 			return s.explainDrop(ctx, c, err)
 		}
-		t, err := s.gateway.Write(ctx, c.ID, gateway.Mutation{Rows: rows, Retry: retry})
+		t, _, err := s.writeRows(ctx, c, gateway.Mutation{Rows: rows, Retry: retry}, upsert, protocol.Condition{})
 		result.Timestamp = uint64(t)
 		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, rows.Len(), retry, err))
 	})
 	return result, err
+}
+
+// writeRows is WriteIf for the mutation of a call that may be an upsert.
+func (s *server) writeRows(ctx context.Context, c *collection, m gateway.Mutation, upsert bool, condition protocol.Condition) (hlc.Timestamp, []schema.Key, error) {
+	if upsert && c.target == nil {
+		return s.gateway.Upsert(ctx, c.ID, m, condition, callOf(ctx).reserveScratch)
+	}
+	return s.gateway.WriteIf(ctx, c.ID, m, condition)
 }
 
 // checkSchemaTime returns a schema mismatch if a call's rows were made for another schema, and guards the call accordingly.

@@ -53,6 +53,7 @@ const (
 	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
 	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
+	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
 	Stamped
 
 	// Add new versions above this line.

@@ -16,7 +16,18 @@ type Edit struct {
 	ReadAt hlc.Timestamp
 	// Skipped and Missing are those of the schema.Edited at ReadAt.
 	Skipped, Missing []schema.Key
+	// Inherits makes the attempt an upsert, with no patches. Its rows are whole, but have the integer attribute Inherited from
+	// the rows that they replaced at ReadAt. The leader corrects that for the keys that have changed. It needs compat.Stamped.
+	Inherits  bool
+	Inherited int
 }
+
+// These begin an encoded Edit.
+const (
+	noEdit byte = iota
+	patchingEdit
+	inheritingEdit
+)
 
 // Size returns roughly how many bytes e takes when encoded. It may be nil.
 func (e *Edit) Size() int {
@@ -29,10 +40,17 @@ func (e *Edit) Size() int {
 
 // Encode implements codec.Encoder. The edit may be nil.
 func (e *Edit) Encode(w *codec.Writer) {
-	w.Bool(e != nil)
 	if e == nil {
+		w.Byte(noEdit)
 		return
 	}
+	if e.Inherits {
+		w.Byte(inheritingEdit)
+		w.Byte(byte(e.Inherited))
+		w.Uint64(uint64(e.ReadAt))
+		return
+	}
+	w.Byte(patchingEdit)
 	e.Edit.Encode(w)
 	w.Uint64(uint64(e.ReadAt))
 	schema.EncodeKeys(w, e.Skipped)
@@ -41,8 +59,14 @@ func (e *Edit) Encode(w *codec.Writer) {
 
 // DecodeEdit reads what Edit.Encode wrote.
 func DecodeEdit(r *codec.Reader) *Edit {
-	if !r.Bool() {
+	switch r.Byte() {
+	case noEdit:
 		return nil
+	case inheritingEdit:
+		return &Edit{Inherits: true, Inherited: int(r.Byte()), ReadAt: hlc.Timestamp(r.Uint64())}
+	case patchingEdit:
+	default:
+		r.FailTooNew("a kind of edit")
 	}
 	e := new(Edit)
 	e.Edit.Decode(r)

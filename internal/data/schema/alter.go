@@ -52,6 +52,13 @@ type Limits struct {
 	MaxCapacity int `json:"MaxCapacity,omitempty"`
 }
 
+// WithAttr returns a copy of a row's attributes with a value in one of them.
+func WithAttr(attrs []byte, attr int, v Value) []byte {
+	one := Rows{Attrs: [][]byte{attrs}}
+	one.SetAttr(attr, v)
+	return one.Attrs[0]
+}
+
 // SetAttr gives every row a value in one attribute. It leaves the memory of the old attributes alone.
 func (b *Rows) SetAttr(attr int, v Value) {
 	var all []byte

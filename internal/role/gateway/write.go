@@ -33,6 +33,8 @@ type Mutation struct {
 	Restore bool
 	// dated says that the rows already have their times of writing.
 	dated bool
+	// inherit is set by Upsert.
+	inherit *protocol.Edit
 }
 
 // Write applies m and returns its timestamp, the highest if it spans shards.
@@ -89,7 +91,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
 	at, skipped, err := g.send(ctx, c, shardclient.Write{
-		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Bans: bans, BanMode: banMode,
+		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Edits: m.edits(parts), Bans: bans, BanMode: banMode,
 	})
 	return at, skipped, g.Explain(id, err)
 }

@@ -76,7 +76,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				}
 				if s.Edit != nil {
 					w.Write, w.skipped, w.amendment = edit.write, edit.skipped, new(edit.amendment)
-					w.Edit = l.notesEdits()
+					w.Edit = l.notesEdits() && !s.Edit.Inherits
 				} else if s.Guard.Returned {
 					checked += late.spareRelisted(&w, condition.UnchangedSince)
 				} else if condition.FromClient {

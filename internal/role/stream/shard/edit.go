@@ -41,7 +41,7 @@ type keyState struct {
 // judgeEdit is judgeWithBans for an edit. The guard looks only at the keys that it
 // would write, so a feed of prices is not challenged for each listing that has been taken down.
 func (c *lateCheck) judgeEdit(a *protocol.Attempt, p *proposal, t hlc.Timestamp, overfull bool) (rebasedEdit, protocol.Verdict) {
-	edit, verdict := c.rebaseEdit(a.Edit, p)
+	edit, verdict := c.rebase(a, p)
 	amended := *a
 	if verdict == protocol.Applied {
 		edit.write = edit.applyTo(a.Write)
