@@ -85,11 +85,20 @@ In 21 runs of earlier versions, `store KB: collections` reached 0.86.
 
 ## An independent reading
 
-A reader who had not written the new test found it looser in four places, not one. There was no time to measure these edits, so none is made.
+A reader who had not written the new test found it looser in four places, not one. All four are now mended, so the section above describes a test that is gone in these respects.
 
-| Looser | Suggested edit |
+| Looser | Now |
 |---|---|
-| The allowance for pace has no cap, and scales the whole query heap. At a speed-up of 1.28, any steady leak there passes | Scale only the growth since the first sample, and not the catalog's series |
-| The 64 objects for a block of views cover every file of the collections | Count the views apart |
-| Young drafts are left out of the count of objects, though only their size flaked | Count them |
-| The index node's least heap misses memory that grows with each job | None was found that would not flake |
+| The allowance for pace had no cap, and scaled the whole query heap. At a speed-up of 1.28, any steady leak there passed | There is no allowance. No stretch of 20 batches is written faster than the same stretch of the third before, so a stall is repeated and the baseline is never the slower. At an even pace nothing waits |
+| The 64 objects for a block of views covered every file of the collections | Views are counted apart. The other files get the old 8, and two more for each extra seal in the last 15 s |
+| Young drafts were left out of the count of objects, though only their size flaked | They are counted |
+| The index node's least heap missed memory that grows with each job | What it allocates for each row is a new measure. That counts every job, where the old mean met one only by chance |
+
+**A wrong guess.** With the views counted apart and no allowance, the other files went from 110 to 149 against a limit of 150. The rise came at about 50 s in all five runs, so we took it for the end of a warm-up, and made the run 150 s long.
+Two of five runs then failed, from 97 to 138 and from 95 to 140. The count does not step: it swings between 90 and 150, about once in 85 s. Seals rose from 37 to 56 in each 15 s meanwhile, probably because compactions ask for a seal to carry their commits.
+So the first test's limit was wrong for this measure, and the allowance now follows the count of seals, up to a doubling. A leak of files still shows in the old objects, which get none. The run is 90 s again.
+
+**Allocation is level.** It was 1,150 to 1,200 bytes a row in every third, at 0.78 to 0.80 of its limit. With a planted fault that makes each job take 20 KB more than the last, it went from 4,214 to 7,367, and only this measure failed.
+
+The final test passed six runs of six, side by side on a machine with a load of 60 to 110. In one, the test's own process was stopped for 0.4 s of every 0.9 through the middle third. `-horizon 168h` still fails.
+The files of the collections were at 0.63 to 0.81 of their limit. We did not repeat the other planted faults, since no limit that caught them has risen.

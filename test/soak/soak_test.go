@@ -34,8 +34,6 @@ const (
 	maxGrowth = 1.3
 	// tablesFullAfter is when a replica's bounded table of recent deletes stops growing, at this rate.
 	tablesFullAfter = 150 * time.Second
-	// A query node keeps a region for about queryKeeps after it is replaced, and the store keeps a record for about storeKeeps beyond the horizon.
-	queryKeeps, storeKeeps = 5 * time.Second, 5 * time.Second
 	// A file is old once it has outlived the horizon by oldAfter, counted in batches.
 	oldAfter = 20 * time.Second
 	// viewBlock is how many views are pruned at a time. Fewer may stay for any length of time.
@@ -65,23 +63,27 @@ func TestSpaceLevelsOffUnderChurn(t *testing.T) {
 		t.Errorf("%d rows are live, want %d: %v", live.Count, liveRows, err)
 	}
 	checkLevel(t, samples)
+	checkIndexJobs(t, samples)
 }
 
 // churn writes a fixed number of batches, and measures the cluster after every batchesPerSample.
 // Whatever grows with the rows written is thus sampled alike, however the machine stalls.
 func churn(t *testing.T, cluster *local.Cluster, db *client.Client, listings *client.Collection[int64]) (samples []usage) {
 	batches, began := int(*duration/batchEvery), time.Now()
-	written, finished := make(chan time.Time, batches), make(chan struct{})
+	written, finished := make(chan struct{}, batches), make(chan struct{})
 	group, ctx := errgroup.WithContext(t.Context())
 	group.Go(func() error {
 		defer close(finished)
 		defer close(written)
 		ticks := time.Tick(batchEvery)
+		var times []time.Time
 		for round := range batches {
+			time.Sleep(time.Until(notBefore(times, batches/3)))
+			times = append(times, time.Now())
 			if err := replaceOldest(ctx, listings, round); err != nil {
 				return err
 			}
-			written <- time.Now()
+			written <- struct{}{}
 			<-ticks
 		}
 		return nil
@@ -101,9 +103,9 @@ func churn(t *testing.T, cluster *local.Cluster, db *client.Client, listings *cl
 	})
 	group.Go(func() error {
 		m, due := meter{cluster: cluster, firstSeen: map[string]int{}}, 0
-		for at := range written {
-			m.batches = append(m.batches, at)
-			if len(m.batches) <= due || len(written) > 0 {
+		for range written {
+			m.batches++
+			if m.batches <= due || len(written) > 0 {
 				continue
 			}
 			due += batchesPerSample
@@ -120,6 +122,18 @@ func churn(t *testing.T, cluster *local.Cluster, db *client.Client, listings *cl
 	}
 	t.Logf("%d rows were written in %v", batches*batchRows, time.Since(began).Round(time.Second))
 	return samples
+}
+
+// notBefore returns when the next batch may begin, given when the others did. No stretch of batches is written faster than the same
+// stretch of the third before. What is kept for a fixed time after it is replaced is in proportion to the pace, so a third in which the
+// machine held the writer up would otherwise be too low a baseline. At an even pace this holds nothing up.
+func notBefore(times []time.Time, third int) time.Time {
+	next := len(times)
+	if next < third+batchesPerSample {
+		return time.Time{}
+	}
+	took := times[next-third].Sub(times[next-third-batchesPerSample])
+	return times[next-batchesPerSample].Add(took - batchEvery)
 }
 
 func keysFrom(first, n int) (keys []int64) {
@@ -191,23 +205,22 @@ func checkLevel(t *testing.T, samples []usage) {
 		return slices.MinFunc(some, func(a, b usage) int { return cmp.Compare(a[name], b[name]) })[name]
 	}
 	for _, name := range slices.Sorted(maps.Keys(samples[len(samples)-1])) {
+		if strings.HasPrefix(name, "total") {
+			continue
+		}
 		line := fmt.Sprintf("%-32s", name)
 		for part := range 6 {
 			line += fmt.Sprintf(" %9.0f", mean(name, part, 6))
 		}
-		if strings.HasPrefix(name, "pace") {
-			t.Log(line)
-			continue
-		}
-		before, after, speedup := mean(name, 1, 3), mean(name, 2, 3), 1.0
-		if pace := paceOf(name); pace != "" {
-			speedup = max(1, mean(pace, 2, 3)/mean(pace, 1, 3))
-		}
+		before, after := mean(name, 1, 3), mean(name, 2, 3)
 		if name == "heap KB: index" {
-			// A job takes several times an idle node's heap, and more samples fall in one on a crowded machine. A leak raises the least too.
+			// More samples fall within a job on a crowded machine. This is what is kept between jobs, and checkIndexJobs has what they take.
 			before, after = least(name, 1, 3), least(name, 2, 3)
 		}
-		limit := maxGrowth*speedup*before + noise(name)
+		limit := maxGrowth*before + noise(name)
+		if name == "store objects: collections" {
+			limit += filesOfExtraSeals(samples)
+		}
 		t.Logf("%s   last third %.0f, limit %.0f", line, after, limit)
 		if after > limit {
 			t.Errorf("%s grew from %.0f to %.0f", name, before, after)
@@ -215,16 +228,29 @@ func checkLevel(t *testing.T, samples []usage) {
 	}
 }
 
-// paceOf names the pace that a measure follows, if any. What is kept for a fixed time after it is replaced is in proportion
-// to the latest writes, and so is smaller in a third in which the machine held the writer up. The old files get no such allowance.
-func paceOf(name string) string {
-	switch {
-	case strings.HasPrefix(name, "store"):
-		return "pace: store"
-	case name == "disk KB: query", name == "heap KB: query":
-		return "pace: query"
+// rise returns what a total gained in the second third, which is 1, or in the last.
+func rise(samples []usage, total string, third int) float64 {
+	return samples[(third+1)*len(samples)/3-1][total] - samples[third*len(samples)/3-1][total]
+}
+
+// filesOfExtraSeals returns how many more files the store holds because the last third had more seals than the second.
+// Compactions ask for seals in waves, which raise their rate by half. The old objects and the bases get no such allowance.
+func filesOfExtraSeals(samples []usage) float64 {
+	const filesPerSeal, keptFor = 2, 5 * time.Second // A delta and its share of the checkpoints are kept so long beyond the horizon.
+	before := rise(samples, indexSeals, 1)
+	extra := min(max(rise(samples, indexSeals, 2)-before, 0), before)
+	return filesPerSeal * extra * (allowedHorizon() + keptFor).Seconds() / (*duration / 3).Seconds()
+}
+
+// checkIndexJobs compares what the index nodes allocate for each row in the last two thirds. That
+// counts every job's memory, where a sample of the heap meets a job only by chance.
+func checkIndexJobs(t *testing.T, samples []usage) {
+	perRow := func(third int) float64 { return rise(samples, indexBytes, third) / rise(samples, indexRows, third) }
+	before, after := perRow(1), perRow(2)
+	t.Logf("bytes allocated for a row: index   last third %.0f, limit %.0f", after, maxGrowth*before)
+	if after > maxGrowth*before {
+		t.Errorf("what the index nodes allocate for a row grew from %.0f to %.0f bytes", before, after)
 	}
-	return ""
 }
 
 // noise returns how much a measure may rise for reasons that are bounded, such as a file that is only deleted whole.
@@ -238,8 +264,8 @@ func noise(name string) float64 {
 		return 256
 	case name == "store KB: catalog":
 		return 1000
-	case name == "store objects: collections": // The old objects and the bases are held to 8.
-		return viewBlock + 8
+	case name == "store objects: views": // The old ones beyond a block are held to 8.
+		return viewBlock
 	case strings.HasPrefix(name, "old store KB") && name != "old store KB: .drafts", name == "old disk KB: query":
 		return 500 // One region's files, or one run of a record.
 	}

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -23,44 +22,46 @@ import (
 // usage is what a cluster holds at one moment: heaps and disks by role, the store by folder, and etcd.
 type usage map[string]float64
 
+// These measures are totals since the start: what the index nodes have allocated, the rows that they have had to seal or have rewritten, and their seals.
+const indexBytes, indexRows, indexSeals = "total bytes", "total rows", "total seals"
+
 // meter measures a cluster, from one goroutine.
 type meter struct {
 	cluster   *local.Cluster
-	batches   []time.Time    // when each was written
+	batches   int            // how many have been written
 	firstSeen map[string]int // how many batches had been written when each file was first seen
 }
 
 // allowedHorizon is how much of the horizon the checks allow for. One that is long for the run must fail it.
 func allowedHorizon() time.Duration { return min(*horizon, *duration/9) }
 
-// pace returns how many batches were written in the span that ends with the latest.
-func (m *meter) pace(span time.Duration) float64 {
-	first, _ := slices.BinarySearchFunc(m.batches, m.batches[len(m.batches)-1].Add(-span), time.Time.Compare)
-	return float64(len(m.batches) - first)
-}
-
 // see notes that a file exists, and reports whether the churn should have removed it by now.
 func (m *meter) see(path string) (old bool) {
 	if _, seen := m.firstSeen[path]; !seen {
-		m.firstSeen[path] = len(m.batches)
+		m.firstSeen[path] = m.batches
 	}
-	return len(m.batches)-m.firstSeen[path] > int((allowedHorizon()+oldAfter)/batchEvery)
+	return m.batches-m.firstSeen[path] > int((allowedHorizon()+oldAfter)/batchEvery)
 }
 
 func (m *meter) measure(ctx context.Context) (usage, error) {
 	cluster, oldViews := m.cluster, 0
-	u := usage{"pace: query": m.pace(queryKeeps), "pace: store": m.pace(allowedHorizon() + storeKeeps)}
+	u := usage{indexRows: float64(m.batches * batchRows)}
 	eachFile(filepath.Join(cluster.Dir, "store"), func(path string, kb float64) {
 		folder, _, _ := strings.Cut(path, "/")
-		if folder != ".drafts" { // A sample meets a put that is under way only by chance. A draft counts once it is old.
+		isView := strings.Contains(path, "/views/records/")
+		if folder != ".drafts" { // A sample meets a large put that is under way only by chance. A draft's size counts once it is old.
 			u["store KB: "+folder] += kb
+		}
+		if isView {
+			u["store objects: views"]++
+		} else {
 			u["store objects: "+folder]++
 		}
 		if strings.HasSuffix(path, ".base") {
 			u["store objects: bases"]++
 		}
 		old := m.see(path) && folder != "catalog" // That is pruned by count, and not by age.
-		if old && strings.Contains(path, "/views/records/") {
+		if old && isView {
 			oldViews++
 			old = oldViews > viewBlock
 		}
@@ -84,6 +85,11 @@ func (m *meter) measure(ctx context.Context) (usage, error) {
 		metrics, err := localtest.Metrics(node)
 		if err != nil {
 			return nil, err
+		}
+		if role == "index" {
+			u[indexBytes] += metrics["go_memstats_alloc_bytes_total"]
+			u[indexSeals] += metrics[`tidewater_index_job_seconds_count{job="seal",outcome="done"}`]
+			u[indexRows] += metrics["tidewater_index_rewritten_rows_total"]
 		}
 		u["heap KB: "+role] += metrics["go_memstats_heap_alloc_bytes"] / 1000
 		u["goroutines: "+role] += metrics["go_goroutines"]
