@@ -60,7 +60,7 @@ func showKeyAudit(cmd *cobra.Command, a admin.KeyAudit) {
 		if t.Erased.IsZero() {
 			say(cmd, "  erased:  not yet")
 		} else {
-			say(cmd, "  erased:  %s from the object store; running nodes' disks follow within minutes", t.Erased.Format(auditTime))
+			say(cmd, "  erased:  %s, the row from this collection's files; running nodes' disks follow within minutes", t.Erased.Format(auditTime))
 		}
 	}
 	for _, b := range a.Bans {

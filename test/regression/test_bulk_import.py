@@ -85,3 +85,28 @@ def test_bulk_import_on_a_node_with_every_role(up):
     create(client := k.client())
     job = run_job(k, "c", "good.parquet")
     assert ids(client) == [0, 1, 2, 3, 4], f"the job is {job}"
+
+
+def test_bulk_import_takes_no_banned_key_when_its_ban_is_lost(up):
+    """The job waits for the ledger to be mended, which may happen by itself."""
+    write_files(k := up(stream=1, gateways=1))
+    create(client := k.client())
+    k.cli("ban", "c", "1", "--reason", "counterfeit"), client.flush("c")
+    for file in list((k.dir / "store/bans/c").glob("*.[ab]")):
+        file.unlink()
+    job = k.rest("jobs/import/create", {"collectionName": "c", "files": [["imports/good.parquet"]]})["data"]["jobId"]
+
+    def describe():
+        return k.rest("jobs/import/describe", {"jobId": job})["data"]
+    assert eventually(lambda: "cannot read the bans" in describe().get("reason", "") or describe()["state"] == "Completed", 90), f"the job is {describe()}"
+    assert describe()["state"] != "Completed" or ids(client) == [0, 2, 3, 4], "a banned key was imported"
+
+
+def test_imported_rows_are_backed_up_and_stay_down_in_a_restore(up):
+    write_files(k := up(stream=1, gateways=1))
+    create(client := k.client())
+    assert run_job(k, "c", "good.parquet")["state"] == "Completed", "set-up: the job failed"
+    k.cli("backup", "c", k.dir / "backups")
+    client.delete("c", [1])
+    k.cli("restore", "c", k.dir / "backups", "--as", "copy", check=False)
+    assert ids(client, "copy") == [0, 2, 3, 4]
