@@ -6,10 +6,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/backup"
-	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
@@ -21,14 +22,16 @@ func importCommand() *cobra.Command {
 		Short: "Upsert the rows of Parquet, JSON Lines, CSV or NumPy files",
 		Long: "Upsert the rows of some files, in order, matching columns to fields by name. Other columns become\n" +
 			"dynamic fields. A NumPy array is one column, with the name of its file. A missing collection is\n" +
-			"created if the file came from 'tidewater export', or with --create.",
+			"created if the file came from 'tidewater export', or with --create.\n\n" +
+			"Rows whose keys have been taken down since the data was read are left out and named, and the exit\n" +
+			"status is then 3. If that time is not known, every takedown counts.",
 	}
-	var x backup.Import
+	x := backup.Import{AsOf: new(backup.AsOf)}
 	var reading dataset.Options
 	var creation backup.Creation
 	flags := cmd.Flags()
 	flags.Var(&x.Skip, "skip", "the number that an earlier attempt printed, or a count of rows to leave out unchecked")
-	flags.BoolVar(&x.New, "new", false, "write even the rows that were deleted since an unfinished import of these files began")
+	flags.Var(x.AsOf, "as-of", "when the data was read, such as 2027-01-31T02:00:00Z or now; keys deleted before then are listed again (default: an export's own time)")
 	flags.Var(&x.TimeUnit, "time-unit", "the unit of integers that are converted to or from times: days, s, ms, us or ns")
 	flags.BoolVar(&x.DryRun, "dry-run", false, "read and check every row, and change nothing")
 	flags.StringVar(&reading.Format, "format", "", "parquet, json, jsonl, csv, tsv, npy or npz, if the files' names do not say")
@@ -39,6 +42,12 @@ func importCommand() *cobra.Command {
 	flags.BoolVar(&creation.AutoID, "auto-id", false, "with --create: have the collection choose the keys")
 	flags.StringVar(&creation.Vector, "vector", "", "with --create: the vector's column, if several could be")
 	flags.StringVar(&creation.Metric, "metric", "COSINE", "with --create: COSINE, L2 or IP")
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedName() == "new" {
+			return errors.New("--new has become --as-of now; better still, give the time at which the data was read")
+		}
+		return err
+	})
 	transferAll(cmd, func(job backup.Job, paths []string) (err error) {
 		for _, name := range []string{"key", "auto-id", "vector", "metric"} {
 			if flags.Changed(name) && !*create {
@@ -58,18 +67,22 @@ func importCommand() *cobra.Command {
 	return cmd
 }
 
+// errRowsLeftOut gives an import the exit status heldStatus.
+var errRowsLeftOut = errors.New("the import has finished, but has left some rows out")
+
 func runImport(cmd *cobra.Command, x backup.Import) error {
-	var banned, deleted int64
-	x.Deleted = func(key schema.Key) {
-		deleted++
-		say(cmd, "Left out the row with the deleted key %v.", key)
+	var banned, takenDown, repeated int
+	x.LeftOut = func(left admin.LeftOut) {
+		banned, takenDown, repeated = banned+len(left.Banned), takenDown+len(left.TakenDown), repeated+left.Repeated
+		for _, key := range left.TakenDown {
+			say(cmd, "Left out the row with the deleted key %v.", key)
+		}
+		for _, key := range left.Banned {
+			say(cmd, "Left out the row with the banned key %v.", key)
+		}
 	}
-	x.Banned = func(key schema.Key) {
-		banned++
-		say(cmd, "Left out the row with the banned key %v.", key)
-	}
-	x.Unchecked = func(why string) {
-		say(cmd, "WARNING: if this import repeats one that did not finish, it may bring back rows that were deleted since. The object store cannot say: %s", why)
+	x.Forgotten = func(before hlc.Timestamp) {
+		say(cmd, "WARNING: the data is older than the horizon. Of the takedowns before %s, only bans are remembered.", when(before))
 	}
 	x.Created = func(def *catalog.Collection) {
 		verb := "Created"
@@ -79,33 +92,45 @@ func runImport(cmd *cobra.Command, x backup.Import) error {
 		say(cmd, "%s collection %q: %s.", verb, x.Collection, describeFields(def))
 	}
 	done, err := x.Run(cmd.Context())
-	switch {
-	case errors.As(err, &admin.DoubtError{}):
-		return fmt.Errorf("%w, so nothing was written; run the command with --skip %v to leave those rows out, or with --new to write them", err, &done)
-	case done.Start.Run != 0 && (errors.Is(err, backup.ErrFileChanged) || errors.Is(err, backup.ErrNameMoved)):
-		return fmt.Errorf("%w; --skip %v starts at the first row, and leaves out only those deleted since this import began",
-			err, &backup.ResumePoint{Start: done.Start})
-	case err != nil && done.Rows > 0 && !x.DryRun && !errors.Is(err, backup.ErrFileChanged):
-		return fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
-	case err != nil && done.Start.Run != 0 && !x.DryRun && failure.CodeOf(err) != failure.Internal: // Part of the first batch may have been written.
-		return fmt.Errorf("%w; to resume, add --skip %v", err, &done)
-	case err != nil:
+	if err != nil && !x.DryRun {
+		return adviseResuming(err, done, x.AsOf)
+	}
+	if err != nil {
 		return err
-	case x.DryRun:
+	}
+	if x.DryRun {
 		say(cmd, "All %d rows fit. Nothing was changed.", done.Rows-x.Skip.Rows)
 		return nil
 	}
-	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-banned-deleted)
-	if deleted > 0 {
-		say(cmd, "Left out %d more, whose keys have been deleted since the import began. A new import would write them.", deleted)
+	leftOut := banned + takenDown + repeated
+	say(cmd, "Imported %d rows.", done.Rows-x.Skip.Rows-int64(leftOut))
+	if takenDown > 0 {
+		say(cmd, "Left out %d more, whose keys have been taken down. If the data was read after that, give its time with --as-of to list them again.", takenDown)
 	}
 	if banned > 0 {
 		say(cmd, "Left out %d more, whose keys are banned.", banned)
 	}
+	if repeated > 0 {
+		say(cmd, "Left out %d more, which an earlier import of the same data has added. To add them anew, give --as-of now.", repeated)
+	}
 	if x.Skip.Rows > 0 && !x.Skip.Checked() {
 		say(cmd, "Left out the first %d, without checking that they were ever imported.", x.Skip.Rows)
 	}
+	if leftOut > 0 {
+		return errRowsLeftOut
+	}
 	return nil
+}
+
+// adviseResuming adds to an import's error what its next run should be given.
+func adviseResuming(err error, done backup.ResumePoint, asOf *backup.AsOf) error {
+	if asOf.WasNow() {
+		err = fmt.Errorf("%w; when you run it again, give --as-of %v in place of now", err, asOf)
+	}
+	if done.Rows > 0 && !errors.Is(err, backup.ErrFileChanged) {
+		err = fmt.Errorf("%w; to resume, leave the file's first %d rows as they are and add --skip %v", err, done.Rows, &done)
+	}
+	return err
 }
 
 func describeFields(def *catalog.Collection) string {

@@ -28,7 +28,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
-	if errors.Is(err, errHeldForOthers) {
+	if errors.Is(err, errHeldForOthers) || errors.Is(err, errRowsLeftOut) {
 		os.Exit(heldStatus)
 	}
 	if err != nil {

@@ -60,6 +60,9 @@ func (c *caller) copyCollection(save, load string) error {
 	}
 
 	args := []string{"import", name, place}
+	if !beside { // The model does not follow an import that leaves out the name's takedowns.
+		args = append(args, "--as-of", "now")
+	}
 	if load == "restore" {
 		args = []string{"restore", source.name, place, "--as", name}
 	}

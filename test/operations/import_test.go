@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"errors"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -12,6 +14,16 @@ import (
 
 	"github.com/parcelbright/tidewater/client"
 )
+
+// importLeavingOut runs an import that must finish with the status 3.
+func (s *site) importLeavingOut(args ...string) string {
+	s.t.Helper()
+	out, err := s.try(append([]string{"import"}, args...)...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 3 {
+		s.t.Fatalf("the import ended with %v, and not with the status 3: %s", err, out)
+	}
+	return out
+}
 
 // Rows that are removed from the start of a file must not make a resumed import skip others (bug 269).
 func TestAnImportResumesOnlyAfterTheRowsThatItWrote(t *testing.T) {
@@ -80,7 +92,8 @@ func TestImportOfFilesFromElsewhere(t *testing.T) {
 
 	keyless := save("c.jsonl", `{"vector": [0.5, 0, 0, 0]} {"vector": [0.5, 0, 0, 0]}`)
 	s.run("import", "auto", keyless, "--create", "--auto-id")
-	s.run("import", "auto", keyless)
+	s.says(s.importLeavingOut("auto", keyless), "an earlier import of the same data has added")
+	s.run("import", "auto", keyless, "--as-of", "now")
 	s.refuses("chooses its own IDs", "import", "auto", filepath.Join(folder, "a.csv"))
 	expectCount("auto", "id > 0", 4)
 }

@@ -101,7 +101,7 @@ func TestAnImportLeavesOutAndNamesBannedRows(t *testing.T) {
 	s.run("export", "a", file)
 	s.run("ban", "a", "7", "--reason", "counterfeit")
 	s.drop("a")
-	out := s.run("import", "a", file)
+	out := s.importLeavingOut("a", file)
 	s.says(out, "the banned key 7.")
 	s.says(out, "Imported 9 rows.\nLeft out 1 more")
 	s.expect("a", all.less(7))

@@ -8,12 +8,13 @@ import pytest
 from conftest import BINARY, bug, create, eventually, ids, row
 from scenarios import S3Request, s3  # noqa: F401
 from test_operators_names_finds import run_with
+from test_reruns_and_restores_finds import restart
 
 
 @pytest.mark.parametrize("case", ["slow_link", "restarted", "control"])
 @bug(897)
 def test_finished_import_stays_finished_beside_another_gateway(up, s3, tmp_path, monkeypatch, case):  # noqa: F811
-    """Both imports use the first gateway. Over the slow link, the second one's record of the start has arrived, and that of the end has not."""
+    """Both imports use the first gateway. The faults are those that misled the record of runs, which is gone."""
     def hold_start(name, data):
         if name.startswith("imports/"):
             finished.wait(60)
@@ -33,12 +34,13 @@ def test_finished_import_stays_finished_beside_another_gateway(up, s3, tmp_path,
     file.write_text(json.dumps(row(1)))
     k.cli("import", "c", file)
     finished.set()
-    eventually(lambda: any(name.startswith("imports/") for name in s3.objects.copy()), 5)  # After a fix, none may arrive.
     if case == "restarted":
         run_with(k, BINARY, "gateway-2")
     client.delete("c", [1])
-    k.cli("import", "c", file)
-    assert ids(client) == [1], "a new import was taken for a restart, and left out a row"
+    restart(k, "c", file)
+    assert ids(client) == [], "the import undid a takedown"
+    k.cli("import", "c", file, "--as-of", "now")
+    assert ids(client) == [1], "an import of newer data left out a row"
 
 
 @pytest.mark.parametrize("paused", [True, False], ids=["paused", "control"])

@@ -1,10 +1,11 @@
 """A batch of `tidewater import` that is held up on its way to the gateway."""
-import http.server, json, re, socket, subprocess, threading, time, urllib.parse
+import http.server, json, socket, subprocess, threading, time, urllib.parse
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import BINARY, bug, create, ids, row
+from test_reruns_and_restores_finds import printed_skip, restart
 
 KEYS = list(range(20))
 
@@ -78,7 +79,7 @@ def test_held_batch_of_an_import_undoes_no_takedown(held_import, case):
     release(proxy, "lost" if case == "resent" else "delivered")
     output = command.communicate(timeout=30)[0]
     assert ids(client) == KEYS[1:], "the import undid a takedown"
-    assert case == "killed" or command.returncode and "brings back" in output, f"the import did not say what had happened: {output}"
+    assert case == "killed" or command.returncode == 3 and "the deleted key 0." in output, f"the import did not say what had happened: {output}"
 
 
 @bug(209)
@@ -114,10 +115,7 @@ def test_second_run_of_an_unfinished_import_revives_no_row(up, tmp_path, again):
     assert stopped.returncode and ids(client, among=[1, n - 1]) == [1], "set-up"
     client.delete("c", [1, n - 1])
     file.write_text(good)
-    if again == "restarted":
-        stopped = k.cli("import", "c", file, check=False)
-        assert stopped.returncode and "2 of these rows" in stopped.stdout, f"the import guessed what a changed file is: {stopped.stdout[-500:]}"
-    k.cli("import", "c", file, *re.search(r"--skip \d+", stopped.stdout)[0].split())
+    restart(k, "c", file, *(printed_skip(stopped) if again == "resumed" else []))
     assert ids(client, among=[0, 1, n - 2, n - 1]) == [0, n - 2], "the second run brought back a deleted row"
-    k.cli("import", "c", file)
-    assert ids(client, among=[1]) == [1], "a new import of the same file left a row out"
+    k.cli("import", "c", file, "--as-of", "now")
+    assert ids(client, among=[1]) == [1], "an import of newer data left a row out"

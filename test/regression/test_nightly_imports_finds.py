@@ -4,7 +4,7 @@ import json
 import pytest
 
 from conftest import bug, create, ids, row
-from test_reruns_and_restores_finds import import_and_mend, printed_skip, total
+from test_reruns_and_restores_finds import import_and_mend, printed_skip, restart, total
 
 ROWS = 60_000  # more than one batch
 
@@ -16,20 +16,19 @@ def write_feed(file, keys, last=""):
 @bug(925)
 @pytest.mark.parametrize("bad_row", ["{}\n", ""], ids=["after_a_failed_night", "control"])
 def test_job_that_clears_by_filter_imports_all_of_a_feed_that_has_grown(up, tmp_path, bad_row):
-    """The second night's feed has 10,000 new listings after its first 2,000. To refuse it would be right too."""
+    """The second night's feed has 10,000 new listings after its first 2,000."""
     k, file = up(), tmp_path / "rows.jsonl"
     create(client := k.client())
     import_and_mend(k, file, ROWS, bad_row)
     write_feed(file, keys := [*range(2000), *range(ROWS, ROWS + 10_000), *range(2000, ROWS)])
     client.delete("c", filter="id >= 0", timeout=60)
-    done = k.cli("import", "c", file, check=False)
-    refused = bad_row and done.returncode and "--new" in done.stdout
-    assert refused or total(client) == len(keys), f"the import exited with {done.returncode}, and the collection has {total(client)} of {len(keys)} rows"
+    k.cli("import", "c", file, "--as-of", "now")
+    assert total(client) == len(keys), f"the collection has {total(client)} of {len(keys)} rows"
 
 
 @bug(926)
 @pytest.mark.parametrize("failures", [2, 1], ids=["retried_first", "control"])
-def test_import_that_has_finished_leaves_no_run_on_record(up, tmp_path, failures):
+def test_failed_runs_do_not_affect_a_later_import(up, tmp_path, failures):
     """A job retries a failed import once. Its operator then mends the file, and resumes as the first error said."""
     k, file = up(), tmp_path / "rows.jsonl"
     create(client := k.client())
@@ -37,7 +36,7 @@ def test_import_that_has_finished_leaves_no_run_on_record(up, tmp_path, failures
     k.cli("import", "c", file, *printed_skip(stopped[0]))
     assert printed_skip(stopped[0]) and total(client) == ROWS, "set-up: the import was not resumed to its end"
     client.delete("c", filter="id >= 40000", timeout=60)
-    k.cli("import", "c", file)
+    k.cli("import", "c", file, "--as-of", "now")
     assert total(client) == ROWS, f"a new import, after one that had finished, left {total(client)} of {ROWS} rows"
 
 
@@ -52,16 +51,13 @@ def test_job_that_truncates_keeps_a_row_that_was_listed_again(up, tmp_path, bad_
     assert ids(client, among=[key]), "set-up: the row was not listed again"
     write_feed(tomorrow := tmp_path / "tomorrow.jsonl", range(key), json.dumps(relisted))
     client.truncate_collection("c", timeout=60)
-    done = k.cli("import", "c", tomorrow, check=not bad_row)
-    if done.returncode:
-        assert "1 of these rows" in done.stdout and "--new" in done.stdout, f"the import failed: {done.stdout[-500:]}"
-        done = k.cli("import", "c", tomorrow, "--new")
+    done = k.cli("import", "c", tomorrow)
     assert ids(client, among=[key]), f"a listing that was live before the job, and is in its feed, is gone: {done.stdout.splitlines()[-1]}"
 
 
 @bug(928)
 @pytest.mark.parametrize("retried", [True, False], ids=["retried", "control"])
-def test_skip_of_a_retried_import_keeps_the_first_runs_start(up, tmp_path, retried):
+def test_retried_import_of_a_changed_file_undoes_no_takedown(up, tmp_path, retried):
     """The file is made anew, with a change in its first row. The operator does as each error says."""
     k, file = up(), tmp_path / "rows.jsonl"
     create(client := k.client())
@@ -72,6 +68,6 @@ def test_skip_of_a_retried_import_keeps_the_first_runs_start(up, tmp_path, retri
     assert ids(client, among=[0, 1]) == [0], "set-up: the row is not down"
     file.write_text(file.read_text().replace("feed", "mended", 1))
     changed = k.cli("import", "c", file, *printed_skip(stopped), check=False)
-    assert "starts at the first row" in changed.stdout, "set-up: the change was not noticed"
-    k.cli("import", "c", file, *printed_skip(changed))
-    assert ids(client, among=[0, 1]) == [0], "an import that was resumed with the printed --skip brought back a deleted row"
+    assert "start again" in changed.stdout, "set-up: the change was not noticed"
+    restart(k, "c", file)
+    assert ids(client, among=[0, 1]) == [0], "an import that was started again brought back a deleted row"

@@ -107,10 +107,9 @@ def test_lost_bans_are_noticed_when_a_dropped_collections_name_is_taken(up, lost
 def resume_in_next(k, client, file, run):
     """Gives the name c to next, and follows the import's advice."""
     client.rename_collection("c", "old"), client.rename_collection("next", "c")
-    for _ in range(2):
-        assert printed_skip(run), f"set-up: the import gave no advice: {run.stdout}"
-        run = k.cli("import", "c", file, *printed_skip(run), check=False)
-    return run
+    assert printed_skip(run), f"set-up: the import gave no advice: {run.stdout}"
+    assert "start again" in k.cli("import", "c", file, *printed_skip(run), check=False).stdout, "set-up: the move was not noticed"
+    return k.cli("import", "c", file, check=False)
 
 
 @bug(764)
@@ -137,4 +136,4 @@ def test_resumed_import_leaves_out_deleted_rows_as_its_advice_says(up, tmp_path,
     stopped = import_and_mend(k, file, 60_000)
     client.delete("c", [1])
     done = resume_in_next(k, client, file, stopped)
-    assert ids(client, among=[1]) == [], f"the advised --skip brought back a row that was taken down: {done.stdout}"
+    assert ids(client, among=[1]) == [], f"the import brought back a row that was taken down: {done.stdout}"

@@ -35,11 +35,10 @@ def printed_skip(stopped):
 
 
 def restart(k, *args, **options):
-    """Runs an import with no --skip. If it asks, the answer is that this is a restart."""
+    """Runs an import that must finish, leave some rows out, and say so."""
     done = k.cli("import", *args, check=False, **options)
-    if done.returncode:
-        assert "--new" in done.stdout, f"the import failed: {done.stdout[-500:]}"
-        k.cli("import", *args, *printed_skip(done), **options)
+    assert done.returncode == 3 and "Left out" in done.stdout, f"the import exited with {done.returncode}: {done.stdout[-500:]}"
+    return done
 
 
 @pytest.mark.parametrize("case", ["during", "during_with_ttl", "before"])
@@ -209,7 +208,8 @@ def test_import_that_is_continued_as_it_says_revives_no_row_in_the_names_next_ho
     k, client, file, stopped = stopped_import_and_move(up, tmp_path, case)
     if case == "switched":
         client.delete("v1", [2])  # It has lost the name, so this is no takedown.
-    k.cli("import", "c", file, *printed_skip(k.cli("import", "c", file, *printed_skip(stopped), check=False)))
+    assert "start again" in k.cli("import", "c", file, *printed_skip(stopped), check=False).stdout, "the rows that the new holder lacks were skipped"
+    restart(k, "c", file)
     assert ids(client, among=[0, 1, 2]) == [0, 2] and total(client) == 99_999, "just the row that was deleted under the name must be left out"
 
 

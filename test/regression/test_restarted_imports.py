@@ -1,6 +1,5 @@
 """Imports that are started again with no --skip, and deletes that race an import."""
 import json
-import re
 import signal
 import subprocess
 
@@ -9,7 +8,7 @@ from pymilvus import DataType
 
 from conftest import BINARY, bug, create, eventually, ids, row
 from scenarios import S3Request, s3  # noqa: F401
-from test_reruns_and_restores_finds import import_and_mend, printed_skip, restart, total
+from test_reruns_and_restores_finds import import_and_mend, restart, total
 
 ROWS = 60_000  # more than one batch
 
@@ -37,7 +36,7 @@ def test_killed_import_is_restarted_from_a_copy_of_its_file_at_another_gateway(u
 @pytest.mark.parametrize("deleted_by", ["key", "filter", "partition"])
 @bug(925)
 def test_import_is_run_again_with_the_very_same_file(up, tmp_path, deleted_by):
-    """The last row is too long until the field's limit is raised. Only a delete by key is certainly a takedown."""
+    """The last row is too long until the field's limit is raised. Each kind of delete is a takedown."""
     k, file = up(), tmp_path / "rows.jsonl"
     create(client := k.client())
     client.add_collection_field("c", "title", DataType.VARCHAR, max_length=1, nullable=True)
@@ -50,41 +49,34 @@ def test_import_is_run_again_with_the_very_same_file(up, tmp_path, deleted_by):
         client.drop_partition("c", "sale", timeout=60)
     else:
         client.delete("c", filter="id in [0, 1]" if deleted_by == "key" else "id < 2")
-    before, done = total(client), k.cli("import", "c", file, check=deleted_by == "key")
-    if deleted_by != "key":
-        for refused in done, k.cli("import", "c", file, check=False):
-            assert refused.returncode and "2 of these rows" in refused.stdout, f"the import guessed why its rows were deleted: {refused.stdout[-500:]}"
-        assert total(client) == before, "a refused import wrote rows"
-        k.cli("import", "c", file, *printed_skip(done))
+    restart(k, "c", file)
     assert total(client) == ROWS - 2 and not ids(client, among=[0, 1]), "a restart must leave out just the deleted rows"
-    k.cli("import", "c", file)
-    assert total(client) == ROWS, "a new import left rows out"
+    k.cli("import", "c", file, "--as-of", "now")
+    assert total(client) == ROWS, "an import of newer data left rows out"
 
 
 @pytest.mark.parametrize("record", ["sealed", "unsealed"])
 @bug(498)
-def test_what_ends_an_unfinished_import(up, tmp_path, record):
+def test_what_counts_against_a_repeated_import(up, tmp_path, record):
     """The gateways are stateless, so a delete's cause passes through every kind of message."""
     k, file, newer = up(**{"read-replica": "remote"}), tmp_path / "rows.jsonl", tmp_path / "newer.jsonl"
     create(client := k.client())
     import_and_mend(k, file, ROWS)
     client.delete("c", [1, 2])
     newer.write_text(json.dumps(row(2)))
-    k.cli("import", "c", newer)
+    k.cli("import", "c", newer, "--as-of", "now")
     assert ids(client, among=[1, 2]) == [2], "another file could not list a row again"
     client.truncate_collection("c", timeout=60)
     if record == "sealed":
         client.flush("c", timeout=60)
     restart(k, "c", file)
-    assert total(client) == ROWS - 2 and not ids(client, among=[1]), "after a truncate, just the rows that were taken down must be left out"
+    assert total(client) == ROWS - 1 and not ids(client, among=[1]), "after a truncate, just the row that was taken down and not listed again must be left out"
 
-    import_and_mend(k, file, ROWS)
     client.delete("c", filter="id >= 0", timeout=60)
-    refused = k.cli("import", "c", file, check=False)
-    assert refused.returncode and "--new" in refused.stdout and not total(client), f"the import guessed why its rows were deleted: {refused.stdout[-500:]}"
-    k.cli("import", "c", file, "--new")
-    assert total(client) == ROWS, "a new import left rows out"
-    assert eventually(lambda: not list(k.dir.glob("store/imports/*"))), "a run is still on record after its import has finished"
+    done = restart(k, "c", file)
+    assert "--as-of" in done.stdout and not total(client), f"the import undid a delete by filter: {done.stdout[-500:]}"
+    k.cli("import", "c", file, "--as-of", "now")
+    assert total(client) == ROWS, "an import of newer data left rows out"
 
 
 @pytest.mark.parametrize("case", ["gateway_lost", "control"])
@@ -106,25 +98,25 @@ def test_import_is_restarted_while_the_store_takes_no_writes(up, s3, tmp_path, c
 
 
 @bug(860)
-def test_import_is_restarted_at_another_gateway_while_its_runs_cannot_be_listed(up, s3, tmp_path, monkeypatch):  # noqa: F811
-    def get_unless_runs(request, get=S3Request.do_GET):
-        return request.refuse(403, "AccessDenied") if request.target()[1].get("prefix") == "imports/" else get(request)
+def test_import_is_restarted_at_another_gateway_while_nothing_can_be_listed(up, s3, tmp_path, monkeypatch):  # noqa: F811
+    def get_unless_list(request, get=S3Request.do_GET):
+        return request.refuse(403, "AccessDenied") if "prefix" in request.target()[1] else get(request)
 
     k, file = up(store=s3.url), tmp_path / "rows.jsonl"
     create(client := k.client(1))
     import_and_mend(k, file, ROWS)
     client.delete("c", [1])
     k.kill("gateway-1")
-    monkeypatch.setattr(S3Request, "do_GET", get_unless_runs)
+    monkeypatch.setattr(S3Request, "do_GET", get_unless_list)
     restart(k, "c", file, node="gateway-2")
     assert ids(client, among=[0, 1]) == [0], "the second run brought back a row that was deleted since the first began"
-    assert "WARNING" in k.cli("import", "c", file, node="gateway-2").stdout, "set-up: the runs could be listed"
-    assert ids(client, among=[1]), "a new import was taken for a restart"
+    k.cli("import", "c", file, "--as-of", "now", node="gateway-2")
+    assert ids(client, among=[1]), "an import of newer data left a row out"
 
 
 @bug(620)
 def test_import_undoes_no_delete_that_races_a_batch(up, tmp_path):
-    """Each delete has a key in every batch. An import that is held up stops, and is resumed as it says."""
+    """Each delete has a key in every batch."""
     k, file, rows, spacing = up(), tmp_path / "rows.jsonl", 400_000, 20_000
     create(client := k.client(1))
     file.write_text("".join(json.dumps(row(key)) + "\n" for key in range(rows)))
@@ -137,9 +129,7 @@ def test_import_undoes_no_delete_that_races_a_batch(up, tmp_path):
         deleted += keys
         if command.poll() is not None:
             break
-    if command.wait(120):
-        assert "held up" in printed.read_text(), f"deletes stopped the import: {printed.read_text()[-500:]}"
-        k.cli("import", "c", file, *re.search(r"--skip \d+", printed.read_text())[0].split())
+    assert command.wait(120) in (0, 3), f"deletes stopped the import: {printed.read_text()[-500:]}"
     back = ids(client, among=deleted)
     assert not back, f"{len(back)} of the {len(deleted)} rows that were deleted during the import are listed"
     assert total(client) == rows - len(deleted), "the import left out rows that nobody had deleted"

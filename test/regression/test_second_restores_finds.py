@@ -8,7 +8,7 @@ from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import await_release, live, rest_call
 from test_market_finds import FORWARD
 from test_replaced_collections_finds import TTL, drop
-from test_reruns_and_restores_finds import filled, printed_skip
+from test_reruns_and_restores_finds import filled, printed_skip, restart
 
 
 @bug(840)
@@ -187,5 +187,5 @@ def test_resumed_import_leaves_out_a_row_that_was_deleted_after_a_ttl_was_remove
     assert skip, "set-up: the import did not stop"
     file.write_text(good)
     client.delete("c", ids=[last])
-    k.cli("import", "c", file, *skip)
+    restart(k, "c", file, *skip)
     assert ids(client, among=[last]) == [], "the collection has no TTL, and the import brought back a row that was deleted after it began"

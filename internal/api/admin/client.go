@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -21,6 +22,9 @@ import (
 
 // errNoRoute is matched by the error of a call that the node's release lacks.
 var errNoRoute = errors.New("unknown call")
+
+// membersTimeout ends a command whose node is paused.
+const membersTimeout = 10 * time.Second
 
 // Client talks to one node, or to any gateway.
 type Client struct {
@@ -45,7 +49,12 @@ func (c Client) Of(node meta.Member) Client { return c.at(node.StatusURL) }
 
 // Members returns the cluster's nodes, dead ones too.
 func (c Client) Members(ctx context.Context) (members []meta.Member, err error) {
-	err = c.Ask(ctx, http.MethodGet, "/members", &members)
+	asking, cancel := context.WithTimeout(ctx, membersTimeout)
+	defer cancel()
+	err = c.Ask(asking, http.MethodGet, "/members", &members)
+	if err != nil && asking.Err() != nil && ctx.Err() == nil {
+		return nil, failure.Unavailable.Errorf("%w: %s said nothing for %v; name another with --node", ErrNodeLost, c.url, membersTimeout)
+	}
 	return members, err
 }
 

@@ -1,114 +1,148 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"strings"
+	"fmt"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/importrun"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
-// maxRaces is far more than it takes to halve a batch down to one row.
-const maxRaces = 100
+// maxTakedownsHeld keeps the command's memory to about 2 GB.
+const maxTakedownsHeld = 50_000_000
 
-// Importer sends the batches of one import, one at a time. A batch applies only while the name is its collection's,
-// and the definition is the one that its rows were built for. It otherwise fails with failure.Invalid.
+// Importer sends the batches of one import, one at a time, and undoes no takedown. A batch applies only while the name
+// is its collection's, and the definition is the one that its rows were built for. It otherwise fails with failure.Invalid.
 type Importer struct {
 	Client Client
 	Name   string
-	// Deleted is told the key of each row that is left out because it has been deleted since the import's start.
-	Deleted func(schema.Key)
-	// New ends the unfinished runs that resemble this one, in place of continuing them.
-	New bool
-	// Unchecked is told why, if such a run may have been overlooked.
-	Unchecked func(why string)
 
-	runs []importrun.Run // this one, and those that resemble it
-	// doubtful has the keys that must be left out if this run is a restart, and written if it is not.
-	doubtful map[takedown.Digest]bool
-
-	deleted map[takedown.Digest]bool
-	through hlc.Timestamp // up to which deleted is complete, or zero if it is not kept up
-	races   int           // how many writes in a row a delete has stopped
+	asOf hlc.Timestamp
+	// takenDown has the takedowns that the leaders may not know of.
+	takenDown map[takedown.Digest]bool
 	// began is when the rows that are not yet acknowledged were first sent, in whatever form.
 	began time.Time
+
+	unraised bool          // the cluster is below compat.Stamped
+	through  hlc.Timestamp // up to which takenDown is then complete, or zero if it is not kept up
 }
 
-// Write is Client.Write for an import. After an error, the next batch counts as one that was held up.
-func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
+// ImportStart is what a cluster says as an import begins.
+type ImportStart struct {
+	// Now is a time in the collection's logs, at or after every write that has been acknowledged.
+	Now     hlc.Timestamp
+	Horizon time.Duration
+	Cluster string // or empty
+}
+
+// Remembered returns the time since which every takedown is on record.
+func (s ImportStart) Remembered() hlc.Timestamp {
+	return s.Now.Add(-min(s.Horizon, s.Now.Time().Sub(time.Unix(1, 0))))
+}
+
+// LeftOut says which of a batch's rows were not written.
+type LeftOut struct {
+	Banned, TakenDown []schema.Key
+	// Repeated counts the rows with auto IDs that an earlier import has added.
+	Repeated int
+}
+
+// Start is an import's first call.
+func (x *Importer) Start(ctx context.Context, id catalog.ID) (start ImportStart, err error) {
+	x.takenDown = map[takedown.Digest]bool{}
+	err = persist(ctx, func(ctx context.Context) error { return x.Client.call(ctx, "import-start", id, &start, nil) })
+	if errors.Is(err, errNoRoute) || err == nil && start.Now == 0 {
+		return x.startUnraised(ctx, id)
+	}
+	return start, err
+}
+
+// SetAsOf precedes the first Write. It takes the time at which the data was read, or zero if that is not known. No data is newer than its import.
+func (x *Importer) SetAsOf(ctx context.Context, def *catalog.Collection, start ImportStart, asOf hlc.Timestamp) error {
+	x.asOf = min(cmp.Or(asOf, gateway.AsOfUnknown), start.Now)
+	after := max(x.asOf, start.Remembered())
+	if x.unraised {
+		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: after, EarlierHoldersOf: x.Name})
+	}
+	return persist(ctx, func(ctx context.Context) error {
+		return x.Client.call(ctx, "import-earlier", earlierRequest{def.ID, def.NamedIn(), after}, nil, decodeEntries(x.addTakedowns))
+	})
+}
+
+func (x *Importer) addTakedowns(entries []takedown.Entry) error {
+	for _, e := range entries {
+		x.takenDown[e.Key] = true
+	}
+	if len(x.takenDown) > maxTakedownsHeld {
+		return fmt.Errorf("over %d keys have been taken down since the data was read; import newer data, and give its time with --as-of", maxTakedownsHeld)
+	}
+	return nil
+}
+
+func (x *Importer) hasTakedown(key schema.Key) bool {
+	return len(x.takenDown) > 0 && x.takenDown[takedown.DigestOf(key)]
+}
+
+// Write upserts rows, which must be valid. After an error, the next batch counts as one that was held up.
+func (x *Importer) Write(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (left LeftOut, err error) {
 	if x.began.IsZero() {
 		x.began = time.Now()
 	}
-	rows, deleted, err := x.withoutDeleted(ctx, def.ID, rows)
-	if err != nil {
-		return nil, err
+	if x.unraised {
+		err = x.writeUnraised(ctx, def, rows, 0, &left)
+	} else {
+		left, err = x.writeJudged(ctx, def, rows)
 	}
-	if x.CountDoubtful(rows) > 0 {
-		return nil, errors.New("the files no longer read as they did when they were checked for deleted keys")
+	if err == nil {
+		x.began = time.Time{}
+	}
+	return left, err
+}
+
+// writeJudged leaves out the keys that an earlier holder took down, unless they have rows. The leaders judge the rest.
+func (x *Importer) writeJudged(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (left LeftOut, err error) {
+	var suspects, unlisted []schema.Key
+	for _, key := range rows.Keys {
+		if x.hasTakedown(key) {
+			suspects = append(suspects, key)
+		}
+	}
+	if len(suspects) > 0 {
+		down, err := x.Client.unlisted(ctx, def.ID, suspects)
+		if err != nil {
+			return left, err
+		}
+		rows, unlisted = withoutKeys(rows, func(key schema.Key) bool { return down[key] })
 	}
 	if rows.Len() > 0 {
-		banned, err = x.send(ctx, def, rows)
+		request := x.request(def, rows)
+		request.AsOf = x.asOf
+		err = x.Client.write(ctx, request, x.began, &left)
 	}
-	if err != nil {
-		return nil, err
-	}
-	x.began = time.Time{}
-	for _, key := range deleted {
-		x.Deleted(key)
-	}
-	return banned, nil
+	left.TakenDown = append(left.TakenDown, unlisted...)
+	return left, err
 }
 
-// send writes rows unless a delete has come since the last look. If one has, and the batch was not held up, it looks again.
-// It then sends the rows in halves, so that steady deletes cannot stop the import.
-func (x *Importer) send(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	request := writeRequest{Collection: def.ID, SkipBanned: true, Seen: x.through, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
-	err = x.Client.write(ctx, request, x.began, &banned)
-	if err == nil || !strings.Contains(err.Error(), errBatchRaced.Error()) || x.races == maxRaces {
-		x.races = 0
-		return banned, err
-	}
-	x.races++
-	var halves [2]schema.Rows
-	for i := range rows.Len() {
-		halves[2*i/rows.Len()].Append(rows.Row(i))
-	}
-	for i := range halves {
-		x.began = time.Time{}
-		more, err := x.Write(ctx, def, &halves[i])
-		if err != nil {
-			return nil, err
+func (x *Importer) request(def *catalog.Collection, rows *schema.Rows) writeRequest {
+	return writeRequest{Collection: def.ID, SkipBanned: true, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
+}
+
+// withoutKeys returns the rows whose keys are not unwanted, and the others' keys.
+func withoutKeys(rows *schema.Rows, unwanted func(schema.Key) bool) (kept *schema.Rows, removed []schema.Key) {
+	kept = &schema.Rows{}
+	for i, key := range rows.Keys {
+		if unwanted(key) {
+			removed = append(removed, key)
+		} else {
+			kept.Append(rows.Row(i))
 		}
-		banned = append(banned, more...)
 	}
-	return banned, nil
-}
-
-// importedAs is the name that a batch was sent to, and the definition that it was built for. A restore's batch has neither.
-type importedAs struct {
-	Name       string
-	Definition *catalog.Collection
-}
-
-// under makes a batch's write, in a collection whose definition is current.
-func (as importedAs) under(ctx context.Context, current *catalog.Collection, write func(context.Context) error) error {
-	if as.Definition == nil {
-		return write(ctx)
-	}
-	if current.Epoch < as.Definition.Epoch {
-		return failure.Unavailable.Errorf("this gateway has yet to read the collection's new definition")
-	}
-	err := write(gateway.Decoded(ctx, as.Name, as.Definition))
-	if errors.Is(err, gateway.ErrNameMoved) || errors.Is(err, gateway.ErrDecodeAgain) {
-		return failure.Invalid.Errorf("%v", err) // Sending the same bytes again would not help.
-	}
-	return err
+	return kept, removed
 }

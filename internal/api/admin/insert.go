@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -17,23 +18,36 @@ import (
 type insertRequest struct {
 	Collection catalog.ID
 	Rows       []byte
+	// Batch, unless zero, names the rows, and their shard then adds them only once. Retry tells this call from another with that name.
+	Batch uint64
+	Retry shardclient.Retry
 	importedAs
 }
 
-// Insert writes valid rows under new auto IDs, so no key is ever banned. A second attempt would store them
-// twice, so it tries again only after the gateway has said that it is overloaded.
-func (x *Importer) Insert(ctx context.Context, def *catalog.Collection, rows *schema.Rows) (banned []schema.Key, err error) {
-	request := insertRequest{def.ID, codec.Marshal(rows), importedAs{x.Name, def}}
-	return nil, persist(ctx, func(ctx context.Context) error {
+// Insert writes valid rows under new auto IDs, unless a batch with the same name has been written within the horizon.
+func (x *Importer) Insert(ctx context.Context, def *catalog.Collection, rows *schema.Rows, name uint64) (left LeftOut, err error) {
+	request := insertRequest{Collection: def.ID, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
+	if x.unraised {
+		return left, x.insertUnnamed(ctx, request, rows.Len())
+	}
+	request.Batch, request.Retry = max(name%protocol.FingerprintLimit, 1), newRetry()
+	err = persist(ctx, func(ctx context.Context) error { return x.Client.call(ctx, "insert-once", request, &left, nil) })
+	return left, err
+}
+
+// insertUnnamed is for a cluster below compat.Stamped. A second attempt would store the rows twice,
+// so it tries again only after the gateway has said that it is overloaded.
+func (x *Importer) insertUnnamed(ctx context.Context, request insertRequest, rows int) error {
+	return persist(ctx, func(ctx context.Context) error {
 		err := x.Client.call(ctx, "insert", request, nil, nil)
 		if code := failure.CodeOf(err); err != nil && (code == failure.Unknown || code == failure.Unavailable || code == failure.Internal) {
-			return fmt.Errorf("a batch of %d rows may or may not have been inserted, and resuming inserts it again under new IDs: %v", rows.Len(), err)
+			return fmt.Errorf("a batch of %d rows may or may not have been inserted, and resuming inserts it again under new IDs: %v", rows, err)
 		}
 		return err
 	})
 }
 
-func (s *Server) insert(ctx context.Context, r insertRequest, _ reply) error {
+func (s *Server) insert(ctx context.Context, r insertRequest, out reply) error {
 	def := s.State.Catalog().Get(r.Collection)
 	if def == nil {
 		return failure.NotFound.Errorf("the collection has been dropped")
@@ -44,10 +58,17 @@ func (s *Server) insert(ctx context.Context, r insertRequest, _ reply) error {
 		return failure.Invalid.Errorf("these are not new rows of collection %q", def.Name)
 	}
 	retry := shardclient.Retry{Fingerprint: rand.Uint64()} // which chooses the shard
+	if r.Batch != 0 {
+		retry = shardclient.Retry{ID: r.Retry.ID, Expiry: r.Retry.Expiry, Fingerprint: r.Batch}
+		retry.AsOf, retry.Unique, retry.Unkeyed = gateway.AsOfUnknown, true, true
+	}
 	return r.under(ctx, def, func(ctx context.Context) error {
 		free, err := gateway.ChooseKeys(ctx, s.Gateway, def, rows.Keys, retry)
 		if err == nil {
 			_, _, err = gateway.InsertNew(ctx, s.Gateway, def, rows, free, retry)
+		}
+		if r.Batch != 0 && errors.Is(err, shardclient.ErrSuperseded) {
+			return out.answer(LeftOut{Repeated: rows.Len()})
 		}
 		if errors.Is(err, failure.Unknown) {
 			return failure.Unknown.Errorf("%v", err) // Whatever the cause, the command must not build these rows again.

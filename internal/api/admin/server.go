@@ -16,7 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/importrun"
 )
 
 // The routes lie under root, and each begins with the version.
@@ -38,7 +37,6 @@ type Server struct {
 	EtcdMembers []string
 
 	history catalog.History
-	imports importrun.Record
 }
 
 // A reply is a stream of chunks. One holds its answer as JSON, and any others
@@ -94,8 +92,11 @@ func (s *Server) Handler() http.Handler {
 	route("write", s.Gateway != nil, decoded(s.write))
 	route("insert", s.Gateway != nil, decoded(s.insert))
 	route("import-deletes", s.Gateway != nil, decoded(s.importDeletes))
-	route("begin-import", s.Gateway != nil, decoded(s.beginImport))
-	route("end-import", s.Gateway != nil, decoded(s.endImport))
+	route("begin-import", s.Gateway != nil, decoded(refuseOldImport))
+	route("import-start", s.Gateway != nil, decoded(s.importStart))
+	route("import-earlier", s.Gateway != nil, decoded(s.importEarlier))
+	route("unlisted", s.Gateway != nil, decoded(s.unlisted))
+	route("insert-once", s.Gateway != nil, decoded(s.insert))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("forgotten", s.Gateway != nil, decoded(s.forgotten))

@@ -129,6 +129,8 @@ type writeRequest struct {
 	Began *clockReading
 	// Seen, unless zero, is how far the command has read the deletes. Any later one stops the rows, however recent Began is.
 	Seen hlc.Timestamp
+	// AsOf, unless zero, is that of protocol.GuardFlags. The answer is then a LeftOut.
+	AsOf hlc.Timestamp
 	importedAs
 }
 
@@ -166,18 +168,23 @@ func (c Client) Delete(ctx context.Context, def *catalog.Collection, keys []sche
 }
 
 // write gives all its attempts one ID, so that none can apply after another and undo a delete.
-func (c Client) write(ctx context.Context, request writeRequest, began time.Time, skipped *[]schema.Key) error {
-	request.Retry = shardclient.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}
-	rand.Read(request.Retry.ID[:])
+func (c Client) write(ctx context.Context, request writeRequest, began time.Time, answer any) error {
+	request.Retry = newRetry()
 	return persist(ctx, func(ctx context.Context) (err error) {
 		if request.Rows != nil && !request.Restore {
 			request.Began, err = c.readingAt(ctx, began)
 		}
 		if err == nil {
-			err = c.call(ctx, "write", request, skipped, nil)
+			err = c.call(ctx, "write", request, answer, nil)
 		}
 		return err
 	})
+}
+
+func newRetry() shardclient.Retry {
+	retry := shardclient.Retry{Expiry: hlc.At(time.Now().Add(writePatience))}
+	rand.Read(retry.ID[:])
+	return retry
 }
 
 func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
@@ -200,11 +207,14 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
 		return r.under(ctx, def, func(ctx context.Context) error {
-			_, banned, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
-			if err != nil || len(banned) == 0 {
+			_, skipped, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
+			switch {
+			case err != nil || len(skipped) == 0:
 				return err
+			case r.AsOf != 0:
+				return s.answerSkipped(ctx, def.ID, skipped, out)
 			}
-			return out.answer(banned)
+			return out.answer(skipped)
 		})
 	}
 	if r.Restore {
@@ -213,6 +223,12 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	}
 	if s.State.Catalog().Allows(compat.Attributed) {
 		r.Retry.Seen = r.Seen
+	}
+	if r.AsOf != 0 {
+		if err := s.Gateway.DeleteDroppedPartitions(ctx, def); err != nil {
+			return err
+		}
+		r.Retry.AsOf = r.AsOf
 	}
 	return r.writeImported(ctx, write)
 }
@@ -230,12 +246,18 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 		late := retry
 		late.Late = true
 		err = write(late)
+		if r.AsOf != 0 {
+			retry.Earliest = time.Time{} // The leaders skip whatever has been taken down meanwhile.
+		}
 		if errors.Is(err, shardclient.ErrSuperseded) && wait.Sleep(ctx, closeWait) == nil {
 			err = write(retry)
 		}
 		if errors.Is(err, shardclient.ErrSuperseded) && retry.Strict && !heldUp {
 			return errBatchRaced
 		}
+	}
+	if errors.Is(err, shardclient.ErrSuperseded) && r.AsOf != 0 {
+		return gateway.ErrTakedownsLost
 	}
 	if errors.Is(err, shardclient.ErrSuperseded) {
 		return errBatchOvertaken
@@ -245,7 +267,4 @@ func (r writeRequest) writeImported(ctx context.Context, write func(shardclient.
 
 // errBatchOvertaken has a code that stops the command, since another attempt would meet the same delete.
 var errBatchOvertaken = failure.Invalid.Errorf("a batch was held up, and one of its rows may have been deleted meanwhile, so only part of " +
-	"it may have been written; a new import brings back such a row")
-
-// errBatchRaced tells the command to read the newest deletes, and send the other rows again. The command matches its text.
-var errBatchRaced = failure.Invalid.Errorf("one of a batch's keys was deleted as it was being written")
+	"it may have been written")

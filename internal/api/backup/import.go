@@ -19,7 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
 )
 
-// Import upserts the rows of some files, in order.
+// Import upserts the rows of some files, in order, and leaves out those that have been taken down since the data was read.
 type Import struct {
 	Job
 	Data *dataset.Dataset
@@ -30,16 +30,15 @@ type Import struct {
 	Create *Creation
 	// DryRun reads every row, and changes nothing.
 	DryRun bool
-	// New and Unchecked are those of admin.Importer.
-	New       bool
-	Unchecked func(why string)
+	// AsOf is when the data was read. Run puts the cluster's time in place of "now".
+	AsOf *AsOf
 
 	// Created is told of a collection that was created, or in a dry run would be.
 	Created func(*catalog.Collection)
-	// Banned is told the key of each row that is left out because it is banned.
-	Banned func(schema.Key)
-	// Deleted is told the key of each that is left out because it has been deleted since the import began.
-	Deleted func(schema.Key)
+	// LeftOut is told which rows of each batch were not written.
+	LeftOut func(admin.LeftOut)
+	// Forgotten is told if the data is older than the record of takedowns, which begins at some time.
+	Forgotten func(before hlc.Timestamp)
 }
 
 // ErrNameMoved means that an import's name has passed to another collection, or to none.
@@ -61,14 +60,8 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 	if err != nil {
 		return x.Skip, err
 	}
-	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection, Deleted: x.Deleted, New: x.New, Unchecked: x.Unchecked}
-	var ifRestart admin.ImportStart
-	begin := func() (err error) {
-		if !x.DryRun && !options.WithoutKeys {
-			x.Skip.Start, ifRestart, err = importer.Begin(ctx, def.ID, x.Data, x.Skip.Start)
-		}
-		return err
-	}
+	importer := &admin.Importer{Client: x.Gateway, Name: x.Collection}
+	begin := func() error { return x.begin(ctx, importer, def, options) }
 	verify := func() error { return x.Data.Verify(&def.Schema, options) }
 	create := func() (err error) {
 		if !x.DryRun {
@@ -88,14 +81,11 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 			return x.Skip, err
 		}
 	}
-	if point, err := x.checkDoubts(ctx, importer, def, options, ifRestart); err != nil {
-		return point, err
-	}
 	done, err := x.write(ctx, importer, def, options)
 	for err != nil && !x.DryRun {
 		changed, lookup := x.Gateway.Describe(ctx, x.Collection)
 		if errors.Is(lookup, failure.NotFound) || lookup == nil && changed.ID != def.ID {
-			return ResumePoint{Start: done.Start}, fmt.Errorf("%q no longer names the collection that took the first %d rows; %w", x.Collection, done.Rows, ErrNameMoved)
+			return ResumePoint{}, fmt.Errorf("%q no longer names the collection that took the first %d rows; %w", x.Collection, done.Rows, ErrNameMoved)
 		}
 		if lookup != nil || !errors.Is(err, failure.Invalid) || changed.DecodesLike(def) {
 			break
@@ -103,29 +93,7 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 		def = changed
 		done, err = x.resumeUnder(ctx, importer, def, options, done)
 	}
-	if err == nil {
-		err = importer.End(ctx)
-	}
 	return done, err
-}
-
-// checkDoubts reads the files, before anything is written, if some rows may depend on whether this run is a restart.
-// With an admin.DoubtError, it returns the point from which a run leaves those rows out.
-func (x Import) checkDoubts(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, ifRestart admin.ImportStart) (ResumePoint, error) {
-	if !importer.HasDoubts() {
-		return x.Skip, nil
-	}
-	progress := newImportProgress(def.ID, ResumePoint{x.Skip.Rows, x.Skip.checksum, ifRestart})
-	var doubt admin.DoubtError
-	count := func(rows *schema.Rows) error {
-		doubt.Rows += importer.CountDoubtful(rows)
-		return ctx.Err()
-	}
-	_ = x.batches(def, options, progress, count) // A bad row stops the writes at the same batch.
-	if doubt.Rows == 0 || ctx.Err() != nil {
-		return x.Skip, ctx.Err()
-	}
-	return progress.done, doubt
 }
 
 // batches passes to visit the rows that are not skipped.
@@ -136,7 +104,7 @@ func (x Import) batches(def *catalog.Collection, options record.Options, progres
 
 // resumeUnder builds the rows that are not done for a new definition of their collection.
 func (x Import) resumeUnder(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options, done ResumePoint) (_ ResumePoint, err error) {
-	x.Skip = ResumePoint{Rows: done.Rows, Start: done.Start} // The checksum is of the rows as they were built before.
+	x.Skip = ResumePoint{Rows: done.Rows} // The checksum is of the rows as they were built before.
 	options.Check = rowCheck(def)
 	options.Defaults, err = milvus.Defaults(def)
 	if err != nil {
@@ -220,20 +188,26 @@ func (x Import) records(share *float64) record.Source {
 }
 
 func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options) (ResumePoint, error) {
-	send := importer.Write
-	if x.DryRun {
-		send = func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error) { return nil, nil }
-	} else if options.WithoutKeys {
-		send = importer.Insert
-	}
 	progress := newImportProgress(def.ID, x.Skip)
-	source := func(write func(*schema.Rows) error) error { return x.batches(def, options, progress, write) }
-	err := loadWith(ctx, send, def, source, func(_ int, banned []schema.Key) {
-		for _, key := range banned {
-			x.Banned(key)
+	send := func(ctx context.Context, rows *schema.Rows) (left admin.LeftOut, err error) {
+		switch {
+		case x.DryRun:
+			return left, nil
+		case options.WithoutKeys:
+			return importer.Insert(ctx, def, rows, progress.nameOfNext(x.AsOf.Time))
 		}
+		return importer.Write(ctx, def, rows)
+	}
+	source := func(write func(*schema.Rows) error) error { return x.batches(def, options, progress, write) }
+	err := pipe(ctx, source, func(ctx context.Context, rows *schema.Rows) error {
+		left, err := send(ctx, rows)
+		if err != nil {
+			return err
+		}
+		x.LeftOut(left)
 		share := progress.wrote()
 		x.Progress(progress.done.Rows, share)
+		return nil
 	})
 	return progress.done, err
 }

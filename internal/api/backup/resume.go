@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -19,52 +18,38 @@ import (
 var ErrFileChanged = errors.New("the file does not begin with the rows that --skip stands for, or they went to another collection; " +
 	"put those back as they were and edit only later ones, or start again")
 
-// ResumePoint is how far an import has got. Its text is one number: the count of rows done, twelve digits of their checksum, and
-// twenty for each time in its Start. The checksum covers no later row, so a bad one can be mended. A shorter number is a bare count.
+// ResumePoint is how far an import has got. Its text is one number: the count of rows done, and twelve digits of their
+// checksum. The checksum covers no later row, so a bad one can be mended. A shorter number is a bare count.
 type ResumePoint struct {
 	Rows     int64
 	checksum string
-	Start    admin.ImportStart
 }
 
 const checksumDigits, checksumModulus = 12, 1_000_000_000_000
 
-const startDigits = 20
+// timeDigits is the length of each of the times that ca3a802a put after the checksum.
+const timeDigits = 20
 
 // Checked reports whether the point tells which rows are done, and not only how many.
 func (p *ResumePoint) Checked() bool { return p.checksum != "" }
 
-func (p *ResumePoint) String() string {
-	if p.Start.Run == 0 || p.Rows > 0 && !p.Checked() {
-		return strconv.FormatInt(p.Rows, 10) + p.checksum
-	}
-	text := fmt.Sprintf("%d%0*s%0*d", p.Rows, checksumDigits, p.checksum, startDigits, uint64(p.Start.Run))
-	if p.Start.First != 0 {
-		text += fmt.Sprintf("%0*d", startDigits, uint64(p.Start.First))
-	}
-	return text
-}
+func (p *ResumePoint) String() string { return strconv.FormatInt(p.Rows, 10) + p.checksum }
 
 // Type names the flag's value in a command's help.
 func (p *ResumePoint) Type() string { return "number" }
 
 // Set parses what String returned.
 func (p *ResumePoint) Set(text string) error {
-	start, first := "0", "0"
-	for range 2 {
-		if cut := len(text) - startDigits; cut > checksumDigits {
-			text, start, first = text[:cut], text[cut:], start
-		}
+	for len(text) > checksumDigits+timeDigits {
+		text = text[:len(text)-timeDigits]
 	}
 	count, checksum := text, ""
 	if cut := len(text) - checksumDigits; cut > 0 {
 		count, checksum = text[:cut], text[cut:]
 	}
 	rows, err := strconv.ParseUint(count, 10, 63)
-	began, badStart := strconv.ParseUint(start, 10, 64)
-	firstBegan, badFirst := strconv.ParseUint(first, 10, 64)
-	*p = ResumePoint{int64(rows), checksum, admin.ImportStart{Run: hlc.Timestamp(began), First: hlc.Timestamp(firstBegan)}}
-	return errors.Join(err, badStart, badFirst)
+	*p = ResumePoint{int64(rows), checksum}
+	return err
 }
 
 // importProgress follows a file's rows from the goroutine that reads them to the one that writes them.
@@ -85,6 +70,8 @@ type importProgress struct {
 type batchEnd struct {
 	point ResumePoint
 	share float64
+	rows  int
+	sum   uint64 // all the bits of the checksum
 }
 
 // newImportProgress seeds the checksum with the collection, since one that has taken its name lacks the rows that were done.
@@ -108,7 +95,7 @@ func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error
 		return nil
 	}
 	p.mu.Lock()
-	p.unwritten = append(p.unwritten, batchEnd{p.point(), p.share})
+	p.unwritten = append(p.unwritten, batchEnd{p.point(), p.share, batch.Len() - skipped, p.hash.Sum64()})
 	p.mu.Unlock()
 	return write(&schema.Rows{Keys: batch.Keys[skipped:], Vectors: batch.Vectors[skipped*batch.Dim():], Attrs: batch.Attrs[skipped:]})
 }
@@ -123,7 +110,7 @@ func (p *importProgress) add(row schema.Row) {
 }
 
 func (p *importProgress) point() ResumePoint {
-	return ResumePoint{p.rows, fmt.Sprintf("%0*d", checksumDigits, p.hash.Sum64()%checksumModulus), p.skip.Start}
+	return ResumePoint{p.rows, fmt.Sprintf("%0*d", checksumDigits, p.hash.Sum64()%checksumModulus)}
 }
 
 // end returns an error if the file has ended among the rows to skip.
@@ -132,6 +119,13 @@ func (p *importProgress) end() error {
 		return ErrFileChanged
 	}
 	return nil
+}
+
+// nameOfNext names the oldest unwritten batch by its rows, by all those before it, and by when they were read.
+func (p *importProgress) nameOfNext(asOf hlc.Timestamp) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return xxhash.Sum64(fmt.Appendln(nil, p.unwritten[0].sum, p.unwritten[0].rows, uint64(asOf)))
 }
 
 // wrote records that the oldest unwritten batch has been acknowledged, and returns the share that is now done.

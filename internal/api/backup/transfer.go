@@ -34,6 +34,9 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 	begin := func() (err error) {
 		if w == nil {
 			w, err = parquetio.NewWriter(out, s.Collection)
+			if err == nil {
+				w.SetSnapshot(parquetio.Snapshot{Cluster: s.Cluster, Time: s.Time})
+			}
 		}
 		return err
 	}
@@ -54,26 +57,27 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 	return s.Time, rows, w.Close()
 }
 
-// load writes one batch at a time, so that the last row with a key wins, while the
-// next is being read. A fault in the source stops it after the batches before.
-// It tells wrote the size of each batch, and the keys of the rows in it that were left out as banned.
+// load writes a source's rows. It tells wrote the size of each batch, and the keys of the rows in it that were left out as banned.
 func (j Job) load(ctx context.Context, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(rows int, banned []schema.Key)) error {
-	return loadWith(ctx, j.Gateway.Write, def, source, wrote)
+	return pipe(ctx, source, func(ctx context.Context, rows *schema.Rows) error {
+		banned, err := j.Gateway.Write(ctx, def, rows)
+		if err == nil {
+			wrote(rows.Len(), banned)
+		}
+		return err
+	})
 }
 
-// A sender writes a batch, and returns the keys of the rows that it left out as banned.
-type sender func(context.Context, *catalog.Collection, *schema.Rows) ([]schema.Key, error)
-
-func loadWith(ctx context.Context, send sender, def *catalog.Collection, source func(write func(*schema.Rows) error) error, wrote func(rows int, banned []schema.Key)) error {
+// pipe sends one batch at a time, so that the last row with a key wins, while the
+// next is being read. A fault in the source stops it after the batches before.
+func pipe(ctx context.Context, source func(write func(*schema.Rows) error) error, send func(context.Context, *schema.Rows) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan *schema.Rows, 1)
 	group.Go(func() error {
 		for rows := range batches {
-			banned, err := send(ctx, def, rows)
-			if err != nil {
+			if err := send(ctx, rows); err != nil {
 				return err
 			}
-			wrote(rows.Len(), banned)
 		}
 		return nil
 	})

@@ -54,6 +54,7 @@ const (
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
 	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
+	//   - A write's guard has AsOf.
 	Stamped
 
 	// Add new versions above this line.

@@ -101,12 +101,19 @@ type GuardFlags struct {
 	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
 	// from passing it. It needs compat.Attributed.
 	Seen hlc.Timestamp
+	// AsOf, unless zero, marks a batch of an import, whose data was read at that time. The shard skips each key whose last change is
+	// a later takedown. It answers Busy while it cannot read its record, and Superseded if that has lost later deletes. A dry run lists
+	// the keys that would be skipped, banned ones too. A batch with auto IDs is Unique, and is skipped whole or not at all. It needs compat.Stamped.
+	AsOf hlc.Timestamp
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
 }
 
 // Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
 const seenBit, causeShift = 1 << 31, 32
+
+// asOfBit says whether GuardFlags.AsOf is encoded.
+const asOfBit = 1 << 12
 
 func (f *GuardFlags) all() [11]*bool {
 	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
@@ -124,11 +131,17 @@ func (g *Guard) Encode(w *codec.Writer) {
 			bits |= 1 << i
 		}
 	}
+	if g.AsOf != 0 {
+		bits |= asOfBit
+	}
 	if g.Seen == 0 {
 		w.Uint(bits)
 	} else {
 		w.Uint(bits | seenBit)
 		w.Uint(uint64(g.Seen))
+	}
+	if g.AsOf != 0 {
+		w.Uint(uint64(g.AsOf))
 	}
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
@@ -143,6 +156,9 @@ func (g *Guard) Decode(r *codec.Reader) {
 	g.Cause = schema.DeleteCause(bits >> causeShift)
 	if bits&seenBit != 0 {
 		g.Seen = hlc.Timestamp(r.Uint())
+	}
+	if bits&asOfBit != 0 {
+		g.AsOf = hlc.Timestamp(r.Uint())
 	}
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0

@@ -21,8 +21,11 @@ const (
 	Takedown DeleteCause = iota // by key, or a cause that was not recorded
 	Expiry                      // the purge of rows that a TTL had hidden
 	Truncate
-	ByFilter // or the drop of a partition: a takedown, or a way to clear rows before an import
+	ByFilter // or the drop of a partition: a takedown, as is one by key
 )
+
+// Clears reports whether such a delete only clears rows away, and so is no takedown.
+func (c DeleteCause) Clears() bool { return c == Expiry || c == Truncate }
 
 // Tag names a cell of the sealed side.
 type Tag struct {

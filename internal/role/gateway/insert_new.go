@@ -66,7 +66,11 @@ func InsertNew(ctx context.Context, g Inserter, c *catalog.Collection, rows sche
 		}
 		if err == nil {
 			// The shard has let this call through, and would now take it for a repetition of itself.
-			retry = shardclient.Retry{Fingerprint: retry.Fingerprint}
+			again := shardclient.Retry{Fingerprint: retry.Fingerprint}
+			if retry.AsOf != 0 { // An import's batch is skipped whole, and is then not on record. An earlier attempt may have had other keys.
+				again.GuardFlags, skipped = retry.GuardFlags, keys
+			}
+			retry = again
 			var positions []int
 			pending, positions = selectRows(&rows, keys, skipped)
 			err = failure.Overloaded.Errorf("the shard is too busy to check that these auto IDs are unused; retry later, or send fewer rows at once")

@@ -4,13 +4,11 @@
 package dataset
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -36,7 +34,13 @@ type Dataset struct {
 
 	options        Options
 	tables, arrays []file
-	exports        []*catalog.Collection // one for each file that is an export
+	exports        []Export
+}
+
+// Export is what a file says of itself if it came from a collection.
+type Export struct {
+	Collection *catalog.Collection
+	parquetio.Snapshot
 }
 
 // Open finds the files at some paths, which may be folders. It refuses a Parquet file with a damaged page.
@@ -58,7 +62,7 @@ func Open(paths []string, options Options) (*Dataset, error) {
 			d.Collection = p.Collection
 		}
 		if p.Collection != nil {
-			d.exports = append(d.exports, p.Collection)
+			d.exports = append(d.exports, Export{p.Collection, p.Snapshot})
 		}
 		return p.VerifyPages()
 	})
@@ -66,10 +70,18 @@ func Open(paths []string, options Options) (*Dataset, error) {
 
 // ExportedFrom reports whether every file is an export of one collection.
 func (d *Dataset) ExportedFrom(def *catalog.Collection) bool {
-	other := func(c *catalog.Collection) bool {
-		return c.Notes[catalog.NoteCreated] != def.Notes[catalog.NoteCreated]
+	other := func(e Export) bool {
+		return e.Collection.Notes[catalog.NoteCreated] != def.Notes[catalog.NoteCreated]
 	}
 	return len(d.exports) == len(d.tables)+len(d.arrays) && !slices.ContainsFunc(d.exports, other)
+}
+
+// OldestExport returns the file that was read first. It is zero unless every file is an export that says when.
+func (d *Dataset) OldestExport() Export {
+	if len(d.exports) == 0 || len(d.exports) < len(d.tables)+len(d.arrays) {
+		return Export{}
+	}
+	return slices.MinFunc(d.exports, func(a, b Export) int { return cmp.Compare(a.Time, b.Time) })
 }
 
 func (d *Dataset) eachParquet(use func(*parquetio.File) error) error {
@@ -99,38 +111,6 @@ func (d *Dataset) Keys(visit func(schema.Key)) error {
 }
 
 var errEnough = errors.New("no more records are wanted")
-
-// Fingerprint returns a checksum of the first rows, whatever the files are called. It covers less than an import's first
-// batch, so it stays the same if a row is mended that stopped an import which had written anything.
-func (d *Dataset) Fingerprint() uint64 {
-	const maxRows, maxText = 1000, 512 << 10
-	hash, rows, text := xxhash.New(), 0, 0
-	_ = d.Records(func(r record.Record, _ float64) error { // A row that cannot be read is reported when it is imported.
-		n, _ := fmt.Fprintln(hash, r.Names, r.Values)
-		rows, text = rows+1, text+n
-		if rows == maxRows || text >= maxText {
-			return errEnough
-		}
-		return nil
-	})
-	return hash.Sum64()
-}
-
-// Checksum covers every byte of the files, and all else that decides their rows. It does not cover their names.
-func (d *Dataset) Checksum() (uint64, error) {
-	hash := xxhash.New()
-	for _, f := range slices.Concat(d.tables, d.arrays) {
-		_, _ = fmt.Fprintln(hash, d.options, f.format, f.size, f.partition)
-		err := f.with(func(opened *os.File) error {
-			_, err := io.Copy(hash, opened)
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	return hash.Sum64(), nil
-}
 
 // Columns returns the names in the first record, or nil if there is none.
 func (d *Dataset) Columns() (names []string, err error) {

@@ -41,6 +41,8 @@ const (
 	harmlessBit = 1
 	// editBit is flipped in the digest of a written key if its change is noted as an edit.
 	editBit = 1
+	// clearedBit is flipped in the digest of a second entry for a delete that was no takedown.
+	clearedBit = 1
 
 	// root has a folder for each collection name.
 	root = "last-writes/"
@@ -72,13 +74,20 @@ func callDigest(fingerprint uint64) uint64 {
 func deletesAndCalls(changes []*growing.Change) (entries []entry) {
 	for _, c := range changes {
 		for _, key := range c.Deletes {
-			entries = append(entries, entry{keyDigest(key), c.Time})
+			entries = appendDelete(entries, keyDigest(key), c.Time, c.Cause)
 		}
 		if c.Call != 0 {
 			entries = append(entries, entry{callDigest(c.Call), c.Time})
 		}
 	}
 	return entries
+}
+
+func appendDelete(entries []entry, digest uint64, at hlc.Timestamp, cause schema.DeleteCause) []entry {
+	if cause.Clears() {
+		entries = append(entries, entry{digest ^ clearedBit, at})
+	}
+	return append(entries, entry{digest, at})
 }
 
 func writtenKeys(changes []*growing.Change) (entries []entry) {
@@ -348,6 +357,8 @@ type Query struct {
 	Listed bool
 	// PastDeletes asks for Answer.PastDeletes.
 	PastDeletes bool
+	// EachKey asks for Answer.Keys and Answer.PastDeletesLost.
+	EachKey bool
 	// Patience is how long the object store may be waited for.
 	Patience time.Duration
 }
@@ -374,6 +385,8 @@ type Answer struct {
 	Listed []hlc.Timestamp
 	// PastDeletes has that of a delete of each key in Query.Deleted, if the query asks for them.
 	PastDeletes []hlc.Timestamp
+	// Keys has the past of each key in Query.Inserted, if the query asks for that.
+	Keys []KeyPast
 	// PastDeletesLost is the time up to which those may lack something. It is no later than OfDeletesAndCalls.Lost.
 	PastDeletesLost hlc.Timestamp
 
@@ -431,6 +444,13 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	for _, t := range deletedAt {
 		a.Deleted = max(a.Deleted, t)
 	}
+	if q.EachKey {
+		a.PastDeletesLost = c.deletesLost()
+		a.Keys, ok = r.deletesOf(ctx, &q, keys, deletedAt)
+		if !ok {
+			return Answer{Failed: true}
+		}
+	}
 	if q.Written || max(a.Deleted, a.Applied, a.AppliedHarmlessly) != 0 {
 		probes = append(keys, probesOf(q.Deleted, len(keys))...)
 		named := len(probes)
@@ -448,6 +468,9 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 		}
 		for _, p := range probes {
 			a.Written = max(a.Written, p.time)
+			if key := p.key % named; key < len(a.Keys) {
+				a.Keys[key].Written = max(a.Keys[key].Written, p.time)
+			}
 			if key := p.key % named; key < len(deletedAt) && p.time > deletedAt[key] {
 				deletedAt[key] = 0
 			}

@@ -45,7 +45,7 @@ func (f *folder) deletesIn(ctx context.Context, gap takedown.Interval) (*run, er
 	var entries []entry
 	missing, err := takedown.NewRecord(f.store, uint64(f.owner.Collection)).ScanShard(ctx, f.owner.Index, gap, func(batch []takedown.Entry) error {
 		for _, e := range batch {
-			entries = append(entries, entry{shorten(e.Key), e.Time})
+			entries = appendDelete(entries, shorten(e.Key), e.Time, e.Cause)
 		}
 		if len(entries) < sortedAtOnce {
 			return nil

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"sync"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -18,9 +20,11 @@ import (
 type File struct {
 	// Collection is the one that the file was exported from, or nil.
 	Collection *catalog.Collection
-	Rows       int64
-	file       *parquet.File
-	verify     func() error // checks every page, the first time that it is called
+	// Snapshot is zero unless the file is an export that says when it was made.
+	Snapshot Snapshot
+	Rows     int64
+	file     *parquet.File
+	verify   func() error // checks every page, the first time that it is called
 }
 
 // Open reads a file's footer.
@@ -40,6 +44,14 @@ func Open(r io.ReaderAt, size int64) (_ *File, err error) {
 		return f, nil
 	} else if v != version && v != firstVersion {
 		return nil, fmt.Errorf("the file has version %s, and this program reads only up to %s", v, version)
+	}
+	if text, dated := file.Lookup(timeKey); dated {
+		at, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("the export's time is damaged: %w", err)
+		}
+		f.Snapshot.Time = hlc.Timestamp(at)
+		f.Snapshot.Cluster, _ = file.Lookup(clusterKey)
 	}
 	text, _ := file.Lookup(collectionKey)
 	return f, json.Unmarshal([]byte(text), &f.Collection)

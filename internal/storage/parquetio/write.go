@@ -8,9 +8,11 @@ import (
 	"encoding/json"
 	"io"
 	"slices"
+	"strconv"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -20,6 +22,8 @@ import (
 const (
 	versionKey    = "tidewater.version"
 	collectionKey = "tidewater.collection"
+	// An export has these two as well, unless it is from ca3a802a or earlier.
+	clusterKey, timeKey = "tidewater.cluster", "tidewater.timestamp"
 	// Version 1 kept most of the definition in its notes. See catalog.Collection.UnmarshalJSON.
 	firstVersion, version = "1", "2"
 )
@@ -55,6 +59,18 @@ func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
 	text, err := json.Marshal(def)
 	return &Writer{schema: s, file: parquet.NewGenericWriter[any](out, parquet.NewSchema(def.Name, group),
 		parquet.KeyValueMetadata(versionKey, version), parquet.KeyValueMetadata(collectionKey, string(text)))}, err
+}
+
+// Snapshot says where and when an export's rows were read.
+type Snapshot struct {
+	Cluster string
+	Time    hlc.Timestamp
+}
+
+// SetSnapshot adds that to the file.
+func (w *Writer) SetSnapshot(s Snapshot) {
+	w.file.SetKeyValueMetadata(clusterKey, s.Cluster)
+	w.file.SetKeyValueMetadata(timeKey, strconv.FormatUint(uint64(s.Time), 10))
 }
 
 func nodeOf(f *schema.Field) parquet.Node {

@@ -61,6 +61,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			checked += work
 			if outcome.Verdict == protocol.Applied && s.Guard.DryRun {
 				outcome.Skipped = append(covered, edit.skipped...)
+				if s.Guard.AsOf != 0 {
+					outcome.Skipped = late.importWouldSkip(s.Attempt, p)
+				}
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
 				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
@@ -86,6 +89,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				}
 				w.skipped = append(w.skipped, covered...)
 				l.enforceBans(&w, s.Attempt, p)
+				if s.Guard.AsOf != 0 {
+					checked += late.trimImport(&w, s.Attempt)
+				}
 				deletes := w.DeleteMemory()
 				p.deletes += deletes
 				l.proposedDeletes += deletes
@@ -132,7 +138,7 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 		return protocol.Superseded
 	}
 	if isFilterStep(a) || !late.supersedes(a, t) {
-		return protocol.Applied
+		return late.judgeImport(a)
 	}
 	if late.hasTwins(a) {
 		return protocol.SupersededTwins

@@ -27,6 +27,7 @@ type lateCheck struct {
 	onlyOnce bool              // any repetition would do harm, even if its keys have not changed
 	past     *lastwrite.Answer // what the durable record says of it, or nil
 	missed   hlc.Timestamp     // gateway.missed, of its sender
+	leftOut  []schema.Key      // see judgeImport
 	needs    needs             // what else the record could have settled
 }
 

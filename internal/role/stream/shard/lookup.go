@@ -50,7 +50,7 @@ func (l *leader) firstEntry() hlc.Timestamp {
 // That saves it a round, and saves a large write from being staged twice.
 func (l *leader) lookUpFirst(s submission) bool {
 	forgetful := l.tombstones.forgotten != 0 || l.calls.forgotten != 0 || l.mayInherit()
-	return (s.Guard.ResentSince != 0 || s.Guard.Unique || l.onlyRecordKnowsID(s.Attempt)) && forgetful && l.timeOf(s.ID) == 0 && l.startLookup(s, needs{})
+	return (s.Guard.ResentSince != 0 || s.Guard.Unique || l.importNeedsRecord(s.Attempt) || l.onlyRecordKnowsID(s.Attempt)) && forgetful && l.timeOf(s.ID) == 0 && l.startLookup(s, needs{})
 }
 
 // startLookup reports whether it has taken s, which is not in the queue.
@@ -69,6 +69,7 @@ func (l *leader) startLookup(s submission, n needs) bool {
 		Need: max(n.through[deletedKeys], n.through[appliedCalls]), NeedWritten: n.through[insertedKeys], Written: n.written, Listed: s.Guard.Returned,
 	}
 	q.Inserted, q.Deleted = guardedKeys(s.Attempt)
+	q.EachKey = s.Guard.AsOf != 0
 	if s.Takedown {
 		// Past deletes matter only after a gap, so most takedowns ask for them only if the first answer did not settle the verdict.
 		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0 || s.past != nil

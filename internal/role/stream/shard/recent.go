@@ -24,6 +24,7 @@ type recentWrites struct {
 	tombstones tombstones
 	inserts    tombstones // when keys were last inserted; no snapshot holds it
 	calls      tombstones // when a write with each fingerprint, or client's retry ID, last applied
+	clearings  clearings  // which of the deletes were no takedowns; no snapshot holds it
 	// began is the time of the log's first entry, or zero if that is not known.
 	began hlc.Timestamp
 }
@@ -54,6 +55,7 @@ func (r *recentWrites) recordIn(which table, w *write) {
 	switch which {
 	case deletedKeys:
 		r.tombstones.record(w)
+		r.clearings.record(w)
 	case insertedKeys:
 		for _, key := range w.Rows.Keys {
 			r.inserts.add(tombstone{key.Hash(), times})

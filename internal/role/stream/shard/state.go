@@ -231,6 +231,7 @@ func (m *memory) Decode(r *codec.Reader) {
 	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
 	m.tombstones.Decode(r)
 	m.inserts.forgetAll(m.newest)
+	m.clearings = clearings{forgotten: m.newest}
 	if version < callsFormat {
 		m.calls.forgetAll(m.newest)
 		return
