@@ -178,6 +178,9 @@ type restSearchRequest struct {
 }
 
 func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply, error) {
+	if slices.Contains(r.OutputFields, scoreMember) {
+		return restReply{}, errScoreHidesField
+	}
 	request, err := r.translate()
 	if err == nil && len(r.IDs) > 0 {
 		request.SearchInput, err = s.restSearchIDs(ctx, r)

@@ -87,6 +87,12 @@ type table struct {
 	cursor  string // of an iterator's page
 }
 
+// scoreMember is where a hit has its score, beside its fields.
+const scoreMember = "distance"
+
+var errScoreHidesField = invalid("a REST search returns each score as %q, which would hide the field of that name; "+
+	"list the other output fields and read that one with entities/get, or search over gRPC", scoreMember)
+
 // reply returns the whole text of a successful read. It spells one row at a time, since a map for each
 // would take far more than the text. Rows are larger as text, so it charges the call as it goes.
 func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
@@ -110,7 +116,11 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 			fill(row, i)
 		}
 		if t.keys != nil {
-			row[t.keyName], row["distance"] = t.keys[i], t.scores[i]
+			row[t.keyName] = t.keys[i]
+			if _, clashes := row[scoreMember]; clashes {
+				return nil, errScoreHidesField
+			}
+			row[scoreMember] = t.scores[i]
 		}
 		if i > 0 {
 			text.WriteByte(',')
