@@ -19,10 +19,10 @@ Leaving out every dropped partition would lose rows that were moved in time. So 
 
 ## Tests
 
-`test_iterator_shows_no_version_that_was_dropped_before_it_began`.
+`test_iterator_shows_no_version_that_was_dropped_before_it_began` and `test_iterator_that_begins_before_a_drop_has_its_date`.
 
 ## Cost
 
 Only the last 64 drops keep their dates, and none gets one before cluster version 34.
-An iterator that begins before the date, while the drop is under way or its outcome is unknown, counts as older than the drop. It can show the dropped version of a key that is listed again before the purge reaches it.
-So can a page that is read before the date is stored.
+An iterator's first page first dates any drop that has no date yet, and fails if it cannot. So during a drop that page may need the object store.
+Before that, one that began between the hiding and the date counted as older than the drop, and could still show the dropped version.

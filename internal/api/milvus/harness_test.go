@@ -155,6 +155,8 @@ func (g *stub) Upsert(ctx context.Context, id catalog.ID, m gateway.Mutation, c 
 	return g.WriteIf(ctx, id, m, c)
 }
 
+func (g *stub) DateDrops(context.Context, catalog.ID) error { return nil }
+
 func (g *stub) TakeAutoIDs(_ context.Context, _ catalog.ID, _ int, n int64) (int64, hlc.Timestamp, error) {
 	g.autoIDs += n
 	return 1<<32 + g.autoIDs - n, snapshotTime, nil

@@ -63,6 +63,11 @@ func (s *server) checkPageDefinition(ctx context.Context, c *collection, page *g
 	if page == nil {
 		return nil
 	}
+	if page.Snapshot == 0 && len(c.DroppedPartitions) > 0 { // Later pages leave out only the partitions that were dropped before it.
+		if err := s.gateway.DateDrops(ctx, c.ID); err != nil {
+			return err
+		}
+	}
 	changed := s.redefinedAt(ctx, c, o, r, source)
 	o.declaredLater = map[string]bool{}
 	for _, f := range c.fields {

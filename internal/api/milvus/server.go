@@ -50,6 +50,7 @@ type Gateway interface {
 	NoteForwardedFilter(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr)
 	NoteDeleteByFilter(ctx context.Context, def *catalog.Collection, which *filter.Expr)
 	Purge(ctx context.Context, id catalog.ID) error
+	DateDrops(ctx context.Context, id catalog.ID) error
 	AwaitTTL(ctx context.Context, id catalog.ID) error
 	Allows(compat.Version) bool
 	FirstVersionAfter(time.Time) uint64

@@ -2,22 +2,47 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // dateDropsWait bounds dateDrops, since the next purge tries again.
 const dateDropsWait = 2 * time.Second
 
+// DateDrops is dateDrops for the first page of an iterator, whose snapshot must follow the dates. Its callers share the work.
+func (g *Gateway) DateDrops(ctx context.Context, id catalog.ID) error {
+	for g.withUndatedDrops(id) != nil {
+		err := g.shareWork(ctx, "date drops "+id.Folder(), func(ctx context.Context) error { return g.dateDrops(ctx, id) })
+		if errors.Is(err, errOvertaken) {
+			err = g.Refresh(ctx)
+		}
+		if err != nil {
+			return failure.Unavailable.Errorf("an iterator cannot begin until the drop of a partition has been recorded: %v", err)
+		}
+	}
+	return nil
+}
+
+// withUndatedDrops returns a collection's definition if it has drops that can be given dates, or else nil.
+func (g *Gateway) withUndatedDrops(id catalog.ID) *catalog.Collection {
+	current := g.State.Catalog()
+	def := current.Get(id)
+	if def == nil || def.Dropping() || len(def.UndatedDrops()) == 0 || !current.Allows(compat.Attributed) {
+		return nil
+	}
+	return def
+}
+
 // dateDrops gives each newly dropped partition a time in the logs from which no snapshot has shown its rows.
 // That time must follow the fence: until then they may show, and a row may leave the partition in time.
 func (g *Gateway) dateDrops(ctx context.Context, id catalog.ID) error {
-	current := g.State.Catalog()
-	def := current.Get(id)
-	if def == nil || len(def.UndatedDrops()) == 0 || !current.Allows(compat.Attributed) {
+	def := g.withUndatedDrops(id)
+	if def == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, dateDropsWait)

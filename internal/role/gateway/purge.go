@@ -38,7 +38,11 @@ func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 	var dating sync.WaitGroup // The deletes do not wait for the catalog.
 	defer dating.Wait()
 	dating.Go(func() {
-		if err := g.dateDrops(ctx, id); err != nil {
+		err := failpoint.Hit("gateway/date-drops")
+		if err == nil {
+			err = g.dateDrops(ctx, id)
+		}
+		if err != nil {
 			g.Log.Debug("a partition's drop was not dated", "collection", id, "error", err)
 		}
 	})
