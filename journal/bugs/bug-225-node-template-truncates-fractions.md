@@ -34,7 +34,10 @@ The caller can avoid it by writing the list into the filter with `JSON.stringify
 
 None.
 
-## A partial closure that was not taken
+## The part that is closed
 
-A later review proposed refusing Node's lists of integers for declared float fields. That refuses history A, a list of whole prices, which JavaScript has no way to write as floats.
-Refusing only when some row has a price such as 9.99 is narrower, but in a real catalogue there nearly always is one.
+A list of several integers from Node is refused if it is compared with a Float or Double field, an array of those, or arithmetic that can have a fraction. The error names `JSON.stringify`.
+That refuses history A, a list of whole prices, which is why an earlier review's proposal was not taken. But such lists are rare, the refusal is seen at once, and the wrong takedown is not.
+Refusing only when some row has a fraction is narrower, but in a real catalogue there nearly always is one. The test is `test_node_list_that_may_have_lost_its_fractions`.
+
+A dynamic field or a JSON path has no declared type, so `seller in {ids}` and `price in {p}` look alike there, and both are served.

@@ -21,3 +21,20 @@ def test_rest_search_does_not_replace_a_field_with_the_score(up):
         assert reply["code"] and "would hide the field" in reply["message"], f"a search of {call} gave {reply}"
     assert search("c", "miles")["data"] == [{"id": 7, "miles": 3, "distance": 0}], "a search for the other fields does not work"
     assert rest(k, 0, "entities/get", collectionName="c", id=[7], outputFields=["distance"])["data"] == [{"id": 7, "distance": 4242}], "the error's advice does not work"
+
+
+def test_node_list_that_may_have_lost_its_fractions(up):
+    """This is the part of bug 225 that a server can see."""
+    client = (k := up()).client()
+    schema = client.create_schema().add_field("id", DataType.INT64, is_primary=True).add_field("vector", DataType.FLOAT_VECTOR, dim=4)
+    schema.add_field("price", DataType.DOUBLE).add_field("sizes", DataType.ARRAY, element_type=DataType.FLOAT, max_capacity=2)
+    client.create_collection("c", schema=schema, index_params=client.prepare_index_params(field_name="vector", metric_type="L2"))
+    client.insert("c", [row(key, price=price, sizes=[price]) for key, price in enumerate([5, 9.99, 9, 6, 7.5, 8, 3, 4])])
+    calls = [[where, {"p": [5, 9.99]}] for where in ("price in {p}", "price not in {p}", "array_contains_any(sizes, {p})", "sizes != {p}")]
+    calls += [["price in {p}", {"p": [7.5, 6]}], ["id in {ids} and price in {p}", {"ids": [4, 5], "p": [8]}]]
+    reasons = node(k, """const reasons = [];
+        for (const [filter, exprValues] of %s) reasons.push((await a.delete({collection_name, filter, exprValues})).status.reason);
+        return reasons""" % json.dumps(calls))
+    assert ["JSON.stringify" in reason for reason in reasons] == [True] * 4 + [False] * 2, f"the deletes said {reasons}"
+    client.delete("c", filter="price in {p}", filter_params={"p": [3, 4]})
+    assert ids(client) == [0, 1, 2], f"the deletes left the keys {ids(client)}"

@@ -287,6 +287,8 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 		if !ok {
 			return nil, unsupported("the kind of value given for template {%.40s}", name)
 		}
+		// The Node SDK gives a list the type of its first element.
+		t.MayBeTruncated = len(value.GetArrayVal().GetLongData().GetData()) > 1 && sdkretry.Of(ctx) == sdkretry.Node
 		templates[name] = t
 	}
 	which, err := filter.ParseWithin(source, &c.Schema, templates, call.reserve)

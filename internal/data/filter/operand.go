@@ -127,6 +127,7 @@ func (p *parser) list() []schema.Value {
 		if p.count(len(t.Values)); !t.List {
 			p.fail("the template's value must be a list")
 		}
+		p.truncatedList = p.truncatedList || t.MayBeTruncated
 		p.use(len(t.Values) * ValueBytes)
 		if p.err != nil {
 			return nil

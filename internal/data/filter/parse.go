@@ -37,6 +37,8 @@ const valuesPerCheck = 1024
 type Template struct {
 	Values []schema.Value
 	List   bool
+	// MayBeTruncated says that the client may have dropped the values' fractions. They are then not compared with floats.
+	MayBeTruncated bool
 }
 
 // Parse compiles a filter over rows of s. An empty filter gives nil.
@@ -72,6 +74,7 @@ type parser struct {
 	nesting, operands, values int
 	templateBytes, unreserved int
 	shapeWork                 int
+	truncatedList             bool // the list that has just been read is a template that MayBeTruncated
 
 	used                    map[string]bool // templates
 	firstBytes, repeatBytes int             // of their first uses and their others, when encoded

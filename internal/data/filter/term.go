@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -180,6 +181,11 @@ func (p *parser) in(t term, values []schema.Value) term {
 
 // set checks and sorts the constants that t is to be looked up in.
 func (p *parser) set(t term, values []schema.Value) []schema.Value {
+	if typ := cmp.Or(t.element, t.typ); p.truncatedList && (typ == schema.Float || typ == schema.Double) {
+		p.fail("the SDK drops the fractions in a template's list that begins with an integer, and this one is compared with %v; "+
+			"write the list into the filter with JSON.stringify", t)
+	}
+	p.truncatedList = false
 	for i, v := range values {
 		p.comparable(t, term{typ: typeOf(v)})
 		if v.Type == schema.Array {
