@@ -38,3 +38,22 @@ def test_node_list_that_may_have_lost_its_fractions(up):
     assert ["JSON.stringify" in reason for reason in reasons] == [True] * 4 + [False] * 2, f"the deletes said {reasons}"
     client.delete("c", filter="price in {p}", filter_params={"p": [3, 4]})
     assert ids(client) == [0, 1, 2], f"the deletes left the keys {ids(client)}"
+
+
+@bug(1082)
+@pytest.mark.parametrize("lowest, other", [("", "a"), (-2**63, 1), (1 - 2**63, 1)], ids=["empty", "least", "next"])
+def test_node_iterator_leaves_out_no_lowest_key(up, lowest, other):
+    client = (k := up()).client()
+    client.create_collection("c", dimension=4, consistency_level="Strong", **({"id_type": "string", "max_length": 9} if lowest == "" else {}))
+    client.insert("c", [row(1) | {"id": lowest, "n": 0}, row(1) | {"id": other, "n": 1}])
+    iterate = lambda where: node(k, """const keys = [];
+        try {
+            for await (const page of await a.queryIterator({collection_name, filter: %r, batchSize: 9})) keys.push(...page.map(row => row.id));
+        } catch (error) { return error.message; }
+        return keys""" % where)
+    for where in "", "n >= 0":
+        found = iterate(where)
+        assert "leaves out a live row" in found, f"the iterator of {where!r} gave {found}"
+    assert iterate("n == 1") == [str(other)], "an iterator whose filter excludes that row does not work"
+    client.delete("c", filter="n == 0")
+    assert iterate("") == [str(other)], "an iterator does not work once that row is gone"

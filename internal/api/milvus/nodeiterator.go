@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -123,6 +124,40 @@ func clauseFor(source string) string {
 	return " && (" + source + ")"
 }
 
+// nodeLowerBound returns the literal that every key of an iterator's first page must exceed.
+func (c *collection) nodeLowerBound() string {
+	if c.key.Type == schema.String {
+		return "''"
+	}
+	return "-9223372036854775807"
+}
+
+// checkLowestKeys refuses what may be an iterator's first page, if its bound leaves out a live row that passes its caller's filter.
+func (s *server) checkLowestKeys(ctx context.Context, c *collection, q gateway.Query, r *milvuspb.QueryRequest, o *options) error {
+	if o.limit == unset || !sdkretry.MayBeNodeCall(ctx) {
+		return nil
+	}
+	clause, bounded := strings.CutPrefix(r.Expr, c.key.Name+" > "+c.nodeLowerBound())
+	if !bounded || clause != "" && !(strings.HasPrefix(clause, " && (") && strings.HasSuffix(clause, ")")) {
+		return nil
+	}
+	omitted := []schema.Key{{Int: math.MinInt64}, {Int: math.MinInt64 + 1}}
+	if c.key.Type == schema.String {
+		omitted = []schema.Key{{}}
+	}
+	which, err := s.filter(ctx, c, c.key.Name+" <= "+c.nodeLowerBound()+clause, r.ExprTemplateValues)
+	if err != nil {
+		return err
+	}
+	q.Requests = []read.Request{read.Scan(which.Among(&c.Schema, omitted), 1)}
+	answer, err := s.read(ctx, c, q)
+	if err != nil || len(answer.Results[0].Hits) == 0 {
+		return err
+	}
+	return invalid("the SDK's iterator begins with the filter %s > %s, which leaves out a live row; page with a limit and the "+
+		"filter \"(key > last)\" until a page is empty, or put a filter that was written by hand in parentheses", c.key.Name, c.nodeLowerBound())
+}
+
 // countForIterator answers a count that may begin an iteration, and starts to follow that.
 func (s *server) countForIterator(ctx context.Context, c *collection, q gateway.Query, which *filter.Expr, r *milvuspb.QueryRequest, o options) (*milvuspb.QueryResults, error) {
 	order, err := c.order([]string{c.key.Name + ":desc"})
@@ -137,13 +172,9 @@ func (s *server) countForIterator(ctx context.Context, c *collection, q gateway.
 	}
 	reply, err := s.aggregate(ctx, c, q, which, r.OutputFields, o)
 	if hits := last.Results[0].Hits; err == nil && len(hits) > 0 && len(hits[0].Key.Str) <= maxFollowedBytes {
-		start := "-9223372036854775807"
-		if c.key.Type == schema.String {
-			start = "''"
-		}
 		for _, count := range reply.FieldsData[0].GetScalars().GetLongData().GetData() {
 			clause, greatest := clauseFor(r.Expr), schema.Key{Int: hits[0].Key.Int, Str: strings.Clone(hits[0].Key.Str)}
-			s.iterations.expect(ctx, c, start, clause, nodeIteration{len(clause), count, greatest, time.Now()})
+			s.iterations.expect(ctx, c, c.nodeLowerBound(), clause, nodeIteration{len(clause), count, greatest, time.Now()})
 		}
 	}
 	return reply, err

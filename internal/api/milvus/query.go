@@ -72,6 +72,9 @@ func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milv
 	if err := s.checkMadeUpFilter(ctx, c, q, r, &o); err != nil {
 		return nil, err
 	}
+	if err := s.checkLowestKeys(ctx, c, q, r, &o); err != nil {
+		return nil, err
+	}
 	request := read.Scan(which, 0)
 	request.Order, err = c.order(o.orderBy)
 	if err != nil {
