@@ -1,6 +1,6 @@
 # Bug 905: The older search iterator ends at a gap in the scores if the gateway does not know its radius
 
-State: open
+State: fixed
 
 Found by: the work on [bug 829](bug-829-older-search-iterator-ends-at-a-gap.md), of which it is the rest.
 
@@ -18,10 +18,14 @@ Only the first page shows the caller's radius. With rows at 1, 4, 9 and 400, the
 | A | `search_iterator` with `radius` 200 | It ends after three rows |
 | B | `search_iterator` with none | It returns the fourth |
 
-A is an ordinary search for near duplicates, so it cannot be refused. The gateway uses the narrowest radius that it knows of, and otherwise the page's own. Sharing first pages between gateways was not tried.
+## Fix
 
-Use `MilvusClient.search_iterator` of a recent pymilvus, or Java's `searchIteratorV2`.
+A gateway that does not know the radius fails the page from which the SDK would end: one whose next row lies beyond twenty times its width, and may be within the radius.
+The SDK's last run of empty pages always starts from its narrowest range, so this needs no memory of earlier pages. Sharing first pages between gateways was not tried.
+
+The other safe-looking answer, to return the next row, would pass A's radius. So A now fails where it had rightly ended, but only at a gateway that cannot tell it from B.
+`MilvusClient.search_iterator` of a recent pymilvus, and Java's `searchIteratorV2`, have no such limit.
 
 ## Tests
 
-`test_older_search_iterators_that_differ_only_in_radius`, which is expected to fail.
+`test_older_search_iterators_that_differ_only_in_radius` and `test_older_search_iterator_whose_gateway_has_restarted`. The first had demanded B's fourth row, which no server can give without passing A's radius. It now demands that row or the error.

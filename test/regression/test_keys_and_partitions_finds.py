@@ -7,9 +7,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pymilvus import DataType
+from pymilvus import Collection, DataType, MilvusException, connections
 
 from conftest import bug, create, eventually, ids, row
+from scenarios import restart
 from test_clients_finds import GO_MODULES, PROGRAMS, REPO, create_from, gateway_at, stored
 from test_every_client import WriteRelay
 from test_older_sdks import python_with
@@ -171,8 +172,28 @@ while len(page := every.next()):
 @bug(905)
 def test_older_search_iterators_that_differ_only_in_radius(up):
     along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": 20})
-    found = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], stdout=subprocess.PIPE, text=True, timeout=60, check=True).stdout.split()
-    assert found == list(places), f"of {list(places)}, the iterator with no radius gave {found}"
+    done = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], capture_output=True, text=True, timeout=60)
+    found, refused = done.stdout.split(), done.returncode and "would end at a gap" in done.stderr
+    assert refused or not done.returncode, "set-up: " + done.stderr
+    assert found == list(places)[:len(found) if refused else None], f"of {list(places)}, the iterator with no radius gave {found}"
+
+
+@pytest.mark.parametrize("last", [20, 4], ids=["gap", "control"])
+@bug(905)
+def test_older_search_iterator_whose_gateway_has_restarted(up, last):
+    along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": last})
+    connections.connect("restarted", uri=k.urls[0])
+    pages = Collection("c", using="restarted").search_iterator([[0.0, 0.0]], "vector", {"metric_type": "L2"}, batch_size=2, consistency_level="Strong")
+    restart(k, "gateway-1")
+    assert eventually(lambda: k.status("gateway-1")["ready"], 60), "set-up: the gateway is not ready"
+    found, refused = [], False
+    try:
+        while len(page := pages.next()):
+            found += page.ids()
+    except MilvusException as error:
+        assert "would end at a gap" in error.message, f"set-up: {error}"
+        refused = True
+    assert refused == (last == 20) and found == list(places)[:len(found) if refused else None], f"of {list(places)}, the iterator gave {found}"
 
 
 @pytest.mark.parametrize("version, key, offset", [(None, "", 0), (None, 2**63 - 1, 0), ("2.4.0", "", 0), ("2.4.15", "", 1), (None, 2**63 - 2, 0)],

@@ -11,12 +11,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // The SDKs' older search iterator asks for ever wider ranges after its last score, and ends if about 20 in a row are empty.
 // A gap in the scores would so hide every row beyond it. Only its first page has its caller's own radius, or none.
 // A gateway that served that page therefore remembers the radius, and uses it when the SDK widens an empty range.
+// If it does not know the radius, it fails the page from which the SDK would end at such a gap.
 
 // rangeIterations follows the iterations of one gateway. The zero value is ready.
 type rangeIterations struct {
@@ -32,9 +35,12 @@ type rangeName struct {
 }
 
 type rangeIteration struct {
-	radius scoreBound // its caller's
-	last   rangePage
+	callersRadius
+	last rangePage
 }
+
+// callersRadius is what a gateway knows of the radius that an iteration's caller gave. It lies between these two.
+type callersRadius struct{ narrowest, widest scoreBound }
 
 // rangePage is what an SDK asked for after its first page. Only the radius changes after an empty reply.
 type rangePage struct {
@@ -59,22 +65,28 @@ func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, 
 	}
 }
 
-// begin records a first page. Iterations whose later pages cannot be told apart share the narrowest of their radii.
+// begin records a first page. Iterations whose later pages cannot be told apart share the range of their radii.
 func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, radius scoreBound, snapshot hlc.Timestamp) {
 	name := rangeNameOf(ctx, c, r, r.Dsl, snapshot)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if other, found := n.byName.Get(name); found && other.radius.narrowerThan(radius, c.Metric) {
-		radius = other.radius
+	known := callersRadius{radius, radius}
+	other, found := n.byName.Get(name)
+	if found && other.narrowest.narrowerThan(radius, c.Metric) {
+		known.narrowest = other.narrowest
 	}
-	n.byName.Put(name, rangeIteration{radius: radius})
+	if found && radius.narrowerThan(other.widest, c.Metric) {
+		known.widest = other.widest
+	}
+	n.byName.Put(name, rangeIteration{callersRadius: known})
 }
 
 // resume reports whether a search is a later page of an iteration that began here, and returns the radius with which to serve it.
-func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options) (radius scoreBound, found bool) {
+// For any later page it also returns what is known of its caller's.
+func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options) (radius scoreBound, _ *callersRadius, found bool) {
 	callersFilter, _, later := c.cutExcludedKeys(r.Dsl, o)
 	if !later {
-		return o.radius, false
+		return o.radius, nil, false
 	}
 	name := rangeNameOf(ctx, c, r, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
 	page := rangePage{xxhash.Sum64String(r.Dsl), o.rangeFilter, o.radius}
@@ -82,15 +94,33 @@ func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb
 	defer n.mu.Unlock()
 	it, found := n.byName.Get(name)
 	if !found {
-		return o.radius, false
+		return o.radius, &callersRadius{narrowest: o.radius}, false
 	}
-	n.byName.Put(name, rangeIteration{it.radius, page})
+	n.byName.Put(name, rangeIteration{it.callersRadius, page})
 	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, c.Metric)
 	roundedAway := page.radius == page.rangeFilter // Beyond a gap, the SDK's step may be too small for a float32.
-	if (widened || roundedAway) && page.radius.narrowerThan(it.radius, c.Metric) {
-		return it.radius, true
+	if (widened || roundedAway) && page.radius.narrowerThan(it.narrowest, c.Metric) {
+		return it.narrowest, &it.callersRadius, true
 	}
-	return o.radius, true
+	return o.radius, &it.callersRadius, true
+}
+
+// sdkWidenings is how many times the width of its first empty range an SDK tries, at least, before it ends.
+const sdkWidenings = 20
+
+// checkGap fails a later page if its nearest hit is beyond the SDK's reach, and may or may not be within its caller's radius.
+// The SDK asked for the scores from one bound to another.
+func (r *callersRadius) checkGap(m vector.Metric, from, to scoreBound, hits []read.Hit) error {
+	if len(hits) == 0 {
+		return nil
+	}
+	nearest := hits[0].Distance
+	within := func(radius scoreBound) bool { return !radius.set || nearest < radius.distance(m) }
+	reach := scoreBound{true, from.score + sdkWidenings*(to.score-from.score)}
+	if within(reach) || within(r.narrowest) || !within(r.widest) {
+		return nil
+	}
+	return invalid("the SDK's iterator would end at a gap in the scores, and this gateway does not know whether its radius lies before that; %s", searchPagingAdvice)
 }
 
 // cutExcludedKeys splits the filter of what may be a later page into its caller's, and the list of the keys at the last score.

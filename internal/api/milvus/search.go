@@ -54,12 +54,14 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}
 	out.wantAttrs = out.wantAttrs || order != nil || len(o.groupBy) > 0
 	byRange, resumed, source := o.pagesByRange(ctx), false, r.Dsl
+	var known *callersRadius
+	asked := o.radius
 	if byRange {
 		if err := c.checkExcludedKeys(r.Dsl, &o); err != nil {
 			return nil, err
 		}
 		enclosed := c.encloseCallersFilter(source, &o) // A later page is known by its own radius, which is replaced next.
-		o.radius, resumed = s.ranges.resume(ctx, c, r, &o)
+		o.radius, known, resumed = s.ranges.resume(ctx, c, r, &o)
 		if resumed || isLaterJavaPage(ctx, r) {
 			source = enclosed
 		}
@@ -89,6 +91,9 @@ func (s *server) searchOnce(ctx context.Context, r *milvuspb.SearchRequest) (*mi
 	}
 
 	answer, err := s.read(ctx, c, query)
+	if err == nil && known != nil {
+		err = known.checkGap(c.Metric, o.rangeFilter, asked, answer.Results[0].Hits)
+	}
 	if err != nil {
 		return nil, err
 	}
