@@ -10,10 +10,11 @@ func checkStoreCommand() *cobra.Command {
 	var races int
 	cmd := &cobra.Command{
 		Use:   "check-store STORE",
-		Short: "Check that an object store lets only one of several racing puts succeed, and checks digests",
+		Short: "Check that an object store does all that Tidewater relies on",
 		Long: "Race puts of one name against each other, across all of a store's endpoints. Tidewater's\n" +
 			"safety rests on exactly one winning, and not every S3 server sees to that.\n" +
-			"Each S3 endpoint must also refuse an upload whose Content-MD5 is wrong.",
+			"Multipart uploads race too, and each S3 endpoint must refuse one whose Content-MD5 is wrong.\n" +
+			"Reads of ranges, listings of several pages and deletes must be right at once.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			store, err := blob.Open(args[0])
@@ -23,7 +24,7 @@ func checkStoreCommand() *cobra.Command {
 			if err := blob.Verify(cmd.Context(), store, races); err != nil {
 				return err
 			}
-			say(cmd, "Each of %d races had one winner.", races)
+			say(cmd, "Each of %d races had one winner, and the other checks passed.", races)
 			return nil
 		},
 	}

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -63,7 +62,7 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 	unpooled := pooled.Clone()
 	unpooled.DisableKeepAlives = true
 	e.transport, e.unpooled = pooled, unpooled
-	return minio.New(u.Host, &minio.Options{
+	e.host, e.options = u.Host, minio.Options{
 		Transport:  e,
 		Secure:     u.Scheme == "https",
 		Region:     region,
@@ -71,7 +70,8 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 		Creds: credentials.NewChainCredentials([]credentials.Provider{
 			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
 		}),
-	})
+	}
+	return minio.New(e.host, &e.options)
 }
 
 // fromS3 reports whether an error's code was in the reply's body. The client library
@@ -93,14 +93,18 @@ func contentMD5(data []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
+// ifAbsent returns the options of a put. The payload goes unsigned: its MD5 shows any damage, and SHA-256 would cost more than the transfer.
+func ifAbsent() minio.PutObjectOptions {
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	return options
+}
+
 func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	// The payload goes unsigned: its MD5 shows any damage, and SHA-256
-	// would cost more than the transfer.
-	options := minio.PutObjectOptions{DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
+	options := ifAbsent()
 	if len(data) > 2*partBytes {
 		return s.putInParts(ctx, name, data, options)
 	}
@@ -176,32 +180,6 @@ func (s *s3Store) ReadAt(ctx context.Context, name string, p []byte, offset int6
 		}
 	}
 	return s.read(ctx, name, options, func(int64) []byte { return p })
-}
-
-func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, err error) {
-	if err := checkFolder(folder); err != nil {
-		return nil, err
-	}
-	err = s.do(ctx, folder, func(ctx context.Context, c *endpoint) error {
-		objects = nil
-		for o := range c.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder, Recursive: true}) {
-			if o.Err != nil {
-				return o.Err
-			}
-			if !strings.HasSuffix(o.Key, "/") { // some servers list empty folders
-				objects = append(objects, Object{strings.TrimPrefix(o.Key, s.prefix), o.Size})
-			}
-		}
-		return ctx.Err() // the iterator ends quietly when cancelled
-	})
-	if errors.Is(err, errNoBucket) && s.mustExist {
-		return nil, fmt.Errorf("there is no bucket %q; check its name, or create it first", s.bucket)
-	}
-	if errors.Is(err, ErrNotFound) {
-		return nil, nil
-	}
-	slices.SortFunc(objects, byName)
-	return objects, err
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {

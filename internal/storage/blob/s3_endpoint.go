@@ -33,6 +33,8 @@ var errSilent = errors.New("the endpoint has stopped answering")
 // endpoint is one server of an S3 store. It is also its client's http.RoundTripper, so that it sees every byte move.
 type endpoint struct {
 	minio.Core
+	host      string
+	options   minio.Options // of the Core
 	transport http.RoundTripper
 	unpooled  http.RoundTripper // opens a connection for each request
 	timeouts  *timeouts

@@ -46,6 +46,7 @@ func TestDirectory(t *testing.T) {
 
 func TestS3(t *testing.T) {
 	endpoint := startSeaweedFS(t)
+	t.Run("verify", func(t *testing.T) { must(t, Verify(t.Context(), open(t, "s3://verified?endpoint="+endpoint), 20)) })
 	conform(t, func(t *testing.T) func() Store {
 		location := fmt.Sprintf("s3://tidewater/test/%d?endpoint=%s", rand.Uint32(), endpoint)
 		return func() Store { return open(t, location) }

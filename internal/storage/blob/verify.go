@@ -6,9 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
-	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -19,54 +19,102 @@ const (
 	racesAtOnce = 50
 )
 
-// Verify runs races for fresh names, and fails unless each has one winner, whose
-// bytes every racer then reads. A store that fails it cannot fence a coordinator.
-// Each endpoint of an S3 store must also refuse an upload whose digest is wrong.
+// Verify fails unless a store does all that Tidewater relies on. It runs races for fresh names, each of which must have one winner,
+// whose bytes every racer then reads. A store that fails that cannot fence a coordinator.
 func Verify(ctx context.Context, store Store, races int) error {
-	folder := "verify/" + rand.Text()
-	group, racing := errgroup.WithContext(ctx)
-	group.SetLimit(racesAtOnce)
-	for i := range races {
-		group.Go(func() error { return race(racing, store, fmt.Sprintf("%s/%d", folder, i)) })
-	}
-	if err := group.Wait(); err != nil {
+	folder := "verify/" + rand.Text() + "/"
+	if err := runRaces(ctx, store, store.Put, folder, races); err != nil {
 		return err
 	}
 	if s3, ok := store.(*s3Store); ok {
-		for _, e := range s3.endpoints {
-			single := *s3
-			single.endpoints = []*endpoint{e}
-			if err := single.verifyDigest(ctx, folder+"/digest"); err != nil {
-				return fmt.Errorf("checking Content-MD5 at %s: %w", e.EndpointURL().Host, err)
-			}
+		if err := s3.verify(ctx, folder, races); err != nil {
+			return err
+		}
+	}
+	if err := verifyLargeObject(ctx, store, folder+"large"); err != nil {
+		return err
+	}
+	return verifyListing(ctx, store, folder+"listed/")
+}
+
+// verifyLargeObject writes an object that goes in parts, and reads it whole and by ranges.
+func verifyLargeObject(ctx context.Context, store Store, name string) (err error) {
+	data := make([]byte, 2*partBytes+1000)
+	rand.Read(data)
+	defer func() { err = errors.Join(err, store.Delete(ctx, name)) }()
+	if err := putOnce(ctx, store, name, data); err != nil {
+		return err
+	}
+	whole, err := store.Get(ctx, name)
+	if err != nil || !bytes.Equal(whole, data) {
+		return errors.Join(fmt.Errorf("%s, of %d bytes, was not read as it was written", name, len(data)), err)
+	}
+	part := make([]byte, 1000)
+	for _, offset := range []int{0, partBytes - len(part)/2, len(data) - len(part)} {
+		err := store.ReadAt(ctx, name, part, int64(offset))
+		if err != nil || !bytes.HasPrefix(data[offset:], part) {
+			return errors.Join(fmt.Errorf("a read of a range of %s did not return the bytes from %d", name, offset), err)
 		}
 	}
 	return nil
 }
 
-var errDigestIgnored = errors.New("the store took an upload with a wrong digest, so it would keep data that is damaged on the way")
-
-// verifyDigest fails unless an upload with the digest of other bytes is refused and leaves no object.
-func (s *s3Store) verifyDigest(ctx context.Context, name string) error {
-	data, digest := []byte("damaged"), contentMD5([]byte("correct"))
-	err := s.do(ctx, name, s.withBucket(func(ctx context.Context, e *endpoint) error {
-		options := minio.PutObjectOptions{DisableContentSha256: true}
-		_, err := e.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), digest, "", options)
+// putOnce is Put for a name that nobody else writes, so an object that is there after a lost reply is its own.
+func putOnce(ctx context.Context, store Store, name string, data []byte) error {
+	if err := store.Put(ctx, name, data); !errors.Is(err, errOutcomeUnknown) {
 		return err
-	}))
-	if reply, _ := errors.AsType[minio.ErrorResponse](err); reply.Code == badDigest {
-		_, err = s.Get(ctx, name)
-		if errors.Is(err, ErrNotFound) {
-			return nil
-		}
 	}
+	return nil
+}
+
+// listedObjects is more than one page of an S3 listing.
+const listedObjects = 1001
+
+// verifyListing fails unless a listing has every object as soon as it is written, and neither it nor a read has one that is deleted.
+func verifyListing(ctx context.Context, store Store, folder string) error {
+	written := make([]Object, listedObjects)
+	for i := range written {
+		written[i] = Object{fmt.Sprintf("%s%04d", folder, i), 1}
+	}
+	err := atOnce(ctx, len(written), func(ctx context.Context, i int) error { return putOnce(ctx, store, written[i].Name, []byte{0}) })
+	if err == nil {
+		err = expectListing(ctx, store, folder, written)
+	}
+	err = errors.Join(err, atOnce(ctx, len(written), func(ctx context.Context, i int) error { return store.Delete(ctx, written[i].Name) }))
 	if err != nil {
 		return err
 	}
-	return errors.Join(errDigestIgnored, s.Delete(ctx, name))
+	if _, err := store.Get(ctx, written[0].Name); !errors.Is(err, ErrNotFound) {
+		return errors.Join(fmt.Errorf("%s was deleted, and a read did not say that it is missing", written[0].Name), err)
+	}
+	return expectListing(ctx, store, folder, nil)
 }
 
-func race(ctx context.Context, store Store, name string) error {
+func expectListing(ctx context.Context, store Store, folder string, want []Object) error {
+	listed, err := store.List(ctx, folder)
+	if err == nil && !slices.Equal(listed, want) {
+		err = fmt.Errorf("%s has %d objects, and a listing gave %d, or other names or sizes", folder, len(want), len(listed))
+	}
+	return err
+}
+
+func atOnce(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(racesAtOnce)
+	for i := range n {
+		group.Go(func() error { return do(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// putter is a way to put an object if it is absent.
+type putter func(ctx context.Context, name string, data []byte) error
+
+func runRaces(ctx context.Context, store Store, put putter, folder string, races int) error {
+	return atOnce(ctx, races, func(ctx context.Context, i int) error { return race(ctx, store, put, fmt.Sprint(folder, i)) })
+}
+
+func race(ctx context.Context, store Store, put putter, name string) error {
 	var (
 		puts, gets [racers]error
 		seen       [racers][]byte
@@ -75,7 +123,7 @@ func race(ctx context.Context, store Store, name string) error {
 	for i := range racers {
 		running.Go(func() {
 			_, _ = store.Get(ctx, name) // tempts the server to remember that it is missing
-			puts[i] = store.Put(ctx, name, []byte{byte(i)})
+			puts[i] = put(ctx, name, []byte{byte(i)})
 			seen[i], gets[i] = store.Get(ctx, name)
 		})
 	}
