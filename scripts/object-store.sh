@@ -2,7 +2,10 @@
 # Runs one machine's part of an S3 server (SeaweedFS), for a cluster whose
 # machines share no folder. Run it on each storage machine, in the foreground:
 #
-#   scripts/object-store.sh THIS_HOST FIRST_HOST DIR
+#   scripts/object-store.sh --insecure THIS_HOST FIRST_HOST DIR
+#
+# It listens on every interface, and only its S3 port asks for keys. Anybody who
+# reaches the others can read, change and delete every object, so you must say --insecure.
 #
 # Every machine stores data and serves S3 on port 3333. The first also keeps the
 # directory of objects, so this store is for trials: it does not survive that
@@ -16,7 +19,13 @@
 #
 #   --store 's3://tidewater?endpoint=http://HOST1:3333&endpoint=http://HOST2:3333'
 set -euo pipefail
-host=${1:?usage: $0 THIS_HOST FIRST_HOST DIR} first=${2:?} dir=${3:?}
+if [[ ${1:-} != --insecure ]]; then
+	echo "this store lets anybody who reaches its ports read, change and delete every object without keys." \
+		"On a network that you trust, run: $0 --insecure THIS_HOST FIRST_HOST DIR" >&2
+	exit 2
+fi
+shift
+host=${1:?usage: $0 --insecure THIS_HOST FIRST_HOST DIR} first=${2:?} dir=${3:?}
 : "${AWS_ACCESS_KEY_ID:?}" "${AWS_SECRET_ACCESS_KEY:?}"
 weed=$(realpath "${WEED:-$(dirname "$0")/../.tools/weed}")
 master=$first:3330 filer=$first:3332 bucket=${BUCKET:-tidewater}
