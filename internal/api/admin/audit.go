@@ -64,7 +64,7 @@ func (s *Server) serveAudited(ctx context.Context, route string, body *json.Deco
 		text, _ := json.Marshal(detail) // It has just been parsed.
 		event.Detail = string(text)
 	}
-	return s.Audit.Do(ctx, event, perform)
+	return s.Audit.DoPatiently(ctx, event, perform)
 }
 
 // collectionIn returns the name of the first collection that some JSON values give by name or by ID, or "".

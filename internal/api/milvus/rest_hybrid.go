@@ -176,6 +176,9 @@ func (s *server) restHybridSearch(ctx context.Context, r restHybridRequest) (res
 	if len(r.IDs) > 0 {
 		return restReply{}, unsupported("a hybrid search by ids")
 	}
+	if slices.Contains(r.OutputFields, scoreMember) {
+		return restReply{}, errScoreHidesField
+	}
 	c, err := s.collection(ctx, r.CollectionName)
 	if err != nil {
 		return restReply{}, err

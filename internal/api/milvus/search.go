@@ -50,8 +50,11 @@ type preparedSearch struct {
 	rerank   *reranking       // or nil
 	// byRange says that it is a page of an SDK's older iterator, and resumed that its first page was served here.
 	byRange, resumed bool
-	query            gateway.Query
-	reply            replyRoom
+	// For any later such page, asked is the radius that the SDK sent, and known is what is known of its caller's.
+	asked scoreBound
+	known *callersRadius
+	query gateway.Query
+	reply replyRoom
 }
 
 // replyRoom is the memory of a search's reply, which the protocol spreads over a dozen small objects.
@@ -130,7 +133,8 @@ func (s *server) preparePage(ctx context.Context, r *milvuspb.SearchRequest, p *
 			return err
 		}
 		enclosed := c.encloseCallersFilter(source, o) // A later page is known by its own radius, which is replaced next.
-		o.radius, p.resumed = s.ranges.resume(ctx, c, r, o)
+		p.asked = o.radius
+		o.radius, p.known, p.resumed = s.ranges.resume(ctx, c, r, o)
 		if p.resumed || isLaterJavaPage(ctx, r) {
 			source = enclosed
 		}
@@ -177,6 +181,11 @@ func (p *preparedSearch) reserveHits(ctx context.Context, vectors int, hitsEach 
 // searchReply turns a search's answer into its reply. It waits for nothing.
 func (s *server) searchReply(ctx context.Context, r *milvuspb.SearchRequest, p *preparedSearch, answer gateway.Answer) (*milvuspb.SearchResults, error) {
 	c, o := p.out.collection, &p.options
+	if p.known != nil {
+		if err := p.known.checkGap(o.searched.metric, o.rangeFilter, p.asked, answer.Results[0].Hits); err != nil {
+			return nil, err
+		}
+	}
 	if p.rerank != nil {
 		answer.Results = p.rerank.fuse(answer.Results, o)
 	}

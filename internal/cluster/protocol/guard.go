@@ -104,6 +104,10 @@ type GuardFlags struct {
 	// Seen, unless zero, is a snapshot whose deletes the writer has allowed for. Since is only an estimate, and is kept
 	// from passing it. It needs compat.Attributed.
 	Seen hlc.Timestamp
+	// AsOf, unless zero, marks a batch of an import, whose data was read at that time. The shard skips each key whose last change is
+	// a later takedown. It answers Busy while it cannot read its record, and Superseded if that has lost later deletes. A dry run lists
+	// the keys that would be skipped, banned ones too. A batch with auto IDs is Unique, and is skipped whole or not at all. It needs compat.Stamped.
+	AsOf hlc.Timestamp
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
 	// AuditOnly has the write's Deletes recorded in the audit log, and not applied. It is for a
@@ -113,6 +117,9 @@ type GuardFlags struct {
 
 // Above the bits of the flags come two that say whether GuardFlags.Imported and GuardFlags.Seen are encoded, and then GuardFlags.Cause.
 const importedBit, seenBit, causeShift = 1 << 30, 1 << 31, 32
+
+// asOfBit says whether GuardFlags.AsOf is encoded.
+const asOfBit = 1 << 12
 
 func (f *GuardFlags) all() [12]*bool {
 	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned, &f.AuditOnly}
@@ -133,11 +140,17 @@ func (g *Guard) Encode(w *codec.Writer) {
 	if g.Imported != 0 {
 		bits |= importedBit
 	}
+	if g.AsOf != 0 {
+		bits |= asOfBit
+	}
 	if g.Seen == 0 {
 		w.Uint(bits)
 	} else {
 		w.Uint(bits | seenBit)
 		w.Uint(uint64(g.Seen))
+	}
+	if g.AsOf != 0 {
+		w.Uint(uint64(g.AsOf))
 	}
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
@@ -155,6 +168,9 @@ func (g *Guard) Decode(r *codec.Reader) {
 	g.Cause = schema.DeleteCause(bits >> causeShift)
 	if bits&seenBit != 0 {
 		g.Seen = hlc.Timestamp(r.Uint())
+	}
+	if bits&asOfBit != 0 {
+		g.AsOf = hlc.Timestamp(r.Uint())
 	}
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0

@@ -19,6 +19,8 @@ const (
 	maxText = 4096
 	// beginTimeout bounds the requests that precede an action, which a slow store must not prevent. putTimeout bounds any other write.
 	beginTimeout, putTimeout = 15 * time.Second, 5 * time.Second
+	// beginPause separates the attempts of DoPatiently.
+	beginPause = 250 * time.Millisecond
 	// A node stores its rejections once in each rejectionInterval, as at most maxRejections events and one for all the rest.
 	// So a flood adds about 4 KB a minute for each node, however many calls and addresses it has.
 	rejectionInterval, maxRejections = time.Minute, 16
@@ -35,6 +37,20 @@ type Recorder struct {
 	Active func(context.Context) bool
 	// Catalog returns the newest catalog.
 	Catalog func(context.Context) (*catalog.Catalog, error)
+}
+
+// DoPatiently is Do for an operator's command, which waits for a store that is briefly down, as its own work would.
+func (r *Recorder) DoPatiently(ctx context.Context, e Event, perform func() error) error {
+	began, tried := time.Now(), false
+	for {
+		err := r.Do(ctx, e, func() error {
+			tried = true
+			return perform()
+		})
+		if tried || time.Since(began) > beginTimeout || wait.Sleep(ctx, beginPause) != nil {
+			return err
+		}
+	}
 }
 
 // Do records that an action begins, performs it, and records its outcome. It refuses the action if the first record cannot be stored.
