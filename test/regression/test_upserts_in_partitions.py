@@ -41,20 +41,22 @@ def test_upserted_rows_go_with_their_partition(up, layout):
 
 
 @bug(1080)
-@pytest.mark.parametrize("rows", [4, 4000], ids=["small", "staged"])
+@pytest.mark.parametrize("rows", [100, 4000], ids=["small", "staged"])
 def test_upsert_undoes_no_move_that_overtakes_its_read(up, rows):
-    """Gateway 1 sleeps between its read and its write. The partitions must be the same if the others come first or last."""
+    """Gateway 1 sleeps between its read and its write. Keys are moved all the while, since the guard may make it read twice."""
     with_partitions(k := up(gateways=2))
     other = k.client(1)
     other.insert("c", [row(key) for key in range(rows)], partition_name="uk")
-    k.failpoint(["gateway-1"], "upsert/read", "sleep 2s")
+    k.failpoint(["gateway-1"], "upsert/read", "sleep 1s")
     with ThreadPoolExecutor() as pool:
         upsert = pool.submit(k.rest, "entities/upsert", {"collectionName": "c", "data": [row(key, title="x" * 1000) for key in range(rows)]})
-        time.sleep(1)
-        other.upsert("c", [row(1)], partition_name="de")
-        other.upsert("c", [row(2)], partition_name="_default")
+        moved = []
+        while not upsert.done() and len(moved) < rows:
+            other.upsert("c", [row(len(moved))], partition_name=["de", "_default"][len(moved) % 2])
+            moved.append(len(moved))
+            time.sleep(0.1)
         upsert.result()
     found = [keys_in(other, name) for name in ("de", "_default")]
-    assert found == [[1], [2]], f"the moved keys are in {found}"
+    assert found == [moved[::2], moved[1::2]], f"of the moved keys {moved}, the two partitions have {found}"
     other.drop_partition("c", "uk")
-    assert ids(other) == [1, 2], f"the drop left the keys {ids(other)}"
+    assert ids(other) == moved, f"the drop left the keys {ids(other)}"
