@@ -61,7 +61,7 @@ def test_a_switch_to_a_rebuild_names_the_keys_that_are_down(up, kind, sealed, la
     k.cli("ban", "c", "3", "--reason", "counterfeit")
     client.insert("c", [{**row(4, seller=4), "id": kind(4)}])
     if sealed:
-        seal(k, client, "v1")
+        seal(k, client, "v1"), seal(k, client, "v2")
     with pytest.raises(MilvusException, match=REFUSED):
         client.alter_alias("v2", "c")
     reply = switch(k, "v2")
@@ -250,6 +250,35 @@ def test_a_takedown_during_a_switch(up, target, how, moment):
         assert reply["code"] == 0, reply
     else:
         assert refused(reply, "1") and keys_in(client, "v2") == [1, 2, 3], f"a row that may be unrelated was erased: {reply}"
+
+
+@pytest.mark.parametrize("kind", [int, str])
+def test_a_switch_that_finds_no_takedown_reads_no_keys(up, kind):
+    """v2 never had keys 1 and 2, and has deleted 3. Key 4 has been listed again."""
+    k = up(gateways=1)
+    client = k.client()
+    fill(client, "v1", keys=range(1, 6), kind=kind), fill(client, "v2", keys=[3, 4, 5], kind=kind), client.create_alias("v1", "c")
+    client.delete("c", ids=[kind(key) for key in (1, 3, 4)])
+    k.cli("ban", "c", "2", "--reason", "counterfeit")
+    client.insert("c", [{**row(4, seller=4), "id": kind(4)}])
+    seal(k, client, "v1"), seal(k, client, "v2")
+    k.failpoint(["gateway-1"], "alias/reading-keys", "fail")
+    assert "injected" in switch(k, "v2").get("message", ""), "only a scan can name key 3"
+    client.delete("v2", ids=[kind(3)])
+    seal(k, client, "v2")
+    assert (reply := switch(k, "v2"))["code"] == 0 and keys_in(client, "c") == [4, 5], reply
+
+
+@bug(1001)
+def test_a_switch_reads_the_keys_if_the_record_of_written_keys_is_lost(up):
+    k = up(gateways=1)
+    client = k.client()
+    fill(client, "v1", "v2"), client.create_alias("v1", "c")
+    client.delete("c", ids=[1])
+    seal(k, client, "v1"), seal(k, client, "v2")
+    for file in (k.dir / "store/logs").glob("*/*/written/*"):
+        file.unlink(missing_ok=True)
+    assert refused(reply := switch(k, "v2"), "1"), reply
 
 
 @bug(1001)

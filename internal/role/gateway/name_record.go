@@ -3,19 +3,15 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/data/filter"
-	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
@@ -106,43 +102,60 @@ func (r *nameRecord) update(ctx context.Context) error {
 
 func (r *nameRecord) readTenure(ctx context.Context, i int) (through hlc.Timestamp, err error) {
 	holder := r.tenures[i].Holder
-	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
-	recent := RecentDeletes{After: hlc.Max, Through: hlc.Max}
-	switch def := r.g.State.Catalog().Get(holder.ID); {
-	case def == nil:
-	case def.Dropping():
-		err = r.g.FinishDrop(ctx, def)
-	default:
-		recent, err = r.g.DeletesAfter(ctx, def.ID, r.through[i])
-	}
-	if err != nil {
-		return 0, fmt.Errorf("collection %q: %w", holder.Name, err)
-	}
-	for _, change := range recent.Changes {
-		for _, key := range change.Deletes {
-			if r.add(i, takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time, Cause: change.Cause}) {
-				r.keys = append(r.keys, ownKey(key))
-			}
-		}
-	}
-	stored := takedown.Interval{After: r.through[i], Through: recent.After}
-	if stored.After >= stored.Through {
-		return recent.Through, nil
-	}
-	gaps, err := takedown.NewRecord(r.g.Store, uint64(holder.ID)).Scan(ctx, stored, len(holder.Shards), func(entries []takedown.Entry) error {
-		for _, e := range entries {
-			r.sealed = r.add(i, e) || r.sealed
-		}
-		if len(r.last) > maxNameTakedowns {
+	through, gaps, err := r.g.eachDelete(ctx, holder, r.through[i], func(e takedown.Entry, key *schema.Key) error {
+		switch {
+		case len(r.last) > maxNameTakedowns:
 			return failure.Invalid.Errorf("the name has not moved, because it has had over %d deletes since the other collection got its rows, "+
 				"which is too many to check; set the property tidewater.forward_takedowns_to of %q, and switch again", maxNameTakedowns, holder.Name)
+		case !r.add(i, e):
+		case key == nil:
+			r.sealed = true
+		default:
+			r.keys = append(r.keys, ownKey(*key))
 		}
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	return recent.Through, r.checkGaps(r.tenures[i], gaps)
+	return through, r.checkGaps(r.tenures[i], gaps)
+}
+
+// eachDelete visits a collection's deletes after a time, with their keys if those are still known. The collection may have
+// been dropped. It returns a time that covers every delete that had been acknowledged, and the gaps in the record.
+func (g *Gateway) eachDelete(ctx context.Context, def *catalog.Collection, after hlc.Timestamp, visit func(takedown.Entry, *schema.Key) error) (through hlc.Timestamp, gaps []takedown.Interval, err error) {
+	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
+	recent := RecentDeletes{After: hlc.Max, Through: hlc.Max}
+	switch live := g.State.Catalog().Get(def.ID); {
+	case live == nil:
+	case live.Dropping():
+		err = g.FinishDrop(ctx, live)
+	default:
+		recent, err = g.DeletesAfter(ctx, def.ID, after)
+	}
+	if err != nil {
+		return 0, nil, fmt.Errorf("collection %q: %w", def.Name, err)
+	}
+	for _, change := range recent.Changes {
+		for i, key := range change.Deletes {
+			if err := visit(takedown.Entry{Key: takedown.DigestOf(key), Time: change.Time, Cause: change.Cause}, &change.Deletes[i]); err != nil {
+				return 0, nil, err
+			}
+		}
+	}
+	if after >= recent.After {
+		return recent.Through, nil, nil
+	}
+	stored := takedown.Interval{After: after, Through: recent.After}
+	gaps, err = takedown.NewRecord(g.Store, uint64(def.ID)).Scan(ctx, stored, len(def.Shards), func(entries []takedown.Entry) error {
+		for _, e := range entries {
+			if err := visit(e, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return recent.Through, gaps, err
 }
 
 // add reports whether the entry is a takedown under the name, and the last that is known of its key.
@@ -225,13 +238,9 @@ func (g *Gateway) writtenIn(ctx context.Context, t catalog.Tenure, isLast bool, 
 	if len(wanted) == 0 {
 		return nil, nil
 	}
-	var keys []schema.Key
-	for key := range wanted {
-		keys = append(keys, key)
-	}
-	written, during := map[schema.Key]hlc.Timestamp{}, takedown.Interval{After: t.After, Through: t.Through}
-	def := g.State.Catalog().Get(t.Holder.ID)
-	if def != nil && isLast {
+	keys := slices.Collect(maps.Keys(wanted))
+	written := map[schema.Key]hlc.Timestamp{}
+	if def := g.State.Catalog().Get(t.Holder.ID); def != nil && isLast {
 		fitting := slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool { return typeOfKey(key, def) != def.Schema.Key.Type })
 		stored, err := g.storedKeys(ctx, def, nil, fitting) // One that has expired was listed again too.
 		for _, key := range stored {
@@ -241,91 +250,15 @@ func (g *Gateway) writtenIn(ctx context.Context, t catalog.Tenure, isLast bool, 
 			return written, err
 		}
 	}
-	if def != nil {
-		recent, err := g.ChangesAfter(ctx, def.ID, t.After)
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range recent.Changes {
-			for _, key := range change.Rows.Keys {
-				if _, found := wanted[key]; found && change.Time <= t.Through {
-					written[key] = max(written[key], change.Time)
-				}
-			}
-		}
+	last := make(lastWrites, len(keys))
+	for _, key := range keys {
+		last[writeDigestOf(key)] = 0
 	}
-	sealed, err := lastwrite.WrittenWithin(ctx, g.Store, t.Holder, keys, during)
-	for key, at := range sealed {
-		written[key] = max(written[key], at)
+	_, err := g.findWrites(ctx, t.Holder, takedown.Interval{After: t.After, Through: t.Through}, last)
+	for _, key := range keys {
+		if at := last[writeDigestOf(key)]; at != 0 {
+			written[key] = max(written[key], at)
+		}
 	}
 	return written, err
-}
-
-// typeOfKey takes the zero key, which is both 0 and "", to be of a collection's type.
-func typeOfKey(key schema.Key, def *catalog.Collection) schema.Type {
-	switch {
-	case key.Str != "":
-		return schema.String
-	case key.Int != 0:
-		return schema.Int64
-	}
-	return def.Schema.Key.Type
-}
-
-// convertKey returns what stands for a key in a collection with some type of key. As with bans, 7 stands for "7".
-func convertKey(key schema.Key, from, to schema.Type) (_ schema.Key, exists bool) {
-	switch {
-	case from == to:
-		return key, true
-	case to == schema.String:
-		return schema.Key{Str: strconv.FormatInt(key.Int, 10)}, true
-	}
-	n, err := strconv.ParseInt(key.Str, 10, 64)
-	return schema.Key{Int: n}, err == nil && strconv.FormatInt(n, 10) == key.Str
-}
-
-// keysFor converts keys of any type to those of a collection, and leaves out those that it cannot have.
-func keysFor(def *catalog.Collection, keys []schema.Key) (converted []schema.Key) {
-	for _, key := range keys {
-		from := schema.Int64
-		if key.Str != "" {
-			from = schema.String
-		}
-		if form, exists := convertKey(key, from, def.Schema.Key.Type); exists {
-			converted = append(converted, form)
-		}
-		if key == (schema.Key{}) {
-			converted = append(converted, key)
-		}
-	}
-	return converted
-}
-
-// storedKeys returns those of some keys whose rows pass a filter, at Strong snapshots.
-func (g *Gateway) storedKeys(ctx context.Context, def *catalog.Collection, which *filter.Expr, keys []schema.Key) (stored []schema.Key, _ error) {
-	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
-		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{read.Scan(which.Among(&def.Schema, some), len(some))}})
-		if err != nil {
-			return nil, err
-		}
-		for _, hit := range answer.Results[0].Hits {
-			stored = append(stored, ownKey(hit.Key))
-		}
-	}
-	return stored, nil
-}
-
-// shownKeys returns those of some keys whose rows clients can see.
-func (g *Gateway) shownKeys(ctx context.Context, id catalog.ID, keys []schema.Key) ([]schema.Key, error) {
-	def := g.State.Catalog().Get(id)
-	if def == nil {
-		return nil, ErrDropped
-	}
-	return g.storedKeys(ctx, def, def.Visible(g.ExpiryTime(def)), keysFor(def, keys))
-}
-
-// ownKey returns a copy that does not pin the batch which a key came from.
-func ownKey(key schema.Key) schema.Key {
-	key.Str = strings.Clone(key.Str)
-	return key
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,7 +23,7 @@ import (
 // It must show no key that the name has banned, or has taken down and not listed again. A restored copy holds such rows
 // for release, and for any other collection the move is refused. See journal/api/a-name-keeps-its-takedowns.md.
 
-// maxBansLookedUp is the most banned keys that are looked up one by one, in place of a scan.
+// maxBansLookedUp is the most banned keys that are looked up one by one, and not by their digests.
 const maxBansLookedUp = 1 << 16
 
 type takeoverKey struct {
@@ -189,7 +190,7 @@ func (t *takeover) end(err error) {
 	}
 }
 
-// scan finds the first suspects. It reads the collection's keys only if some that are down are known by their digests alone.
+// scan finds the first suspects. It reads the collection's keys only to name those that are known by their digests alone.
 func (t *takeover) scan(ctx context.Context) error {
 	if err := t.record.begin(ctx, t.to); err != nil {
 		return err
@@ -197,7 +198,7 @@ func (t *takeover) scan(ctx context.Context) error {
 	if err := t.record.update(ctx); err != nil {
 		return err
 	}
-	complete, err := t.loadBans(ctx)
+	unnamed, err := t.loadBans(ctx)
 	if err != nil {
 		return err
 	}
@@ -205,43 +206,39 @@ func (t *takeover) scan(ctx context.Context) error {
 	if def == nil {
 		return ErrDropped
 	}
-	if complete && !t.record.sealed {
-		maps.Copy(t.suspects, keySet(keysFor(def, t.record.keys)))
-		return failpoint.Hit("alias/scanning")
+	maps.Copy(t.suspects, keySet(keysFor(def, t.record.keys)))
+	mayHave, err := t.mayHaveAny(ctx, def, unnamed)
+	if err != nil || !mayHave {
+		return cmp.Or(err, failpoint.Hit("alias/scanning"))
 	}
 	return t.g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
 		t.suspect(keys)
-		if err := failpoint.Hit("alias/scanning"); err != nil {
-			return err
-		}
-		return t.collect(ctx)
+		return cmp.Or(failpoint.Hit("alias/scanning"), failpoint.Hit("alias/reading-keys"), t.collect(ctx))
 	})
 }
 
-// loadBans also suspects the keys of the name's new bans, and reports whether it could tell them all from their digests.
-func (t *takeover) loadBans(ctx context.Context) (complete bool, err error) {
+// loadBans also suspects the keys of the name's new bans. It returns the digests of those whose keys it cannot tell.
+func (t *takeover) loadBans(ctx context.Context) (unnamed []ban.Digest, err error) {
 	def := t.g.State.Catalog().Get(t.to)
 	if def == nil {
-		return false, ErrDropped
+		return nil, ErrDropped
 	}
 	var keys []schema.Key
-	named, complete := new(ban.Set), true
+	named, own := new(ban.Set), new(ban.Set)
 	err = t.g.BanSource(t.name)(ctx, func(records []ban.Record) error {
-		named.Add(records...)
-		named.Add(ban.Converted(t.keyType, records)...)
-		for _, r := range records {
+		for _, r := range append(ban.Converted(t.keyType, records), records...) {
+			named.Add(r)
 			if r.Lifted || t.bans != nil && t.bans[0].Has(r) {
 				continue
 			}
-			key, isInteger := r.Key.IntKey()
-			complete = complete && isInteger && len(keys) < maxBansLookedUp
-			if complete {
+			if key, isInteger := r.Key.IntKey(); isInteger && len(keys) < maxBansLookedUp {
 				keys = append(keys, key)
+			} else {
+				unnamed = append(unnamed, r.Key)
 			}
 		}
 		return nil
 	})
-	own := new(ban.Set)
 	if err == nil && !named.Empty() { // Its lifts count too.
 		own, err = t.g.BanSource(def.Name).Load(ctx)
 	}
@@ -249,7 +246,7 @@ func (t *takeover) loadBans(ctx context.Context) (complete bool, err error) {
 		t.bans = ban.Union{named, own}
 		maps.Copy(t.suspects, keySet(keysFor(def, keys)))
 	}
-	return complete, err
+	return unnamed, err
 }
 
 // suspect adds those of the collection's keys that are known to be banned or taken down.

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
-	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -18,6 +19,7 @@ import (
 )
 
 // The written keys tell a relisted key from one that is still down, after its collection has given up a name or has been dropped.
+// They also show, without a scan of its rows, that a collection has none of some keys.
 
 // IsWritten reports whether an object is part of a record of written keys. A dropped collection needs that for as long as it has takedowns on record.
 func IsWritten(object string) bool {
@@ -35,76 +37,76 @@ func (s Shard) AddWrittenTail(ctx context.Context, after hlc.Timestamp, changes 
 	return s.written().put(ctx, newRun(after, changes[len(changes)-1].Time, entries))
 }
 
-// WrittenWithin returns, for each of some keys that a collection's record has, the time of its last write in an interval.
-// It leaves out the writes that are unsealed, or that a run has lost, thinned out or replaced by a later one.
-func WrittenWithin(ctx context.Context, store blob.Store, def *catalog.Collection, keys []schema.Key, within takedown.Interval) (map[schema.Key]hlc.Timestamp, error) {
-	wanted := make([]map[uint64]schema.Key, len(def.Shards))
-	for _, key := range keys {
-		shard := key.Shard(len(wanted))
-		if wanted[shard] == nil {
-			wanted[shard] = map[uint64]schema.Key{}
-		}
-		wanted[shard][keyDigest(key)&^editBit] = key
-	}
-	written := map[schema.Key]hlc.Timestamp{}
-	for index, keys := range wanted {
-		if keys == nil {
-			continue
-		}
-		f := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID, Index: index}}.written()
-		pick := func(e entry) bool {
-			_, found := keys[e.digest&^editBit]
-			return found && within.After < e.time && e.time <= within.Through
-		}
-		entries, err := f.pickAfter(ctx, within.After, pick)
-		for merges := 0; errors.Is(err, blob.ErrNotFound) && merges < maxMergesMet; merges++ {
-			entries, err = f.pickAfter(ctx, within.After, pick)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range entries {
-			key := keys[e.digest&^editBit]
-			written[key] = max(written[key], e.time)
-		}
-	}
-	return written, nil
-}
+// Digest is what the record of written keys holds of a key. Two keys rarely share one.
+type Digest uint64
+
+// DigestOf shortens a key's digest.
+func DigestOf(d takedown.Digest) Digest { return Digest(shorten(d) &^ editBit) }
+
+// DigestOfBan is DigestOf for a ban's digest, which has the same first bytes.
+func DigestOfBan(d ban.Digest) Digest { return Digest(d.Check &^ callBit &^ editBit) }
 
 // maxMergesMet bounds how often a folder is listed again because a leader has merged some of its runs meanwhile.
 const maxMergesMet = 8
 
-// pickAfter returns the wanted entries of the intact runs that end after a time. It keeps no copy of them.
-func (f *folder) pickAfter(ctx context.Context, after hlc.Timestamp, wanted func(entry) bool) (entries []entry, _ error) {
+// Writes adds to last, for each of its digests, the time of the last write in an interval that a collection's record has.
+// A run has only its last write of each key. Writes reports whether the runs were whole from the interval's start until sealed.
+func Writes(ctx context.Context, store blob.Store, def *catalog.Collection, within takedown.Interval, sealed hlc.Timestamp, last map[Digest]hlc.Timestamp) (whole bool, _ error) {
+	wanted := func(e entry) bool {
+		_, found := last[Digest(e.digest&^editBit)]
+		return found && within.After < e.time && e.time <= within.Through
+	}
+	whole = true
+	for index := range def.Shards {
+		f := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID, Index: index}}.written()
+		entries, covered, err := f.pickAfter(ctx, within.After, wanted)
+		for merges := 0; errors.Is(err, blob.ErrNotFound) && merges < maxMergesMet; merges++ {
+			entries, covered, err = f.pickAfter(ctx, within.After, wanted)
+		}
+		if err != nil {
+			return false, err
+		}
+		for _, e := range entries {
+			digest := Digest(e.digest &^ editBit)
+			last[digest] = max(last[digest], e.time)
+		}
+		whole = whole && len(takedown.Interval{After: within.After, Through: sealed}.Without(covered)) == 0
+	}
+	return whole, nil
+}
+
+// pickAfter returns the wanted entries of the intact runs that end after a time, and the intervals whose every written key those have.
+func (f *folder) pickAfter(ctx context.Context, after hlc.Timestamp, wanted func(entry) bool) (entries []entry, covered []takedown.Interval, _ error) {
 	objects, err := f.store.List(ctx, f.path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	runs := wholeRuns(objects)
-	picked := make([][]entry, len(runs))
+	runs := slices.DeleteFunc(wholeRuns(objects), func(h header) bool { return h.through <= after })
+	picked, intact := make([][]entry, len(runs)), make([]bool, len(runs))
 	var reads panics.Group
 	reads.SetLimit(readsAtOnce)
 	for i, h := range runs {
-		if h.through > after {
-			reads.Go(func() (err error) {
-				picked[i], err = f.pick(ctx, h, wanted)
-				return err
-			})
-		}
+		reads.Go(func() (err error) {
+			picked[i], intact[i], err = f.pick(ctx, h, wanted)
+			return err
+		})
 	}
 	err = reads.Wait()
-	for _, some := range picked {
-		entries = append(entries, some...)
+	for i, h := range runs {
+		if intact[i] && !h.thinned() && !h.expired() && h.lost == 0 {
+			covered = append(covered, takedown.Interval{After: h.after, Through: h.through})
+		}
 	}
-	return entries, err
+	return slices.Concat(picked...), covered, err
 }
 
-func (f *folder) pick(ctx context.Context, h header, wanted func(entry) bool) (entries []entry, _ error) {
+// pick keeps no copy of the run. It returns no entry of one that is damaged.
+func (f *folder) pick(ctx context.Context, h header, wanted func(entry) bool) (entries []entry, intact bool, _ error) {
 	hash := xxhash.New()
 	for offset := int64(0); offset < h.size(); offset += partBytes {
 		data, err := f.store.Get(ctx, f.objectName(h, offset/partBytes))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		_, _ = hash.Write(data) // It cannot fail.
 		for i := range len(data) / entryBytes {
@@ -114,7 +116,7 @@ func (f *folder) pick(ctx context.Context, h header, wanted func(entry) bool) (e
 		}
 	}
 	if hash.Sum64() != h.checksum {
-		return nil, nil
+		return nil, false, nil
 	}
-	return entries, nil
+	return entries, true, nil
 }

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/ban"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
+)
+
+// A sealed takedown is only a digest, by which no row can be looked up. This file compares
+// those with the records of written keys, so that a takeover which will find nothing need not scan.
+
+// lastWrites has the times at which some keys were last written, or zero.
+type lastWrites = map[lastwrite.Digest]hlc.Timestamp
+
+func writeDigestOf(key schema.Key) lastwrite.Digest {
+	return lastwrite.DigestOf(takedown.DigestOf(key))
+}
+
+// findWrites fills in the times of a collection's writes in an interval. It reports whether none can be missing.
+func (g *Gateway) findWrites(ctx context.Context, def *catalog.Collection, within takedown.Interval, last lastWrites) (whole bool, err error) {
+	recent := RecentDeletes{After: hlc.Max}
+	if !g.State.Catalog().Closed(def.ID) { // The unsealed writes come first. Whatever is sealed meanwhile is then in the store.
+		recent, err = g.ChangesAfter(ctx, def.ID, within.After)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, change := range recent.Changes {
+		for _, key := range change.Rows.Keys {
+			digest := writeDigestOf(key)
+			if at, wanted := last[digest]; wanted && change.Time <= within.Through {
+				last[digest] = max(at, change.Time)
+			}
+		}
+	}
+	if recent.After <= within.After {
+		return true, nil
+	}
+	return lastwrite.Writes(ctx, g.Store, def, within, recent.After, last)
+}
+
+// mayHaveAny returns false if the records show that a collection has no row for any of some bans, or of the name's sealed takedowns.
+func (t *takeover) mayHaveAny(ctx context.Context, def *catalog.Collection, banned []ban.Digest) (bool, error) {
+	if !t.record.sealed && len(banned) == 0 {
+		return false, nil
+	}
+	if t.record.sealed && !t.keepsKeyType() { // No digest can be converted.
+		return true, nil
+	}
+	live := lastWrites{}
+	for digest, last := range t.record.last {
+		if isTakedown(last.cause) {
+			live[lastwrite.DigestOf(digest)] = 0
+		}
+	}
+	for _, digest := range banned {
+		live[lastwrite.DigestOfBan(digest)] = 0
+	}
+	whole, err := t.g.findWrites(ctx, def, takedown.Interval{Through: hlc.Max}, live)
+	if err != nil || !whole {
+		return true, err
+	}
+	maps.DeleteFunc(live, func(_ lastwrite.Digest, at hlc.Timestamp) bool { return at == 0 })
+	if err := t.g.dropDeleted(ctx, def, live); err != nil || len(live) == 0 {
+		return false, err
+	}
+	for _, digest := range banned {
+		if live[lastwrite.DigestOfBan(digest)] != 0 {
+			return true, nil
+		}
+	}
+	return t.record.anyStaysDown(ctx, live)
+}
+
+// keepsKeyType reports whether every holder of the name is known to have had the type of key that the next one has.
+func (t *takeover) keepsKeyType() bool {
+	current := t.g.State.Catalog()
+	for i, tenure := range t.record.tenures {
+		had := tenure.Holder.Schema.Key.Type // An outline has none.
+		if had == 0 && i == len(t.record.tenures)-1 {
+			had, _ = current.KeyTypeOf(t.name)
+		}
+		if had != t.keyType {
+			return false
+		}
+	}
+	return true
+}
+
+// dropDeleted removes the keys that a collection is known to have deleted since it wrote them.
+func (g *Gateway) dropDeleted(ctx context.Context, def *catalog.Collection, written lastWrites) error {
+	if len(written) == 0 {
+		return nil
+	}
+	_, _, err := g.eachDelete(ctx, def, 0, func(e takedown.Entry, _ *schema.Key) error {
+		if digest := lastwrite.DigestOf(e.Key); e.Time > written[digest] {
+			delete(written, digest)
+		}
+		return nil
+	})
+	return err
+}
+
+// anyStaysDown returns false if each of some keys that was taken down has been written again during the same tenure.
+func (r *nameRecord) anyStaysDown(ctx context.Context, keys lastWrites) (bool, error) {
+	for i, t := range r.tenures {
+		down, written := lastWrites{}, lastWrites{}
+		for key, last := range r.last {
+			if digest := lastwrite.DigestOf(key); int(last.tenure) == i && isTakedown(last.cause) && keys[digest] != 0 {
+				down[digest], written[digest] = last.at, 0
+			}
+		}
+		if len(down) == 0 {
+			continue
+		}
+		if _, err := r.g.findWrites(ctx, t.Holder, takedown.Interval{After: t.After, Through: t.Through}, written); err != nil {
+			return false, err
+		}
+		for digest, at := range down {
+			if written[digest] <= at {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
