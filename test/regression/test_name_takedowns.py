@@ -202,6 +202,23 @@ def test_a_restored_copy_holds_the_rows_for_release(up, kind, way):
     assert keys_in(client, "c") == [1, 4, 6], "a release must bring back the held row, and none that is banned or was taken down again"
 
 
+@bug(1001)
+@pytest.mark.parametrize("freed_by", ["drop", "drop_alias"])
+def test_a_rebuild_that_is_restored_under_the_name_holds_its_takedowns(up, freed_by):
+    k = up(gateways=1)
+    client = k.client()
+    fill(client, "c" if freed_by == "drop" else "v1", "v2")
+    freed_by == "drop" or client.create_alias("v1", "c")
+    k.cli("backup", "v2", k.dir / "backups")
+    client.delete("c", ids=[1, 2])
+    client.insert("c", [row(2, seller=2)])
+    client.drop_collection("c") if freed_by == "drop" else client.drop_alias("c")
+    done = k.cli("restore", "v2", k.dir / "backups", "--as", "c", check=False)
+    assert keys_in(client, "c") == [2, 3] and "WARNING: 1 rows are held" in done.stdout, f"a takedown came back, or a row is missing unannounced: {done.stdout}"
+    k.cli("restore", "v2", k.dir / "backups", "--as", "c", "--release", "1")
+    assert keys_in(client, "c") == [1, 2, 3], "the row could not be released"
+
+
 @bug(1000)
 def test_a_restored_copy_keeps_what_its_operator_and_clients_put_there(up):
     k, moment = up(gateways=1), lambda: time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())

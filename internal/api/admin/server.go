@@ -99,6 +99,7 @@ func (s *Server) Handler() http.Handler {
 	route("insert-once", s.Gateway != nil, decoded(s.insert))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
+	route("name-takedowns", s.Gateway != nil, decoded(s.nameTakedowns))
 	route("forgotten", s.Gateway != nil, decoded(s.forgotten))
 	route("takedowns", s.Gateway != nil, decoded(s.takedowns))
 	route("store-settled", s.Gateway != nil, decoded(s.storeSettled))

@@ -102,6 +102,9 @@ func (j Job) Plan(ctx context.Context, store blob.Store, backup *Manifest, optio
 	err = p.readDeletes(ctx)
 	if err == nil {
 		p.Gaps = append(p.Gaps, p.erasedOverLoaded...)
+		err = j.readTakedownsOfName(ctx, p)
+	}
+	if err == nil {
 		err = j.checkLedgers(ctx, p)
 	}
 	if err == nil {

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // underTargetName describes the backed-up collection as if it had the target's name.
@@ -66,4 +69,24 @@ func (p *Plan) originalNames(relatives []admin.Relative, backups []*Manifest) (n
 		}
 	}
 	return names
+}
+
+// readTakedownsOfName adds what the target's name keeps down, of the deletes in collections that are not related.
+// The backup may be of a rebuild of theirs, and nothing links that to them.
+func (j Job) readTakedownsOfName(ctx context.Context, p *Plan) error {
+	if p.target == p.Collection.Name || p.replacesOriginal {
+		return nil // Every collection that has had the name is related.
+	}
+	var read []catalog.ID
+	for _, s := range p.sources.all {
+		if s.local {
+			read = append(read, s.ID)
+		}
+	}
+	unread, err := j.Gateway.NameTakedowns(ctx, p.target, p.Collection, read, func(file []byte) error { return readDeletions(file, p.deletes.add) })
+	if unread != "" {
+		name := admin.Relative{Cluster: p.cluster, Name: p.target}
+		p.Gaps = append(p.Gaps, admin.Gap{Relative: name, Interval: takedown.Interval{After: p.Collection.Created(), Through: hlc.Max}, Reason: unread})
+	}
+	return err
 }

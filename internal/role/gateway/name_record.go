@@ -48,14 +48,30 @@ func isTakedown(cause schema.DeleteCause) bool {
 	return cause != schema.Expiry && cause != schema.Truncate
 }
 
+// tenuresBefore is catalog.Catalog.TenuresBefore, with the history that it needs.
+func (g *Gateway) tenuresBefore(ctx context.Context, c *catalog.Catalog, name string, to *catalog.Collection) (_ []catalog.Tenure, err error) {
+	var history []*catalog.Collection
+	if c.NeedsHistory(name, to) {
+		history, err = g.history.Through(ctx, g.Store, c.Version)
+	}
+	return c.TenuresBefore(name, to, history, g.Net.Cluster()), err
+}
+
+func (g *Gateway) newNameRecord(tenures []catalog.Tenure) *nameRecord {
+	return &nameRecord{g: g, tenures: tenures, through: make([]hlc.Timestamp, len(tenures)), last: map[takedown.Digest]lastDelete{}}
+}
+
 // begin finds from when each tenure's deletes concern a collection.
 func (r *nameRecord) begin(ctx context.Context, to catalog.ID) error {
-	for _, t := range r.tenures {
+	for i, t := range r.tenures {
+		if r.through[i] == hlc.Max {
+			continue
+		}
 		since, err := r.g.sinceInHolder(ctx, t, to)
 		if err != nil {
 			return fmt.Errorf("collection %q: %w", t.Holder.Name, err)
 		}
-		r.through = append(r.through, max(t.After, since))
+		r.through[i] = max(t.After, since)
 	}
 	return nil
 }

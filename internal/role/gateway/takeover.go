@@ -16,7 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
 
 // This file checks a collection that is about to take a name, unless it is the declared successor of the name's holder.
@@ -51,18 +50,14 @@ type takeover struct {
 
 // checkTakedowns scans a collection that is to take a name, and settles what it finds. It returns nil if there is nothing to check.
 // Otherwise the caller must settle again just before the move, and then call end.
-func (g *Gateway) checkTakedowns(ctx context.Context, before *catalog.Catalog, name string, to *catalog.Collection) (_ *takeover, err error) {
+func (g *Gateway) checkTakedowns(ctx context.Context, before *catalog.Catalog, name string, to *catalog.Collection) (*takeover, error) {
 	if err := g.checkKeyType(ctx, before, name, to); err != nil {
 		return nil, err
 	}
-	var history []*catalog.Collection
-	if before.NeedsHistory(name, to) {
-		history, err = g.history.Through(ctx, g.Store, before.Version)
-		if err != nil {
-			return nil, errNotChecked(name, err)
-		}
+	tenures, err := g.tenuresBefore(ctx, before, name, to)
+	if err != nil {
+		return nil, errNotChecked(name, err)
 	}
-	tenures := before.TenuresBefore(name, to, history, g.Net.Cluster())
 	if n := len(tenures); n > 0 && before.Get(tenures[n-1].Holder.ID) != nil && before.ChecksSwitch(tenures[n-1].Holder, to) {
 		return nil, nil
 	}
@@ -113,7 +108,7 @@ func (g *Gateway) beginTakeover(name string, to, holder *catalog.Collection, ten
 	var running sync.WaitGroup
 	t := &takeover{
 		takeoverKey: takeoverKey{name, to.ID}, g: g, keyType: to.Schema.Key.Type, scanned: make(chan struct{}),
-		record: &nameRecord{g: g, tenures: tenures, last: map[takedown.Digest]lastDelete{}}, suspects: map[schema.Key]bool{},
+		record: g.newNameRecord(tenures), suspects: map[schema.Key]bool{},
 		close: func() {
 			cancel()
 			running.Wait()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -75,7 +76,8 @@ func (t *takeover) mayHaveAny(ctx context.Context, def *catalog.Collection, bann
 			return true, nil
 		}
 	}
-	return t.record.anyStaysDown(ctx, live)
+	down, err := t.record.stillDown(ctx, func(key takedown.Digest) bool { return live[lastwrite.DigestOf(key)] != 0 })
+	return len(down) > 0, err
 }
 
 // keepsKeyType reports whether every holder of the name is known to have had the type of key that the next one has.
@@ -107,26 +109,63 @@ func (g *Gateway) dropDeleted(ctx context.Context, def *catalog.Collection, writ
 	return err
 }
 
-// anyStaysDown returns false if each of some keys that was taken down has been written again during the same tenure.
-func (r *nameRecord) anyStaysDown(ctx context.Context, keys lastWrites) (bool, error) {
+// stillDown returns those of the wanted takedowns whose keys the name is not known to have written since.
+func (r *nameRecord) stillDown(ctx context.Context, wanted func(takedown.Digest) bool) (map[takedown.Digest]lastDelete, error) {
+	down := map[takedown.Digest]lastDelete{}
+	for key, last := range r.last {
+		if isTakedown(last.cause) && wanted(key) {
+			down[key] = last
+		}
+	}
 	for i, t := range r.tenures {
-		down, written := lastWrites{}, lastWrites{}
-		for key, last := range r.last {
-			if digest := lastwrite.DigestOf(key); int(last.tenure) == i && isTakedown(last.cause) && keys[digest] != 0 {
-				down[digest], written[digest] = last.at, 0
+		written := lastWrites{}
+		for key, last := range down {
+			if int(last.tenure) <= i {
+				written[lastwrite.DigestOf(key)] = 0
 			}
 		}
-		if len(down) == 0 {
+		if len(written) == 0 {
 			continue
 		}
 		if _, err := r.g.findWrites(ctx, t.Holder, takedown.Interval{After: t.After, Through: t.Through}, written); err != nil {
-			return false, err
+			return nil, err
 		}
-		for digest, at := range down {
-			if written[digest] <= at {
-				return true, nil
-			}
+		maps.DeleteFunc(down, func(key takedown.Digest, last lastDelete) bool {
+			at := written[lastwrite.DigestOf(key)]
+			return int(last.tenure) < i && at != 0 || int(last.tenure) == i && at > last.at
+		})
+	}
+	return down, nil
+}
+
+// TakedownsOfFreeName returns what a name keeps down against the rows of a backed-up collection, which is to be restored under it.
+// It leaves out the deletes of the holders that the restore reads itself, and of copies that were restored from other backups.
+func (g *Gateway) TakedownsOfFreeName(ctx context.Context, name string, backedUp *catalog.Collection, read []catalog.ID) ([]takedown.Deletion, error) {
+	current, err := g.CurrentCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	to := &catalog.Collection{Notes: backedUp.Notes, Origin: &catalog.Origin{}}
+	tenures, err := g.tenuresBefore(ctx, current, name, to)
+	if err != nil {
+		return nil, err
+	}
+	r := g.newNameRecord(tenures)
+	for i, t := range tenures {
+		if t.Holder.Origin != nil || slices.Contains(read, t.Holder.ID) {
+			r.through[i] = hlc.Max
 		}
 	}
-	return false, nil
+	if err := r.begin(ctx, to.ID); err != nil {
+		return nil, err
+	}
+	if err := r.update(ctx); err != nil {
+		return nil, err
+	}
+	down, err := r.stillDown(ctx, func(takedown.Digest) bool { return true })
+	var deletions []takedown.Deletion
+	for key, last := range down {
+		deletions = append(deletions, takedown.Deletion{Key: key, Time: last.at, In: g.placeOf(tenures[last.tenure].Holder)})
+	}
+	return deletions, err
 }

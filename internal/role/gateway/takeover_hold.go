@@ -109,8 +109,11 @@ func (g *Gateway) holdBatch(ctx context.Context, def *catalog.Collection, rows [
 }
 
 func (g *Gateway) deletion(key schema.Key, in *catalog.Collection, at hlc.Timestamp, flags takedown.Flags) takedown.Deletion {
-	where := takedown.Collection{Cluster: g.Net.Cluster(), ID: uint64(in.ID), Name: in.Name, Restored: in.Origin != nil}
-	return takedown.Deletion{Key: takedown.DigestOf(key), Time: at, In: where, Flags: flags}
+	return takedown.Deletion{Key: takedown.DigestOf(key), Time: at, In: g.placeOf(in), Flags: flags}
+}
+
+func (g *Gateway) placeOf(def *catalog.Collection) takedown.Collection {
+	return takedown.Collection{Cluster: g.Net.Cluster(), ID: uint64(def.ID), Name: def.Name, Restored: def.Origin != nil}
 }
 
 // SettledName names a file after its checksum. Such files hold digests and no keys, and are deleted with the collection.
