@@ -34,7 +34,7 @@ A name may also lie free for any length of time. The catalog's memory is bounded
 
 ## Ordinary deletes
 
-Carrying them by default is wrong: a key that was deleted in one collection may be a good row in the next.
+Carrying them by default is wrong: a key that was deleted in one collection may be a good row in the next. A move that would show one is [now refused](a-name-keeps-its-takedowns.md).
 
 | How | Verdict |
 |---|---|

@@ -18,10 +18,10 @@ A successor that is restored in a dropped one's place gets the forwarded takedow
 Deletes that were made while the successor did not exist are not replayed, and the restore says so.
 
 A restored predecessor forwards nothing. Resuming that end was tried, and let it empty its live replacement (bug 622). Replaying its deletes at the switch would do the same, only later.
-So it remembers the successor as `Origin.LapsedSuccessor`, and no name passes to that one, or to one restored from it, until the operator has set or dropped `tidewater.forward_takedowns_to`.
-Once it is set, the switch compares the two collections, and removes the rows that were taken down meanwhile.
+The first fix remembered the successor, and let no name pass to it until the operator had set or dropped `tidewater.forward_takedowns_to`.
+Now [a name keeps its takedowns](../api/a-name-keeps-its-takedowns.md), so the switch is refused just if the successor has a row that was taken down. Setting the property again has the switch remove those.
 
-As in any change of model, nothing checks clients that move to the successor by its own name, or after the predecessor has been dropped.
+Nothing checks clients that move to the successor by its own name.
 
 ## Tests
 
@@ -29,4 +29,4 @@ As in any change of model, nothing checks clients that move to the successor by 
 
 ## Cost
 
-Such a switch takes one more call. The check needs cluster version 34 at the time of the restore.
+Such a switch takes one more call.

@@ -1,6 +1,6 @@
 # Bug 488: Switching an alias between unrelated collections deletes the rows whose keys the old one banned
 
-State: open
+State: fixed
 
 Found by: an independent reading of the project's records (K18).
 
@@ -10,10 +10,13 @@ Switching an alias deletes the new collection's rows whose keys the old one bann
 
 ## Fix
 
-None. Promise P128 says that a name's next holder gets its bans and loses those rows, with or without forwarding, and `TestNamesThatMove` requires that.
-Nothing tells an unrelated row from a copy of the banned one, whose original is gone. Keeping the row would show a banned key under the name.
-Refusing the switch would close this, but would also refuse every rebuilt collection that holds a row which was banned meanwhile. That is a choice between two promises.
+[A name keeps its takedowns](../api/a-name-keeps-its-takedowns.md). Nothing tells an unrelated row from a copy of the banned one, so the switch is refused, and names the keys.
+Milvus's switch changes only metadata, so nobody expects it to erase rows, and keeping them would show a banned key. The upsert's half is bug 752.
 
 ## Tests
 
-`test_K18_switch_between_unrelated_collections`, expected to fail.
+`test_K18_switch_between_unrelated_collections`, and `test_a_takedown_during_a_switch` for a ban that races the switch.
+
+## Cost
+
+A rebuild that has a row which was banned meanwhile takes one more command, `tidewater bans copy`.

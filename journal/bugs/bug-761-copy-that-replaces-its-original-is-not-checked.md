@@ -15,13 +15,9 @@ The restore warns that forwarding has ended. If the drop comes before the restor
 
 ## Fix
 
-Every restore records the lapsed successor. A copy also records its live original as `Origin.Beside`, and is exempt only while that is live and they have shared no name.
+[A name keeps its takedowns](../api/a-name-keeps-its-takedowns.md), however its holder came to have it.
+The first fix recorded the lapsed successor in every restored collection, and exempted a copy while its original was live and they had shared no name.
 
 ## Tests
 
-`test_switch_from_a_copy_that_replaced_its_original_shows_no_takedown`, and `TestACopyReplacesAnOriginalThatIsDroppedOrGivesItAName`.
-
-## Cost
-
-Once its original is dropped, a staging copy's switch to the successor takes one more call.
-Nothing checks a successor that the original was given after the restore, or clients that move to the copy by a new name while the original lives.
+`test_switch_from_a_copy_that_replaced_its_original_shows_no_takedown`.

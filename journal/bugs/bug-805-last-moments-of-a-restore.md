@@ -19,6 +19,9 @@ But a row that was deleted in the source just after the command had exited vanis
 
 A further replay would have the same gap after it. Closing it means holding up the source's takedowns, or applying them to the copy after the command has ended.
 
+It no longer matters when the copy takes over a name of the original: [a name keeps its takedowns](../api/a-name-keeps-its-takedowns.md), so the copy then holds every row that was taken down since it opened.
+What remains is a copy that clients reach by its own name.
+
 ## Tests
 
 `test_takedowns_in_the_last_moments_of_a_restore` is expected to fail. It depends on timing, and can pass by luck.

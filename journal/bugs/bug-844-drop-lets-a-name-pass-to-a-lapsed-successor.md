@@ -15,13 +15,15 @@ The row shows again. It does after `drop_alias`, the drop and `create_alias` too
 
 ## Fix
 
-A drop leaves the collection's lapsed successor in the catalog's record of each name that it was the last to give up. That successor is refused such a name.
-The operator repeats the takedowns there, and says so by dropping its `tidewater.forward_takedowns_to`.
+[A name keeps its takedowns](../api/a-name-keeps-its-takedowns.md), which reads the dropped collection's record of deletes. The rename is refused, and names the keys.
+
+The first fix left the lapsed successor in the catalog's record of each name, and refused it that name until the operator had dropped a property.
+That also refused a successor that had missed nothing, as after an old backup was restored and dropped.
 
 ## Tests
 
-`test_name_of_a_dropped_restored_collection_does_not_pass_to_its_lapsed_successor`.
+`test_name_of_a_dropped_restored_collection_does_not_pass_to_its_lapsed_successor`, and `test_a_free_name_keeps_its_takedowns`.
 
 ## Cost
 
-One more call. The refusal lasts only while the catalog's bounded list of drops has the record.
+The check reaches back only to the horizon.
