@@ -3,21 +3,20 @@
 # Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
 
 TOOLS := $(CURDIR)/.tools
-# The slowest packages come first, so that the others run beside them.
-PACKAGES ?= ./test/... ./internal/lab/... ./internal/role/coordinator/... ./...
+PACKAGES ?= ./...
+# Everything is tested as it is released. Only the race detector turns cgo on.
+export CGO_ENABLED := 0
 
-# Many tests start a whole cluster, so small machines test one package at a time.
-PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-# The test cache cannot see the program that those run, so it is turned off.
-GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
-# Compiling leaves gigabytes for the kernel to write later, which stalls the syncs of the clusters under test.
-compile_first = go list -export -deps -test $(1) $(PACKAGES) >/dev/null && sync
+# The scheduler. ONLY="1-20 41 TestName" chooses bugs' cases and tests by name, and REPEAT runs each several times.
+ONLY ?=
+REPEAT ?= 1
+SCHEDULE = --packages $(PACKAGES) --repeat $(REPEAT) --only $(ONLY)
 
-.PHONY: build release check test race regression faults fuzz promises mutants vectordbbench lint tools clean
+.PHONY: build release check test race regression repeat durations faults fuzz promises mutants vectordbbench lint tools promises-tools regression-tools clients clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
-	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
+	go build -o bin/tidewater ./cmd/tidewater
 
 release: ## archives for Linux and macOS, in dist/
 	scripts/release.sh dist
@@ -26,34 +25,42 @@ check: ## the inner loop: static checks and the short tests, of which those that
 	go vet ./...
 	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
-test: build tools ## every Go test, with real stock clients and a real S3 server
-	$(call compile_first)
-	$(GO_TEST) $(PACKAGES)
-	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
+STAGES ?= test
+test: ## every Go test, with real stock clients and a real S3 server; STAGES=all is the whole of CI
+	tools/ci/run $(STAGES) $(SCHEDULE)
 
-race: build tools ## the tests again under the race detector, less the long ones
-	$(call compile_first,-race)
-	$(GO_TEST) -race -short $(PACKAGES)
+race: ## the tests again under the race detector, less the long ones
+	tools/ci/run race $(SCHEDULE)
 
-ONLY ?=
-regression: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
-	test/regression/run $(ONLY)
+regression: ## each known bug's test on a real cluster
+	tools/ci/run regression $(SCHEDULE)
+
+BUSY ?= 3
+repeat: REPEAT = 20
+repeat: STAGES = test regression
+repeat: ## the tests that ONLY names, 20 times each, beside BUSY busy loops
+	$(if $(ONLY),,$(error name some tests, as in ONLY="TestName test_name 41"))
+	tools/ci/run $(STAGES) --busy $(BUSY) $(SCHEDULE)
+
+RESULTS ?= bin/results.jsonl
+durations: ## record the last run's durations, by which the scheduler orders and packs jobs
+	tools/ci/run all --record $(RESULTS)
 
 SUITE ?= full
-faults: $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
-	cd test/faults && go test -timeout 120m -suite $(SUITE)
+faults: build $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
+	cd test/faults && $(if $(filter race,$(SUITE)),CGO_ENABLED=1,) go test -timeout 120m -suite $(SUITE) $(if $(filter race,$(SUITE)),,-binary $(CURDIR)/bin/tidewater)
 
 DURATION ?= 10m
 SEED ?= 0
-fuzz: ## send random valid calls to a real cluster for DURATION, and check each answer against a model; SEED repeats a run
-	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED)
+fuzz: build ## send random valid calls to a real cluster for DURATION, and check each answer against a model; SEED repeats a run
+	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED) -binary $(CURDIR)/bin/tidewater
 
 SECONDS ?= 90
-promises: build $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+promises: build promises-tools ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
 	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
-	cd test/mutants && go test -v -timeout 0 -parallel $(PARALLEL) -run Caught -plant
+	cd test/mutants && go test -v -timeout 0 -parallel $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )) -run Caught -plant
 
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
@@ -64,23 +71,29 @@ lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks,
 	go vet $(PACKAGES)
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
-	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
-	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
+	GOOS=linux GOARCH=arm64 go build ./...
+	GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
 tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
+
+promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
+
+regression-tools: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a clients
+clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+	TIDEWATER=unused test/regression/python test/regression/prebuild.py
 
 clean:
 	rm -rf bin dist $(TOOLS) test/sdk/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
-	CGO_ENABLED=0 go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
+	go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
 	@touch $@
 
 $(TOOLS)/helm: tools/helm/go.mod
-	CGO_ENABLED=0 go -C tools/helm build -ldflags='-s -w' -o $@ helm.sh/helm/v4/cmd/helm
+	go -C tools/helm build -ldflags='-s -w' -o $@ helm.sh/helm/v4/cmd/helm
 	@touch $@
 
 $(TOOLS)/staticcheck: tools/staticcheck/go.mod
@@ -88,18 +101,18 @@ $(TOOLS)/staticcheck: tools/staticcheck/go.mod
 	@touch $@
 
 $(TOOLS)/goclient.test: $(wildcard test/sdk/goclient/*)
-	CGO_ENABLED=0 go -C test/sdk/goclient test -c -vet=off -o $@
+	go -C test/sdk/goclient test -c -vet=off -o $@
 	@touch $@
 
 # Earlier releases, for the tests of upgrades. A checkout without their commits skips those.
 $(TOOLS)/tidewater-%:
 	@if git cat-file -e $*^{commit} 2>/dev/null; then \
 		mkdir -p $@.src && git archive $* | tar -x -C $@.src && \
-		CGO_ENABLED=0 go -C $@.src build -buildvcs=false -trimpath -o $@ ./cmd/tidewater; built=$$?; rm -rf $@.src; exit $$built; \
+		go -C $@.src build -buildvcs=false -trimpath -o $@ ./cmd/tidewater; built=$$?; rm -rf $@.src; exit $$built; \
 	fi
 
 $(TOOLS)/oldgo: $(wildcard test/sdk/oldgo/*)
-	CGO_ENABLED=0 go -C test/sdk/oldgo build -o $@
+	go -C test/sdk/oldgo build -o $@
 	@touch $@
 
 $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml

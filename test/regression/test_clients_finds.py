@@ -5,18 +5,15 @@ import signal
 import subprocess
 import time
 import uuid
-from pathlib import Path
 
 import pytest
 from pymilvus import DataType
 
 from conftest import bug, create, eventually, ids, row
+from programs import GO_MODULES, REPO, go_program, java_program
 from scenarios import background, bare_schema
 from test_older_sdks import python_with
 from test_retries import Relay
-
-PROGRAMS, REPO = Path(__file__).parent / "testdata/programs", Path(__file__).resolve().parents[2]
-GO_MODULES = {"own": ".", "gosdk": "test/sdk/goclient", "oldgo": "test/sdk/oldgo"}
 
 NODE = """
 const {MilvusClient} = require('@zilliz/milvus2-sdk-node');
@@ -73,10 +70,9 @@ class Program:
 
     def __init__(self, k, sdk, address=None, flags=()):
         if sdk in GO_MODULES:
-            argv = [k.dir / "programs" / sdk]
-            subprocess.run(["go", "build", *flags, "-o", argv[0], PROGRAMS / f"clients_{sdk}.go"], cwd=REPO / GO_MODULES[sdk], check=True)
+            argv = [go_program(sdk, f"clients_{sdk}.go", flags=flags)]
         elif sdk == "java":
-            argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "clients_java.java"]
+            argv = java_program("clients_java.java")
         elif sdk == "node":
             argv = ["env", f"NODE_PATH={REPO}/test/sdk/node_modules", "node", "-e", NODE]
         else:

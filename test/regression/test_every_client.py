@@ -16,7 +16,8 @@ import pytest
 from pymilvus import DataType
 
 from conftest import attempt, eventually
-from test_clients_finds import GO_MODULES, PROGRAMS, REPO, create_from
+from programs import GO_MODULES, PROGRAMS, REPO, go_program, java_program
+from test_clients_finds import create_from
 from test_older_sdks import python_with
 from test_retries import Relay, pymilvus_3_0_2
 
@@ -79,10 +80,9 @@ def rest_call(address, op, name, rows=(), keys=(), where="", level="Strong"):
 def start(k, sdk, address):
     """Returns a function that makes one call with that client, and gives {"result": ...} or {"error": ...}."""
     if sdk in GO_MODULES:
-        argv = [k.dir / "programs" / sdk]
-        subprocess.run(["go", "build", "-ldflags=-s", "-o", argv[0], PROGRAMS / "scenario_main.go", PROGRAMS / f"scenario_{sdk}.go"], cwd=REPO / GO_MODULES[sdk], check=True)
+        argv = [go_program(sdk, "scenario_main.go", f"scenario_{sdk}.go")]
     elif sdk == "java":
-        argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "scenario_java.java"]
+        argv = java_program("scenario_java.java")
     elif sdk == "node":
         argv = ["env", f"NODE_PATH={REPO}/test/sdk/node_modules", "node", PROGRAMS / "scenario_node.js"]
     elif sdk == "pymilvus-3.0.2":

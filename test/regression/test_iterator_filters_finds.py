@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from conftest import bug, create, ids
-from test_clients_finds import PROGRAMS, REPO
+from programs import java_program
 from test_keys_and_partitions_finds import along_a_line
 from test_nightly_imports_finds import ROWS, write_feed
 
@@ -16,7 +16,7 @@ EITHER = 'id in ["b", "d", "e"] or id in ["a", "c"]'
 @pytest.mark.parametrize("condition, last", [(EITHER, 5), (EITHER, 4), (f"({EITHER})", 4)], ids=["distinct_scores", "equal_scores", "control"])
 def test_javas_older_search_iterator_with_an_or_in_its_filter(up, condition, last):
     along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": 4, "e": last})
-    argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "older_search_iterator.java", k.urls[0], condition]
+    argv = [*java_program("older_search_iterator.java"), k.urls[0], condition]
     found, error = json.loads(subprocess.run(argv, stdout=subprocess.PIPE, timeout=60, check=True).stdout)
     refused = condition == EITHER and "parentheses" in str(error) and len(set(found)) == len(found)
     assert found == list(places) or refused, f"of {list(places)}, the iterator gave {found}, and the error {error}"

@@ -10,8 +10,9 @@ import pytest
 from pymilvus import Collection, DataType, MilvusException, connections
 
 from conftest import bug, create, eventually, ids, row
+from programs import go_program, java_program
 from scenarios import restart
-from test_clients_finds import GO_MODULES, PROGRAMS, REPO, create_from, gateway_at, stored
+from test_clients_finds import create_from, gateway_at, stored
 from test_every_client import WriteRelay
 from test_older_sdks import python_with
 from test_sdk_filters import keys_of, with_string_keys
@@ -41,7 +42,7 @@ print(json.dumps([keys, error]))
 def iterate(k, version, kind, batch, params=None, doomed=None, **options):
     """Version is pymilvus's, or "java". The doomed key is deleted if a page ends with it."""
     if version == "java":
-        argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "older_search_iterator.java", k.urls[0]]
+        argv = [*java_program("older_search_iterator.java"), k.urls[0]]
     else:
         argv = [python_with(version) if version else sys.executable, "-c", ITERATE, json.dumps([k.urls[0], kind, batch, options, params or {}, doomed])]
     return json.loads(subprocess.run(argv, stdout=subprocess.PIPE, timeout=60, check=True).stdout)
@@ -62,7 +63,7 @@ def test_javas_first_takedown_in_a_partition_arrives_late(up, partition, bans):
         admin.alter_collection_properties("c", {"tidewater.deletes_are_bans": "true"})
     admin.create_partition("c", "uk")
     admin.insert("c", [row(1)], partition_name="uk")
-    argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "partition_delete.java", k.urls[0]]
+    argv = [*java_program("partition_delete.java"), k.urls[0]]
     java = k.spawn(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     for absent in range(10, 30):  # The gateway learns how long this client's calls take to arrive.
         print(f"{absent},", file=java.stdin, flush=True)
@@ -82,7 +83,7 @@ def test_javas_first_takedown_in_a_partition_arrives_late(up, partition, bans):
 def test_java_repeats_a_takedown_in_a_partition(up, which, relisted):
     create(admin := (k := up(gateways=1)).client())
     admin.create_partition("c", "uk")
-    argv = ["java", "-cp", f"{REPO}/.tools/java/lib/*", PROGRAMS / "partition_delete.java", k.urls[0]]
+    argv = [*java_program("partition_delete.java"), k.urls[0]]
     for listed in True, relisted:
         if listed:
             admin.insert("c", [row(1)], partition_name="uk")
@@ -118,8 +119,8 @@ def test_go_iterator_of_single_rows_whose_last_key_has_quotes_and_is_taken_down(
     """The first page ends with the key that has quotes."""
     client = with_string_keys(k := up(gateways=1), keys := ["a", 'b" and id > "y', "c", "d", "z"][2 - batch:])
     assert keys_of(client) == keys, "set-up: the rows were not listed"
-    argv = ["go", "run", PROGRAMS / f"iterate_and_delete_{sdk}.go", k.gateways[0], str(batch)]
-    printed = subprocess.run(argv, cwd=REPO / GO_MODULES[sdk], stdout=subprocess.PIPE, text=True, check=True).stdout
+    argv = [go_program(sdk, f"iterate_and_delete_{sdk}.go"), k.gateways[0], str(batch)]
+    printed = subprocess.run(argv, stdout=subprocess.PIPE, text=True, check=True).stdout
     assert printed.splitlines() == keys or "does not escape" in printed, f"of {keys}, the iterator gave {printed.splitlines()}"
 
 
@@ -219,7 +220,7 @@ def test_own_client_writes_an_array_that_is_given_as_a_named_json_type(up, kind)
     admin = (k := up(gateways=1)).client()
     schema = admin.create_schema().add_field("id", DataType.INT64, is_primary=True).add_field("vector", DataType.FLOAT_VECTOR, dim=4)
     create_from(admin, schema.add_field("info", DataType.JSON).add_field("sizes", DataType.ARRAY, element_type=DataType.INT64, max_capacity=9))
-    reply = subprocess.run(["go", "run", PROGRAMS / "own_json_array.go", k.gateways[0], kind], cwd=REPO, stdout=subprocess.PIPE, text=True, check=True).stdout
+    reply = subprocess.run([go_program("own", "own_json_array.go"), k.gateways[0], kind], stdout=subprocess.PIPE, text=True, check=True).stdout
     if kind == "raw" or "refused" not in reply:
         assert (found := stored(admin, 1))["info"] == [42], "set-up: the JSON field does not hold the value"
         assert list(found["sizes"]) == [42], f"a write of [42] was acknowledged, and stored {found['sizes']}"

@@ -1,12 +1,12 @@
 """Resent and late writes that have a retry ID, come from Tidewater's own Go client, or are very old."""
 import socket, subprocess, time, uuid
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from pymilvus import Collection
 
 from conftest import attempt, bug, create, eventually, ids, row
+from programs import go_program
 from scenarios import background, node_sdk, rows_within
 from test_retries import NODE_SELLER, CallProxy, HoldingRelay, Relay, orm, take_down_once_listed
 
@@ -21,9 +21,7 @@ require('readline').createInterface({input: process.stdin}).on('line', key =>
 
 def own_client(k, *addresses):
     """Starts Tidewater's own Go client, and returns a function that makes one call and returns its error, or "<nil>"."""
-    program = k.dir / "ownclient"
-    subprocess.run(["go", "build", "-o", program, "./testdata/ownclient"], cwd=Path(__file__).parent, check=True)
-    p = k.spawn([program, *addresses], text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    p = k.spawn([go_program("own", "../ownclient"), *addresses], text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert p.stdout.readline() == "<nil>\n", "set-up: no client"
     return lambda line: (print(line, file=p.stdin, flush=True), p.stdout.readline().strip())[1]
 
