@@ -33,9 +33,9 @@ class Job:
     bugs: tuple[int, ...] = ()
     # Gives the outcome of a job that exited with 0, and a remark, from its output.
     judge: Callable[[str], tuple[str, str]] = by_exit_status
-    # A job with no record is taken to be fairly long, and to keep a core busy.
+    # A job with no record is taken to be fairly long, and to keep most of a core busy.
     seconds: float = 30
-    cpu: float = 30
+    cpu: float = 20
 
     @property
     def id(self) -> str:
