@@ -12,7 +12,7 @@ ONLY ?=
 REPEAT ?= 1
 SCHEDULE = --packages $(PACKAGES) --repeat $(REPEAT) --only $(ONLY)
 
-.PHONY: build release check test race regression repeat durations faults fuzz promises mutants vectordbbench lint tools promises-tools regression-tools clients clean
+.PHONY: build release check short test race regression repeat durations faults fuzz promises mutants vectordbbench vet lint tools promises-tools regression-tools clients clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -21,9 +21,13 @@ build: ## the one binary, in bin/
 release: ## archives for Linux and macOS, in dist/
 	scripts/release.sh dist
 
-check: ## the inner loop: static checks and the short tests, of which those that no change touches are cached
-	go vet ./...
-	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
+BASE ?= main
+check: ## the inner loop: static checks, the short tests, and the regression cases nearest to what has changed since BASE
+	tools/ci/run vet short regression --near $(BASE)
+
+# The test cache would tell runs apart by their temporary folders.
+short:
+	env -u TMPDIR go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
 STAGES ?= test
 test: ## every Go test, with real stock clients and a real S3 server; STAGES=all is the whole of CI
@@ -65,12 +69,15 @@ mutants: ## plant bugs one at a time, and see the checks name the promise that e
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
 
-lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, and builds for other machines
+vet:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
+
+lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
+	python3 -B -m unittest discover -s tools/ci
 	GOOS=linux GOARCH=arm64 go build ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 

@@ -5,8 +5,13 @@ import subprocess
 import cases
 import gotests
 from job import ROOT, Disk, Job
+from runner import usable_cores
 
 STAGES = ("lint", "test", "race", "faults", "fuzz", "promises", "regression")
+# `make check` runs these in place of lint and test.
+INNER_LOOP = ("vet", "short")
+# These only compile and analyse, so they run beside the builds.
+STATIC = ("lint", "vet")
 PROGRAM = str(ROOT / "bin/tidewater")
 # The targets of the Makefile that each stage needs.
 NEEDS = {"test": "tools", "race": "tools", "promises": "promises-tools", "regression": "regression-tools"}
@@ -20,13 +25,15 @@ def commit_seed() -> int:
 
 def jobs(stage: str, go: gotests.GoTests, patterns: list[str], words: list[str]) -> list[Job]:
     binary = ["-binary", os.environ["TIDEWATER"]]
-    if stage == "lint":
-        return [Job(stage, "all", ["make", "lint"], timeout=3600)]
+    if stage in STATIC:
+        return [Job(stage, "all", ["make", stage], timeout=3600)]
+    if stage == "short":  # The go command runs these itself, for its cache skips the packages that no change touches.
+        return [Job(stage, "all", ["make", stage], cores=max(4, len(usable_cores()) // 2), shares=False, disk=Disk.USED)]
     if stage in ("test", "race"):
         return [job for package in gotests.packages(patterns) for job in go.jobs(stage, package, words)]
     if stage == "faults":  # It runs a cluster for every four cores, and times them, so it gets the machine to itself.
         return [Job(stage, "quick", [*go.command("test/faults"), "-test.timeout=120m", "-suite", "quick", *binary], ROOT / "test/faults",
-                    cores=os.cpu_count() or 1, shares=False, disk=Disk.TIMED, timeout=7260)]
+                    cores=len(usable_cores()), shares=False, disk=Disk.TIMED, timeout=7260)]
     if stage == "fuzz":
         return [Job(stage, name, [*go.command("test/fuzz"), "-test.v", "-duration", "1m", "-seed", str(seed), *binary], ROOT / "test/fuzz",
                     cores=6, shares=False, disk=Disk.TIMED) for name, seed in (("fixed-seed", 6), ("commit-seed", commit_seed()))]
@@ -38,11 +45,9 @@ def jobs(stage: str, go: gotests.GoTests, patterns: list[str], words: list[str])
 
 def builds(chosen: list[Job], go: gotests.GoTests) -> list[Job]:
     """What must be built before those jobs start."""
-    stages = {job.stage for job in chosen} - {"lint"}
+    stages = {job.stage for job in chosen} - set(STATIC)
     targets = sorted({NEEDS[stage] for stage in stages & NEEDS.keys()})
     if stages and os.environ["TIDEWATER"] == PROGRAM:
         targets.insert(0, "build")
-    # Two cores' worth of memory does not hold more of the tools' compilers.
-    parallel = max(2, min(12, os.cpu_count() or 1))
-    make = [Job("build", "tools", ["make", f"-j{parallel}", "--keep-going", *targets], timeout=3600)] if targets else []
+    make = [Job("build", "tools", ["make", f"-j{len(usable_cores())}", "--keep-going", *targets], timeout=3600)] if targets else []
     return make + go.builds(chosen)

@@ -1,0 +1,78 @@
+"""The scheduler's own tests. `make lint` runs them."""
+import os
+import random
+import shutil
+import unittest
+
+import cases
+import gotests
+import records
+from job import Disk, Job, Result
+from placement import MAX_UTILIZATION, Placement, load
+from runner import Runner
+
+
+class PlacementTest(unittest.TestCase):
+    def test_every_job_runs_once_and_only_sharers_meet(self) -> None:
+        for seed in range(200):
+            rng = random.Random(seed)
+            cores = rng.sample(range(64), rng.choice([1, 2, 5, 8, 32]))
+            jobs = [Job("test", str(n), [], cores=rng.choice([2, 3, 3, 4, 6, 10, 64]), shares=rng.random() < 0.7, seconds=rng.uniform(0, 200),
+                        cpu=rng.uniform(0, 100), disk=rng.choice(list(Disk))) for n in range(40)]
+            placement, ended = Placement(jobs, cores), []
+            running: dict[str, tuple[Job, list[int]]] = {}
+            while placement.waiting or running:
+                running.update({job.name: (job, given) for job, given in placement.start()})
+                self.assertTrue(running, f"seed {seed}: jobs wait on an idle machine")
+                for job, given in running.values():
+                    self.assertEqual(len(set(given) & set(cores)), min(job.cores, len(cores)))
+                    together = [other for other, others in running.values() if set(others) & set(given)]
+                    if len(together) > 1:
+                        self.assertTrue(job.shares)
+                        self.assertLessEqual(sum(map(load, together)), MAX_UTILIZATION * max(3, job.cores) + 1e-9)
+                self.assertFalse({Disk.USED, Disk.TIMED} <= {job.disk for job, _ in running.values()})
+                job, _ = running.pop(rng.choice(sorted(running)))
+                placement.finish(job)
+                ended.append(job.name)
+            self.assertCountEqual(ended, [job.name for job in jobs])
+
+    def test_light_jobs_share_and_the_longest_starts_first(self) -> None:
+        jobs = [Job("test", str(n), [], cores=3, seconds=n, cpu=0) for n in range(10)]
+        self.assertEqual([job.name for job, _ in Placement(jobs, [0, 1, 2]).start()], ["9", "8", "7", "6", "5"])
+
+
+class RunnerTest(unittest.TestCase):
+    def run_one(self, job: Job) -> Result:
+        runner = Runner(keep=False, busy_loops=0)
+        self.addCleanup(shutil.rmtree, runner.in_memory, ignore_errors=True)
+        self.addCleanup(runner.close)
+        (result,) = runner.run_together([job])
+        return result
+
+    def test_a_success_leaves_nothing(self) -> None:
+        result = self.run_one(Job("test", "true", ["true"]))
+        self.assertEqual(result.outcome, "passed")
+        self.assertFalse(result.folder.exists())
+
+    def test_each_kind_of_failure_is_one_and_leaves_its_logs(self) -> None:
+        for job in (Job("test", "status", ["false"]), Job("test", "not built", ["/nonexistent"]), Job("test", "killed", ["sh", "-c", "kill -9 $$"]),
+                    Job("test", "late", ["sh", "-c", "trap 'exit 0' INT; sleep 5"], timeout=0.1), Job("test", "no case", ["true"], judge=cases.judge),
+                    Job("test", "no test", ["echo", "testing: warning: no tests to run"], judge=gotests.judge_one_test)):
+            with self.subTest(job.name):
+                result = self.run_one(job)
+                self.assertEqual(result.outcome, "failed")
+                self.assertCountEqual(os.listdir(result.folder), ["output.txt", "pressure.txt", "tmp"])
+
+
+class SharingTest(unittest.TestCase):
+    def test_timing_is_found_through_helpers(self) -> None:
+        self.assertTrue(cases.is_timed("test_slow_election.py::test_failover_while_every_sync_is_slow"))
+        self.assertTrue(cases.is_timed("test_late_calls.py::test_pymilvus_dated_id_on_a_slow_link[x]"))
+        self.assertFalse(cases.is_timed("test_harness.py::test_ports_of_a_new_address_are_claimed"))
+
+    def test_every_rule_names_a_job(self) -> None:
+        """A renamed test would otherwise lose its cores unnoticed."""
+        names = [f"{package.path}:{test}" for package in gotests.packages(["./..."]) for test in package.tests]
+        names += [f"{file.name}::{name}" for file in cases.FOLDER.glob("test_*.py") for name in cases.definitions(file.stem)]
+        for prefix, _ in records.read_sharing():
+            self.assertTrue(any(name.startswith(prefix) for name in names), f"sharing.txt names {prefix}, which does not exist")
