@@ -173,7 +173,7 @@ while len(page := every.next()):
 @bug(905)
 def test_older_search_iterators_that_differ_only_in_radius(up):
     along_a_line(k := up(gateways=1), places := {"a": 1, "b": 2, "c": 3, "d": 20})
-    done = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], capture_output=True, text=True, timeout=60)
+    done = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], capture_output=True, text=True, timeout=60, check=False)
     found, refused = done.stdout.split(), done.returncode and "would end at a gap" in done.stderr
     assert refused or not done.returncode, "set-up: " + done.stderr
     assert found == list(places)[:len(found) if refused else None], f"of {list(places)}, the iterator with no radius gave {found}"
