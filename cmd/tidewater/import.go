@@ -57,6 +57,9 @@ func importCommand() *cobra.Command {
 		x.Job = job
 		if *create {
 			x.Create = &creation
+			creation.MadeText = func(column string, row int, cell string) {
+				say(cmd, "Column %q is text, because row %d has %.60q. Mend or empty such cells to have it read as the others are.", column, row, cell)
+			}
 		}
 		x.Data, err = dataset.Open(paths, reading)
 		if err != nil {

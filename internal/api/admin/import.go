@@ -23,8 +23,11 @@ const maxTakedownsHeld = 50_000_000
 type Importer struct {
 	Client Client
 	Name   string
+	// KeepPartitions says that the rows name no partition.
+	KeepPartitions bool
 
-	asOf hlc.Timestamp
+	asOf    hlc.Timestamp
+	keyType schema.Type
 	// takenDown has the takedowns that the leaders may not know of.
 	takenDown map[takedown.Digest]bool
 	// began is when the rows that are not yet acknowledged were first sent, in whatever form.
@@ -67,6 +70,7 @@ func (x *Importer) Start(ctx context.Context, id catalog.ID) (start ImportStart,
 // SetAsOf precedes the first Write. It takes the time at which the data was read, or zero if that is not known. No data is newer than its import.
 func (x *Importer) SetAsOf(ctx context.Context, def *catalog.Collection, start ImportStart, asOf hlc.Timestamp) error {
 	x.asOf = min(cmp.Or(asOf, gateway.AsOfUnknown), start.Now)
+	x.keyType = def.Schema.Key.Type
 	after := max(x.asOf, start.Remembered())
 	if x.unraised {
 		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: after, EarlierHoldersOf: x.Name})
@@ -86,8 +90,13 @@ func (x *Importer) addTakedowns(entries []takedown.Entry) error {
 	return nil
 }
 
+// hasTakedown allows for an earlier holder whose keys had the other type.
 func (x *Importer) hasTakedown(key schema.Key) bool {
-	return len(x.takenDown) > 0 && x.takenDown[takedown.DigestOf(key)]
+	if len(x.takenDown) == 0 {
+		return false
+	}
+	other, exists := gateway.KeyOfOtherType(key, x.keyType)
+	return x.takenDown[takedown.DigestOf(key)] || exists && x.takenDown[takedown.DigestOf(other)]
 }
 
 // Write upserts rows, which must be valid. After an error, the next batch counts as one that was held up.
@@ -123,7 +132,7 @@ func (x *Importer) writeJudged(ctx context.Context, def *catalog.Collection, row
 	}
 	if rows.Len() > 0 {
 		request := x.request(def, rows)
-		request.AsOf = x.asOf
+		request.AsOf, request.KeepPartitions = x.asOf, x.KeepPartitions
 		err = x.Client.write(ctx, request, x.began, &left)
 	}
 	left.TakenDown = append(left.TakenDown, unlisted...)

@@ -15,9 +15,11 @@ import (
 
 // hasUnknownPast reports whether some takedowns since a time concern def, and may be unknown to its leaders.
 func hasUnknownPast(current *catalog.Catalog, def *catalog.Collection, after hlc.Timestamp) bool {
-	movedSince := func(m catalog.Move) bool { return m.At > after && def.HasName(m.Name) }
+	movedSince := func(m catalog.Move) bool { return max(m.At, m.Left) > after && def.HasName(m.Name) }
 	movesForgotten := len(def.Naming.Predecessors) > 0 && len(current.Moves) > 0 && current.Moves[0].At > after
-	return clientsAfter(def, after) > after || movesForgotten || slices.ContainsFunc(current.Moves, movedSince)
+	otherKeys := func(d catalog.Drop) bool { return d.KeyType != 0 && d.KeyType != def.Schema.Key.Type }
+	retyped := def.Created() > after && slices.ContainsFunc(current.DropsOf(def.Name), otherKeys)
+	return clientsAfter(def, after) > after || movesForgotten || retyped || slices.ContainsFunc(current.Moves, movedSince)
 }
 
 // earlierTakedowns sends the takedowns since a time in the collections that then had one of holder's names, or that it was restored from.

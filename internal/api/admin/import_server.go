@@ -24,10 +24,7 @@ func (s *Server) importStart(ctx context.Context, id catalog.ID, out reply) erro
 	if err != nil || !s.State.Catalog().Allows(compat.Stamped) {
 		return err
 	}
-	if err := s.Gateway.DeleteDroppedPartitions(ctx, def); err != nil {
-		return err
-	}
-	now, err := s.Gateway.Now(ctx, id)
+	now, err := s.Gateway.ImportStart(ctx, def)
 	if err != nil {
 		return err
 	}

@@ -131,6 +131,8 @@ type writeRequest struct {
 	Seen hlc.Timestamp
 	// AsOf, unless zero, is that of protocol.GuardFlags. The answer is then a LeftOut.
 	AsOf hlc.Timestamp
+	// KeepPartitions says that the rows name no partition, so each stays in that of the row which it replaces.
+	KeepPartitions bool
 	importedAs
 }
 
@@ -207,7 +209,7 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
 		return r.under(ctx, def, func(ctx context.Context) error {
-			_, skipped, err := s.Gateway.WriteIf(ctx, def.ID, m, protocol.Condition{})
+			_, skipped, err := s.upsert(ctx, r, m)
 			switch {
 			case err != nil || len(skipped) == 0:
 				return err
@@ -231,6 +233,13 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		r.Retry.AsOf = r.AsOf
 	}
 	return r.writeImported(ctx, write)
+}
+
+func (s *Server) upsert(ctx context.Context, r writeRequest, m gateway.Mutation) (hlc.Timestamp, []schema.Key, error) {
+	if r.KeepPartitions {
+		return s.Gateway.Upsert(ctx, r.Collection, m, protocol.Condition{}, nil)
+	}
+	return s.Gateway.WriteIf(ctx, r.Collection, m, protocol.Condition{})
 }
 
 // writeImported gives a batch of an import the guard of any other upsert that may have been held up. It never

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/record"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -68,12 +70,14 @@ func (x Import) begin(ctx context.Context, importer *admin.Importer, def *catalo
 		x.AsOf.Time = start.Now
 	}
 	asOf := x.AsOf.Time
-	if asOf > start.Now.Add(maxAsOfLead) {
+	if asOf > max(start.Now, hlc.At(time.Now())).Add(maxAsOfLead) {
 		return fmt.Errorf("--as-of is %s, but it is only %s in the cluster; check the time and its zone", inUTC(asOf), inUTC(start.Now))
 	}
 	if options.WithoutKeys {
 		return nil
 	}
+	columns, _ := x.Data.Columns() // A row that cannot be read is reported when it is imported.
+	importer.KeepPartitions = !slices.Contains(columns, schema.PartitionField)
 	if export := x.Data.OldestExport(); asOf == 0 && export.Time != 0 {
 		asOf = export.Time
 		sameRows := export.Cluster == start.Cluster && (export.Collection.ID == def.ID || export.Collection.HasName(x.Collection))

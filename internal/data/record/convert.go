@@ -20,7 +20,7 @@ var errNoFit = errors.New("no fit")
 
 // convert returns a value as a field holds it. The result has yet to be checked against the field's limits.
 func (b *builder) convert(value any, f *schema.Field) (schema.Value, error) {
-	v, err := b.convertTyped(typed(value, f), f)
+	v, err := b.convertTyped(b.unquoted(typed(value, f), f.Type), f)
 	if errors.Is(err, errNoFit) {
 		return v, fmt.Errorf("%s does not fit a field of type %v", describe(value), f.Type)
 	}
@@ -40,6 +40,32 @@ func typed(value any, f *schema.Field) any {
 		}
 	case Text:
 		return parseText(string(x), f)
+	}
+	return value
+}
+
+// unquoted reads a string as a number or a truth value if the field takes no text. Many programs write 64-bit integers so.
+func (b *builder) unquoted(value any, t schema.Type) any {
+	switch t {
+	case schema.Int8, schema.Int16, schema.Int32, schema.Int64, schema.Float, schema.Double:
+		return unquotedNumber(value)
+	case schema.Timestamp:
+		if b.TimeUnit != 0 {
+			return unquotedNumber(value)
+		}
+	case schema.Bool:
+		if text, ok := value.(string); ok && cellKind(text) == kindOf(schema.Bool) {
+			return strings.EqualFold(text, "true")
+		}
+	}
+	return value
+}
+
+// unquotedNumber returns any value but the text of a number as it is. Unmarked binary may be a number's own bytes, so it is not read.
+func unquotedNumber(value any) any {
+	text, ok := value.(string)
+	if ok && numberPattern.MatchString(strings.TrimSpace(text)) {
+		return number(strings.TrimSpace(text))
 	}
 	return value
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -28,6 +29,8 @@ type Choices struct {
 	Vector string
 	// MayGroupWithPoints says that the file could write 1200 as 1.200.
 	MayGroupWithPoints bool
+	// MadeText, unless nil, is told of each column of mostly numbers or truth values that is text, and of the first cell that makes it so.
+	MadeText func(column string, row int, cell string)
 }
 
 // Infer reads every record, and returns a schema that holds them all. Each field is nullable, and has the widest
@@ -35,14 +38,16 @@ type Choices struct {
 func Infer(source Source, choices Choices) (schema.Schema, error) {
 	var columns []*survey
 	byName := map[string]*survey{}
+	keyName, rows := cmp.Or(choices.Key, "id"), 0
 	err := source(func(r Record) error {
+		rows++
 		for i, name := range r.Names {
 			if byName[name] == nil && len(columns) < maxInferredColumns && !rowNumbers.MatchString(name) {
-				byName[name] = &survey{name: name}
+				byName[name] = &survey{name: name, whole: name == keyName}
 				columns = append(columns, byName[name])
 			}
 			if c := byName[name]; c != nil && !isNull(r.Values[i]) {
-				c.add(r.Values[i])
+				c.add(r.Values[i], rows)
 			}
 		}
 		return nil
@@ -65,8 +70,11 @@ func Infer(source Source, choices Choices) (schema.Schema, error) {
 		return schema.Schema{}, err
 	}
 	s := schema.Schema{Vector: vector.name, Dim: vector.dim, AutoID: choices.AutoID, Dynamic: true}
-	s.Key, err = chooseKey(byName, choices)
+	s.Key, err = chooseKey(byName[keyName], keyName, choices)
 	for _, c := range columns {
+		if choices.MadeText != nil && c.plainCells > c.oddCells && c.oddCells > 0 && c != vector {
+			choices.MadeText(c.name, c.oddRow, string(c.odd))
+		}
 		const otherFields = 3 // the key, the vector and the dynamic fields
 		named := schema.CheckName("field", c.name) == nil && !filter.IsReserved(c.name)
 		if f := c.field(); named && f.Type != 0 && c != vector && c.name != s.Key.Name && len(s.Attrs)+otherFields < schema.MaxFields {
@@ -94,12 +102,7 @@ func chooseVector(columns []*survey, name string) (*survey, error) {
 	return nil, fmt.Errorf("any of the columns %q could be the vector; name one with --vector", candidates)
 }
 
-func chooseKey(columns map[string]*survey, choices Choices) (schema.Field, error) {
-	name := choices.Key
-	if name == "" {
-		name = "id"
-	}
-	c := columns[name]
+func chooseKey(c *survey, name string, choices Choices) (schema.Field, error) {
 	switch {
 	case choices.AutoID && c == nil:
 		return schema.Field{Name: name, Type: schema.Int64}, nil
@@ -110,6 +113,9 @@ func chooseKey(columns map[string]*survey, choices Choices) (schema.Field, error
 	}
 	key := c.field()
 	key.Nullable = false
+	if c.whole && (key.Type == schema.Float || key.Type == schema.Double) {
+		key.Type = schema.Int64
+	}
 	if key.Type != schema.Int64 && key.Type != schema.String {
 		return key, fmt.Errorf("column %q cannot be the key, since it holds neither only integers nor only text", name)
 	}
@@ -129,6 +135,11 @@ type survey struct {
 	// grouped is a cell such as 1.200. The column also has a pointless one such as 35, or an ungrouped one such as 1.5 or 1200.
 	grouped              Text
 	pointless, ungrouped bool
+	// whole says that the column is the key's, and that an integer field would take each value.
+	whole bool
+	// odd is the first of the oddCells, which are neither plain numbers nor truth values, and oddRow is where it is.
+	odd                          Text
+	oddRow, oddCells, plainCells int
 }
 
 // kinds is a set of the types of values.
@@ -173,7 +184,11 @@ func (c *survey) field() schema.Field {
 	return f
 }
 
-func (c *survey) add(value any) {
+func (c *survey) add(value any, row int) {
+	if c.whole {
+		_, err := new(builder).convert(value, &schema.Field{Type: schema.Int64})
+		c.whole = err == nil
+	}
 	if cell, ok := value.(Text); ok {
 		c.addCell(cell)
 	}
@@ -185,7 +200,11 @@ func (c *survey) add(value any) {
 	}
 	list, isList := asList(value)
 	if !isList {
-		c.values |= scalarKind(value)
+		kind := scalarKind(value)
+		c.values |= kind
+		if cell, ok := value.(Text); ok {
+			c.countCell(cell, kind, row)
+		}
 		return
 	}
 	c.values |= kindOf(schema.Array)
@@ -216,6 +235,17 @@ func (c *survey) addCell(cell Text) {
 	default:
 		c.pointless = true
 	}
+}
+
+func (c *survey) countCell(cell Text, kind kinds, row int) {
+	if kind != untyped && kind != kindOf(schema.String) {
+		c.plainCells++
+		return
+	}
+	if c.oddCells == 0 {
+		c.odd, c.oddRow = cell, row
+	}
+	c.oddCells++
 }
 
 // addVector reports whether the column could still be the vector.

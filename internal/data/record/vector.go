@@ -1,6 +1,8 @@
 package record
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,8 +20,51 @@ func (b *builder) takeVector(value any) (err error) {
 			return nil
 		}
 	}
-	b.vector, err = appendVector(b.vector, value, s.Precision)
+	b.vector, err = appendVector(b.vector, withoutQuotes(value), s.Precision)
 	return err
+}
+
+// withoutQuotes reads the strings in a list as numbers. Infer does not, since it would take a list of codes for a vector.
+func withoutQuotes(value any) any {
+	var text []byte
+	switch x := value.(type) {
+	case JSON:
+		text = x
+	case Document:
+		text = x.value()
+	case Text:
+		text = quotingText(string(x))
+	case string:
+		text = quotingText(x)
+	}
+	list, _ := value.([]any)
+	if bytes.ContainsRune(text, '"') && text[0] == '[' && json.Valid(text) {
+		list = parseJSON(text).([]any)
+		for i, element := range list {
+			list[i] = parseJSON(element.(JSON))
+		}
+	}
+	if !slices.ContainsFunc(list, isString) {
+		return value
+	}
+	numbers := make([]any, len(list))
+	for i, element := range list {
+		numbers[i] = unquotedNumber(element)
+	}
+	return numbers
+}
+
+// quotingText returns nil for text without quotes, which saves copying it.
+func quotingText(text string) []byte {
+	if !strings.Contains(text, `"`) {
+		return nil
+	}
+	return []byte(strings.TrimSpace(text))
+}
+
+func isString(value any) bool {
+	_, ok := value.(string)
+	return ok
 }
 
 func asBytes(list []any) (packed []byte, ok bool) {
@@ -45,6 +90,13 @@ func appendVector(vector []float32, value any, p schema.Precision) ([]float32, e
 		return vector, nil
 	case []any:
 		for i, element := range x {
+			if digits, ok := element.(number); ok { // Rounding it to a float64 first could give another float32.
+				parsed, err := p.ParseElement(string(digits))
+				if err == nil {
+					vector = append(vector, parsed)
+					continue
+				}
+			}
 			parsed, err := toFloat(element)
 			if err != nil {
 				return nil, fmt.Errorf("a vector must be one list of numbers, but element %d is %s", i, describe(element))

@@ -3,13 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
-	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -23,15 +21,20 @@ const AsOfUnknown hlc.Timestamp = 1
 var ErrTakedownsLost = failure.Invalid.Errorf("the object store has lost part of the record of the deletes since the data was read, " +
 	"so the rows cannot be checked; import data that was read after that loss, and give its time with --as-of")
 
-// keysAtOnce bounds one read by key.
-const keysAtOnce = 2048
-
 // DeleteDroppedPartitions records the takedown of the rows that the drop of a partition has so far only hidden.
 func (g *Gateway) DeleteDroppedPartitions(ctx context.Context, def *catalog.Collection) error {
 	if len(def.DroppedPartitions) == 0 {
 		return nil
 	}
 	return g.Purge(ctx, def.ID)
+}
+
+// ImportStart returns the present time in a collection's logs, which follows every takedown that has been acknowledged there.
+func (g *Gateway) ImportStart(ctx context.Context, def *catalog.Collection) (hlc.Timestamp, error) {
+	if err := g.DeleteDroppedPartitions(ctx, def); err != nil {
+		return 0, err
+	}
+	return g.presentIn(ctx, def.ID)
 }
 
 // TakenDown returns those of some keys that an import of data read at asOf must leave out: the banned ones, and those
@@ -50,18 +53,20 @@ func (g *Gateway) TakenDown(ctx context.Context, id catalog.ID, keys []schema.Ke
 	return down, g.Explain(id, err)
 }
 
-// Unlisted returns those of some keys that have no row.
+// Unlisted returns those of some keys that have no row. One that has only expired counts as listed.
 func (g *Gateway) Unlisted(ctx context.Context, def *catalog.Collection, keys []schema.Key) (map[schema.Key]bool, error) {
 	unlisted := keySet(keys)
-	for some := range slices.Chunk(sortedKeys(keys), keysAtOnce) {
-		which := def.Visible(g.ExpiryTime(def)).Among(&def.Schema, some)
-		answer, err := g.Read(ctx, def.ID, Query{Requests: []read.Request{read.Scan(which, len(some))}})
-		if err != nil {
-			return nil, err
-		}
-		for _, hit := range answer.Results[0].Hits {
-			delete(unlisted, hit.Key)
-		}
+	stored, err := g.storedKeys(ctx, def, nil, keys)
+	for _, key := range stored {
+		delete(unlisted, key)
 	}
-	return unlisted, nil
+	return unlisted, err
+}
+
+// KeyOfOtherType returns what stands for a key in a collection whose keys have the other type.
+func KeyOfOtherType(key schema.Key, of schema.Type) (_ schema.Key, exists bool) {
+	if of == schema.String {
+		return convertKey(key, of, schema.Int64)
+	}
+	return convertKey(key, of, schema.String)
 }

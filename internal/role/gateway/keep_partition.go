@@ -65,7 +65,8 @@ func (g *Gateway) tryUpsert(ctx context.Context, def *catalog.Collection, m Muta
 			m.Rows.Attrs[i] = schema.WithAttr(m.Rows.Attrs[i], attr, schema.Value{Type: schema.Int64, Int: partition})
 		}
 	}
-	if !condition.Set() { // Otherwise a key that has changed is skipped.
+	// A condition skips a key that has changed. An import replaces all else in such a row with older data too.
+	if !condition.Set() && m.Retry.AsOf == 0 {
 		m.inherit = &protocol.Edit{Inherits: true, Inherited: attr, ReadAt: readAt}
 	}
 	return g.WriteIf(ctx, def.ID, m, condition)

@@ -45,7 +45,7 @@ type nameTakedown struct {
 
 // isTakedown is false for a delete that only ended a row's life. Such a row had been listed since any earlier takedown.
 func isTakedown(cause schema.DeleteCause) bool {
-	return cause != schema.Expiry && cause != schema.Truncate
+	return !cause.Clears()
 }
 
 // tenuresBefore is catalog.Catalog.TenuresBefore, with the history that it needs.

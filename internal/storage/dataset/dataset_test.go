@@ -179,7 +179,12 @@ func TestUntidyTextGivesTheCleanRowsOrNamesTheCause(t *testing.T) {
 		{name: "a.jsonl", text: object + "\n7", refusal: "row 2: it is not a JSON object"},
 		{name: "a.jsonl", text: edit(object, "note", "price"), refusal: "duplicate"},
 		{name: "a.jsonl", text: edit(object, "00e9", "d83d"), refusal: "surrogate"},
-		{name: "a.jsonl", text: edit(object, "2.5", `"2.5"`), refusal: "does not fit"},
+		{name: "a.jsonl", text: edit(object, "2.5", `"2.5"`)},
+		{name: "a.jsonl", text: edit(object, "2.5", `"2,5"`), refusal: "does not fit"},
+		{name: "a.jsonl", text: edit(object, "2.5", `""`), refusal: "does not fit"},
+		{name: "a.jsonl", text: edit(object, "1,", `"1e5",`), refusal: "may have lost digits"},
+		{name: "a.jsonl", text: edit(object, "[1, 2]", `["1", "x"]`), refusal: "element 1"},
+		{name: "a.jsonl", text: "", refusal: "only empty ones"},
 		{name: "a.jsonl", text: edit(object, "[1, 2]", "[[1, 2]]"), refusal: "element 0"},
 	} {
 		got, err := read(&shop, c.Options, record.Options{}, folderOf(t, map[string]string{c.name: c.text}))

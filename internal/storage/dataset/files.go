@@ -59,6 +59,8 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		switch {
 		case err != nil:
 			return nil, err
+		case info.Mode().IsRegular() && info.Size() == 0:
+			return nil, fmt.Errorf("%s has no bytes, as when the program that wrote it has failed", path)
 		case info.Mode().IsRegular():
 			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet)})
 			continue
@@ -69,8 +71,8 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(parts) == 0 {
-			return nil, fmt.Errorf("the folder %s has no data files", path)
+		if !slices.ContainsFunc(parts, func(f file) bool { return f.size > 0 }) { // Spark leaves empty parts beside the others.
+			return nil, fmt.Errorf("the folder %s has no data files, or only empty ones", path)
 		}
 		files = append(files, parts...)
 	}
