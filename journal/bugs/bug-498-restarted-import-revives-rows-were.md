@@ -30,3 +30,7 @@ The cases of bug 498 in `test_imports.py`, `test_reruns_and_restores_finds.py` a
 An import lists, writes and deletes one small object. If the store is down, it waits up to 9 s in all.
 After a run that did not finish, changed files that begin with the same 1,000 rows and have a deleted key are refused until they have `--skip` or `--new`.
 A job that clears its collection by a filter, and not by a truncate, is refused after such a run until it is given `--new`.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

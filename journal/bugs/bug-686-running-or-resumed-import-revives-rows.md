@@ -23,9 +23,13 @@ Collections with a TTL are left out (bug 620).
 
 ## Tests
 
-The cases of bug 686 in `test_imports.py` and `test_reruns_and_restores_finds.py`, and `TestEveryFormOfAResumePointIsReadBack`.
+The cases of bug 686 in `test_imports.py` and `test_reruns_and_restores_finds.py`, and `TestEveryFormOfAResumePointIsRead`.
 
 ## Cost
 
 Each batch takes one more strong read. A resumed import needs the store if anything has been sealed since its start.
 Rows that were cleared on purpose in between are left out too, and the exit status is 0, as it is for banned rows. A new import writes them.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

@@ -19,7 +19,7 @@ Waiting for the store was tried for bug 498, and stopped every import in an outa
 
 ## Tests
 
-The case `gateway_lost` of `test_import_is_restarted_while_the_store_takes_no_writes`, and `test_import_is_restarted_at_another_gateway_while_its_runs_cannot_be_listed`.
+The case `gateway_lost` of `test_import_is_restarted_while_the_store_takes_no_writes`, and `test_import_is_restarted_at_another_gateway_while_nothing_can_be_listed`.
 
 ## Cost
 
@@ -27,3 +27,7 @@ An import waits up to 5 s longer if one of those gateways is paused, and 9 s if 
 A gateway that holds a start in an outage, and is out of reach when the run ends, keeps that run unfinished. The next import of those files then counts as a restart, and names the rows that it leaves out.
 
 A run is still forgotten if every gateway that was told of it is lost or restarted, and the store lacks it or cannot be listed. That takes only one restart in a cluster with one gateway.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

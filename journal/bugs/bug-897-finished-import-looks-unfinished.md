@@ -1,6 +1,6 @@
 # Bug 897: A finished import can look unfinished, so the next leaves out rows
 
-State: open
+State: fixed
 
 Found by: an independent test of the fix of 860, which caused it.
 
@@ -14,7 +14,7 @@ Other gateways now store the start of a run too, and their listings override the
 
 ## Fix
 
-None yet, for lack of time. The fix of 860 stays, since a takedown that is silently undone is worse than a row that is left out and named.
+The record of runs is gone: [a file never overrules a takedown](../handoff/imports-and-takedowns.md). The second import now always leaves the row out, and exits with 3, unless `--as-of` says that its data is newer.
 
 ## Tests
 

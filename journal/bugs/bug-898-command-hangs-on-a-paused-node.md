@@ -1,6 +1,6 @@
 # Bug 898: A command hangs if the node that it names is paused
 
-State: open
+State: fixed
 
 Found by: an independent test of the fix of 860.
 
@@ -14,7 +14,7 @@ Found by: an independent test of the fix of 860.
 
 ## Fix
 
-None yet, for lack of time. A timeout of about 10 s should do.
+`Client.Members` gives up after 10 s, and the error says to name another node.
 
 ## Tests
 

@@ -26,3 +26,7 @@ A run that only resembles a restart fails before it writes, if any of its rows d
 ## Cost
 
 Every import reads its files' bytes once more. After an unfinished run and a delete, it may parse them twice, and may need `--skip` or `--new`.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

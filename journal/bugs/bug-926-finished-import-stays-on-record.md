@@ -19,8 +19,12 @@ A run that finishes ends every run that resembled it when it began, whichever ha
 
 ## Tests
 
-`test_import_that_has_finished_leaves_no_run_on_record`.
+`test_failed_runs_do_not_affect_a_later_import`.
 
 ## Cost
 
 If two such imports run at once, the one that finishes may end the other's record.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

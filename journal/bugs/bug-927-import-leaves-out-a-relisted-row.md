@@ -26,3 +26,7 @@ It accepts that refusal, and answers with `--new`.
 ## Cost
 
 The job fails once it has truncated, unless it has `--new`. A run with the very same files is a restart, and still leaves the key out.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

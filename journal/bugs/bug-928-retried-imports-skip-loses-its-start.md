@@ -21,8 +21,12 @@ A restart's `--skip` carries two times: the run's own start, and the first run's
 
 ## Tests
 
-`test_skip_of_a_retried_import_keeps_the_first_runs_start`.
+`test_retried_import_of_a_changed_file_undoes_no_takedown`.
 
 ## Cost
 
 That number is 20 digits longer.
+
+## After ca3a802a
+
+This fix and its cost were replaced by one rule: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).

@@ -1,6 +1,6 @@
 # Bug 986: An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows
 
-State: open
+State: fixed
 
 Found by: an independent test of the clients.
 
@@ -17,8 +17,8 @@ This is a part of bug 498 that its fix leaves.
 
 ## Fix
 
-None yet. Resume with the printed `--skip`, and try a sample with `--dry-run`. A fix must still let a mended file end the record, or bug 926 returns.
+The record of runs is gone, so no run can end another: [a file never overrules a takedown](../handoff/imports-and-takedowns.md).
 
 ## Tests
 
-`test_import_of_a_files_first_rows_does_not_end_its_unfinished_run`, which is expected to fail.
+`test_import_of_a_files_first_rows_does_not_end_its_unfinished_run`.

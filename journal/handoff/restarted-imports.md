@@ -1,5 +1,7 @@
 # Telling a restarted import from a new one
 
+This design was removed after ca3a802a. [A file never overrules a takedown](imports-and-takedowns.md) says why.
+
 ## The problem
 
 A restarted import must leave out the rows that were deleted since its first run, and a new import must write them. A run that is killed prints nothing to carry to the next ([bug 498](../bugs/bug-498-restarted-import-revives-rows-were.md)).
