@@ -10,7 +10,7 @@ import pytest
 from pymilvus import DataType
 
 import conftest
-from conftest import BINARY, bug, create, eventually, ids, row
+from conftest import BINARY, attempt, bug, create, eventually, ids, row
 from scenarios import S3Request, s3  # noqa: F401
 from test_operators_names_finds import run_with
 from test_reruns_and_restores_finds import total
@@ -121,6 +121,24 @@ def test_import_undoes_no_takedown_of_a_holder_whose_keys_were_integers(up, tmp_
     client.drop_collection("c")
     client.create_collection("c", dimension=4, id_type="string", max_length=9)
     assert left_out(k, "c", file) == deleted(1) and total(client) == 1, "the takedown was undone"
+
+
+@bug(1020)
+def test_import_undoes_no_takedown_of_an_alias_that_arrives_while_it_runs(up, tmp_path):
+    k, rows = up(gateways=1), 400_000
+    file = save(tmp_path / "rows.jsonl", [row(key) for key in range(rows)])
+    create(client := k.client(), "v1")
+    create(client, "v2")
+    client.create_alias("v1", "c")
+    client.delete("c", [rows - 1])
+    command = k.spawn([BINARY, "import", "v2", file, "--node", k.dir])
+    assert eventually(lambda: ids(client, "v2", [0]), 60, every=0.005), "set-up"
+    command.send_signal(signal.SIGSTOP)
+    switched = attempt(client.alter_alias, "v2", "c", timeout=60) and command.poll() is None
+    command.send_signal(signal.SIGCONT)
+    status = command.wait(120)
+    assert not ids(client, among=[rows - 1]), "the alias shows a row that it had taken down"
+    assert not switched or status == 3 and total(client) == rows - 1, f"the import exited with {status}, or lost rows"
 
 
 @bug(1020)

@@ -27,6 +27,7 @@ type Importer struct {
 	KeepPartitions bool
 
 	asOf    hlc.Timestamp
+	after   hlc.Timestamp // asOf, or the horizon if that is later
 	keyType schema.Type
 	// takenDown has the takedowns that the leaders may not know of.
 	takenDown map[takedown.Digest]bool
@@ -71,12 +72,17 @@ func (x *Importer) Start(ctx context.Context, id catalog.ID) (start ImportStart,
 func (x *Importer) SetAsOf(ctx context.Context, def *catalog.Collection, start ImportStart, asOf hlc.Timestamp) error {
 	x.asOf = min(cmp.Or(asOf, gateway.AsOfUnknown), start.Now)
 	x.keyType = def.Schema.Key.Type
-	after := max(x.asOf, start.Remembered())
+	x.after = max(x.asOf, start.Remembered())
+	return x.ReadNames(ctx, def)
+}
+
+// ReadNames reads the takedowns that came with the collection's names. It must be called again if that gains one.
+func (x *Importer) ReadNames(ctx context.Context, def *catalog.Collection) error {
 	if x.unraised {
-		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: after, EarlierHoldersOf: x.Name})
+		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: x.after, EarlierHoldersOf: x.Name})
 	}
 	return persist(ctx, func(ctx context.Context) error {
-		return x.Client.call(ctx, "import-earlier", earlierRequest{def.ID, def.NamedIn(), after}, nil, decodeEntries(x.addTakedowns))
+		return x.Client.call(ctx, "import-earlier", earlierRequest{def.ID, def.NamedIn(), x.after}, nil, decodeEntries(x.addTakedowns))
 	})
 }
 

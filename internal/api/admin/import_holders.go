@@ -11,7 +11,7 @@ import (
 )
 
 // A shard's leader knows the takedowns of its own collection, and of the dropped ones whose name that was created with. This file
-// reads the others that an import must not undo. They were made before the collection had its names, so one reading is enough.
+// reads the others that an import must not undo. They were made before the collection had its names, so one reading lasts until it gains another.
 
 // hasUnknownPast reports whether some takedowns since a time concern def, and may be unknown to its leaders.
 func hasUnknownPast(current *catalog.Catalog, def *catalog.Collection, after hlc.Timestamp) bool {

@@ -87,7 +87,14 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 		if errors.Is(lookup, failure.NotFound) || lookup == nil && changed.ID != def.ID {
 			return ResumePoint{}, fmt.Errorf("%q no longer names the collection that took the first %d rows; %w", x.Collection, done.Rows, ErrNameMoved)
 		}
-		if lookup != nil || !errors.Is(err, failure.Invalid) || changed.DecodesLike(def) {
+		if lookup != nil || !errors.Is(err, failure.Invalid) {
+			break
+		}
+		if changed.NamedIn() > def.NamedIn() && !options.WithoutKeys {
+			if err := importer.ReadNames(ctx, changed); err != nil {
+				return done, err
+			}
+		} else if changed.DecodesLike(def) {
 			break
 		}
 		def = changed

@@ -122,6 +122,9 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 			// Some shard took these keys before the change, so the rest go with them. Only the filter is out of date.
 			w.Condition.OrMatches = nil
 		}
+		if hasGainedName(def, a.def, &w) {
+			return 0, nil, a.interrupt(partly)
+		}
 		if !partly && isPaused(def, &w) {
 			if err := g.awaitResume(ctx, def); err != nil {
 				return 0, nil, err

@@ -37,6 +37,11 @@ func (g *Gateway) ImportStart(ctx context.Context, def *catalog.Collection) (hlc
 	return g.presentIn(ctx, def.ID)
 }
 
+// hasGainedName reports whether a write is an import's, whose command has yet to read the takedowns of one of the collection's names.
+func hasGainedName(def, decodedUnder *catalog.Collection, w *shardclient.Write) bool {
+	return w.Retry.AsOf != 0 && !w.Retry.Unkeyed && def.NamedIn() > decodedUnder.NamedIn()
+}
+
 // TakenDown returns those of some keys that an import of data read at asOf must leave out: the banned ones, and those
 // whose last change is a later takedown. With hlc.Max it returns just the former. It writes nothing, and needs compat.Stamped.
 func (g *Gateway) TakenDown(ctx context.Context, id catalog.ID, keys []schema.Key, asOf hlc.Timestamp) ([]schema.Key, error) {
