@@ -24,7 +24,7 @@ def save(file, rows):
 def left_out(k, *args, **options):
     """Runs an import that must finish, and returns why it left out each key."""
     done = k.cli("import", *args, check=False, **options)
-    named = {key.strip('"'): why for why, key in re.findall(r"the (deleted|banned) key (.*)\.$", done.stdout, re.M)}
+    named = {key.strip('"'): why for why, key in re.findall(r"the (deleted|banned) key (.*)\.$", done.stdout, re.MULTILINE)}
     assert done.returncode == (3 if named else 0), f"the import exited with {done.returncode}: {done.stdout[-500:]}"
     return named
 
