@@ -92,7 +92,7 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 		// acknowledged, got there first. This write waits until every gateway
 		// knows of that one too. It also records that this call has run to its end.
 		var t hlc.Timestamp
-		ended := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Began: d.began}}
+		ended := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Began: d.began, Sending: retry.Sending}}
 		t, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ended})
 		result.Timestamp = uint64(t)
 	}
@@ -117,6 +117,13 @@ func (s *server) deleteMatching(ctx context.Context, c *collection, which *filte
 // checkAge returns shardclient.ErrSuperseded if the call may have run to its end before. It also does if the
 // attempt may be late, since any row that it would find may then be newer than it is.
 func (d *filterDelete) checkAge(ctx context.Context, retry shardclient.Retry) error {
+	if retry.Sending != 0 && (retry.Late || retry.ResentSince.IsZero()) { // Otherwise the dry run below finds a copy too.
+		ask := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Sending: retry.Sending, Unkeyed: true, DryRun: true}}
+		_, err := d.gateway.Write(ctx, d.collection.ID, gateway.Mutation{Confirm: true, Retry: ask})
+		if errors.Is(err, shardclient.ErrCopied) {
+			return err
+		}
+	}
 	if retry.Late {
 		return failure.Invalid.Errorf("%w: this delete may have been held up", shardclient.ErrSuperseded)
 	}

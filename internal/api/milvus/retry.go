@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -81,6 +82,9 @@ func decodesAgain(err error) bool {
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	age, err := s.callers.Date(ctx, maxCallTime)
+	if s.gateway.Allows(compat.Stamped) {
+		age.Sending = age.HashSending()
+	}
 	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{}}
 	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
 		call.opened = c.opened
@@ -128,6 +132,9 @@ func (c *writeCall) takeSteps(ctx context.Context, write func(shardclient.Retry)
 		if !errors.Is(err, shardclient.ErrSuperseded) {
 			return c.report(ctx, err)
 		}
+		if errors.Is(err, shardclient.ErrCopied) {
+			return c.refuseCopy()
+		}
 		if c.SDK.AnswersChallenges() {
 			c.recall(ctx)
 		}
@@ -152,6 +159,9 @@ func (c *writeCall) writeVerified(ctx context.Context, write func(shardclient.Re
 		c.ResentSince, c.RepeatsOnly = c.Arrived, true
 	}
 	err := write(c.verified())
+	if errors.Is(err, shardclient.ErrCopied) {
+		return c.refuseCopy()
+	}
 	c.stopped = errors.Is(err, shardclient.ErrSuperseded) && (!c.ResentSince.IsZero() || c.Unique)
 	switch {
 	case c.stopped && c.StickyID != 0:
@@ -163,6 +173,13 @@ func (c *writeCall) writeVerified(ctx context.Context, write func(shardclient.Re
 	}
 	c.challenge.Reason = ""
 	return c.report(ctx, err)
+}
+
+// refuseCopy returns the reply to a copy of an attempt that has applied. Its client saw no failure, and would pass a challenge.
+func (c *writeCall) refuseCopy() error {
+	c.stopped = true
+	return judged{errResent("the same client has sent the same write with the same send time, as when a proxy resends it; " +
+		"if the call is new, make it again")}
 }
 
 // verify is the second step. It returns the reply to the attempt, or nil if the write may go on.

@@ -105,6 +105,9 @@ type GuardFlags struct {
 	// a later takedown. It answers Busy while it cannot read its record, and Superseded if that has lost later deletes. A dry run lists
 	// the keys that would be skipped, banned ones too. A batch with auto IDs is Unique, and is skipped whole or not at all. It needs compat.Stamped.
 	AsOf hlc.Timestamp
+	// Sending, unless zero, is a hash of the client and the send time of this attempt, which a proxy's copy of it has too. The shard
+	// records it, and answers Copied if it comes again with the same Fingerprint and repeating the call would do harm. It needs compat.Stamped.
+	Sending uint32
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
 }
@@ -114,6 +117,9 @@ const seenBit, causeShift = 1 << 31, 32
 
 // asOfBit says whether GuardFlags.AsOf is encoded.
 const asOfBit = 1 << 12
+
+// sendingBit says whether GuardFlags.Sending is encoded.
+const sendingBit = 1 << 14
 
 func (f *GuardFlags) all() [11]*bool {
 	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
@@ -134,6 +140,9 @@ func (g *Guard) Encode(w *codec.Writer) {
 	if g.AsOf != 0 {
 		bits |= asOfBit
 	}
+	if g.Sending != 0 {
+		bits |= sendingBit
+	}
 	if g.Seen == 0 {
 		w.Uint(bits)
 	} else {
@@ -142,6 +151,9 @@ func (g *Guard) Encode(w *codec.Writer) {
 	}
 	if g.AsOf != 0 {
 		w.Uint(uint64(g.AsOf))
+	}
+	if g.Sending != 0 {
+		w.Uint32(g.Sending)
 	}
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
@@ -159,6 +171,9 @@ func (g *Guard) Decode(r *codec.Reader) {
 	}
 	if bits&asOfBit != 0 {
 		g.AsOf = hlc.Timestamp(r.Uint())
+	}
+	if bits&sendingBit != 0 {
+		g.Sending = r.Uint32()
 	}
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0

@@ -215,6 +215,8 @@ const (
 	// SupersededTwins is Superseded for an insert that had applied more than once, from callers that may
 	// resend it, before one of its keys was deleted. Several identical retries may be on their way.
 	SupersededTwins
+	// Copied is Superseded for a copy of an attempt that has applied. See GuardFlags.Sending.
+	Copied
 )
 
 // Encode implements codec.Encoder.
@@ -255,7 +257,7 @@ func (m *Reply) Decode(r *codec.Reader) {
 	}
 	for i := range m.Outcomes {
 		m.Outcomes[i] = Outcome{r.Uint(), Verdict(r.Byte()), hlc.Timestamp(r.Uint64()), schema.DecodeKeys(r)}
-		if m.Outcomes[i].Verdict > SupersededTwins {
+		if m.Outcomes[i].Verdict > Copied {
 			r.Fail("unknown verdict")
 		}
 	}

@@ -109,7 +109,7 @@ func (o *Outcome) Decode(r *codec.Reader) {
 }
 
 // sentinels are the errors that callers match. Their positions are sent, so add new ones at the end.
-var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined, ErrNeverFed, ErrStalled}
+var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined, ErrNeverFed, ErrStalled, ErrCopied}
 
 // EncodeError writes an error, which may be nil, with its text, its code and whichever of this package's errors it matches.
 func EncodeError(w *codec.Writer, err error) {

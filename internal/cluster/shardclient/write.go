@@ -62,6 +62,9 @@ var ErrRedefined = errors.New("the collection's definition changed during the wr
 // ErrTwins is the ErrSuperseded of the verdict protocol.SupersededTwins.
 var ErrTwins = fmt.Errorf("%w", ErrSuperseded)
 
+// ErrCopied is the ErrSuperseded of the verdict protocol.Copied.
+var ErrCopied = fmt.Errorf("%w", ErrSuperseded)
+
 // ErrStalled is the ErrSuperseded of an insert that had to wait before it was sent to its shard.
 var ErrStalled = fmt.Errorf("%w", ErrSuperseded)
 
@@ -340,6 +343,8 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		p.end(p.superseded(ErrSuperseded))
 	case protocol.SupersededTwins:
 		p.end(p.superseded(ErrTwins))
+	case protocol.Copied:
+		p.end(p.superseded(ErrCopied))
 	case protocol.Banned:
 		p.end(p.call.noteBanned(outcome.Skipped))
 	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
@@ -383,7 +388,8 @@ func (p *part) end(err error) {
 	p.ended, p.Write, p.Bans, p.Edit = true, schema.Write{}, nil, nil
 	delete(p.link.parts, p.Number)
 	c := p.call
-	if c.err == nil || errors.Is(err, ErrBanned) || c.dryRun && errors.Is(err, ErrSuperseded) && c.banned == nil {
+	outranks := errors.Is(err, ErrCopied) || c.dryRun && errors.Is(err, ErrSuperseded) && !errors.Is(c.err, ErrCopied)
+	if c.err == nil || errors.Is(err, ErrBanned) || outranks && c.banned == nil {
 		c.err = err
 	}
 	switch c.open--; {
@@ -408,7 +414,7 @@ func PartlyApplied(err error) error {
 type cause struct{ error }
 
 func (c cause) Is(target error) bool {
-	return (target == ErrSuperseded || target == ErrTwins || target == ErrStalled || target == ErrBanned || target == ErrRedefined || target == ErrClosed) && errors.Is(c.error, target)
+	return (target == ErrSuperseded || target == ErrTwins || target == ErrCopied || target == ErrStalled || target == ErrBanned || target == ErrRedefined || target == ErrClosed) && errors.Is(c.error, target)
 }
 
 // As lets callers see a BannedError too.

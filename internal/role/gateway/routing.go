@@ -100,6 +100,9 @@ func (g *Gateway) checkEarlierHolders(ctx context.Context, def *catalog.Collecti
 		if len(seen) <= 1+maxHoldersAsked {
 			err = g.askEarlierHolder(ctx, move.From, w, datedBefore)
 		}
+		if errors.Is(err, shardclient.ErrCopied) {
+			return err
+		}
 		if errors.Is(err, shardclient.ErrSuperseded) || err != nil && datedBefore {
 			return failure.Invalid.Errorf("%w: %q named another collection when this call may first have been sent; "+
 				"if the write is still wanted, make a new call", shardclient.ErrSuperseded, name)

@@ -55,6 +55,14 @@ func (c *Age) Identify(kind WriteKind, content uint64) {
 	}
 }
 
+// HashSending returns a protocol.GuardFlags.Sending for the attempt. It is zero if the attempt has no send time, or has an ID that already makes it apply once.
+func (c *Age) HashSending() uint32 {
+	if c.SendTime == 0 || c.Expiry != 0 || c.SDK == Node {
+		return 0
+	}
+	return max(uint32(codec.Mix(codec.Mix(c.Client.Key+uint64(c.Retries))+uint64(c.SendTime))), 1)
+}
+
 // sentAgo returns the best estimate of how long ago the call's send time was, or zero if it has none.
 func (c *Age) sentAgo() time.Duration {
 	return max(c.Client.SentAgo, c.Client.PossibleDelay)

@@ -70,6 +70,7 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				condition := s.Condition
 				if !isFilterStep(s.Attempt) {
 					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)
+					w.sending = s.Guard.Sending
 				} else if late.supersedes(s.Attempt, t) {
 					condition.OrMatches = nil
 				}
@@ -136,6 +137,9 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 	}
 	if a.Guard.Returned && !late.knowsListings(a) {
 		return protocol.Superseded
+	}
+	if late.isHarmfulCopy(a) {
+		return protocol.Copied
 	}
 	if isFilterStep(a) || !late.supersedes(a, t) {
 		return late.judgeImport(a)

@@ -38,6 +38,7 @@ const (
 	writeAmendment = codec.Tag(3) | codec.Required
 	writeCause     = codec.Tag(4)
 	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Attributed
+	writeSending   = codec.Tag(9) // needs compat.Stamped
 )
 
 // The extensions of a snapshot.
@@ -98,6 +99,7 @@ type write struct {
 	skipped      []schema.Key
 	clientExpiry bool   // see protocol.Attempt
 	fingerprint  uint64 // see protocol.Guard, and twinBit
+	sending      uint32 // see protocol.GuardFlags
 	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
 	// amendment is set if the write is an edit. If that is staged, it takes the place of skipped in turning the chunks into the Change.
 	amendment *amendment
@@ -186,6 +188,9 @@ func (x *write) encode(w *codec.Writer) {
 	if x.Edit {
 		w.Extension(writeEdit, func() {})
 	}
+	if x.sending != 0 {
+		w.Extension(writeSending, func() { w.Uint32(x.sending) })
+	}
 	w.EndExtensions()
 }
 
@@ -213,6 +218,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 			x.amendment.Decode(r)
 		case writeEdit:
 			x.Edit = true
+		case writeSending:
+			x.sending = r.Uint32()
 		default:
 			return false
 		}

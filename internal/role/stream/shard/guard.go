@@ -43,6 +43,13 @@ func guardedKeys(a *protocol.Attempt) (inserted, deleted []schema.Key) {
 	return inserted, deleted
 }
 
+// concern turns the check to an attempt.
+func (c *lateCheck) concern(a *protocol.Attempt) {
+	g := &a.Guard
+	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
+	c.onlyOnce = g.Unkeyed || a.Edit != nil && !a.Edit.Idempotent()
+}
+
 // supersedes reports whether applying an attempt at t could undo or repeat a write that
 // the log took after the attempt's call was first sent.
 func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
@@ -50,8 +57,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g := &guard
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
-	c.flags, c.takedown, c.autoIDs = g.GuardFlags, a.Takedown, g.Unkeyed && !a.Takedown
-	c.onlyOnce = g.Unkeyed || a.Edit != nil && !a.Edit.Idempotent()
+	c.concern(a)
 	if g.Unique {
 		if _, found := c.find(appliedCalls, g.Fingerprint, 0); found || c.recorded(appliedCalls) != 0 {
 			return true

@@ -25,6 +25,7 @@ type recentWrites struct {
 	inserts    tombstones // when keys were last inserted; no snapshot holds it
 	calls      tombstones // when a write with each fingerprint, or client's retry ID, last applied
 	clearings  clearings  // which of the deletes were no takedowns; no snapshot holds it
+	sendings   tombstones // see recordSending; neither a snapshot nor the durable record holds it
 	// began is the time of the log's first entry, or zero if that is not known.
 	began hlc.Timestamp
 }
@@ -48,6 +49,7 @@ func (r *recentWrites) record(w *write) {
 	for which := range tables {
 		r.recordIn(which, w)
 	}
+	r.recordSending(w)
 }
 
 func (r *recentWrites) recordIn(which table, w *write) {
@@ -91,6 +93,7 @@ func (r *recentWrites) expire(now hlc.Timestamp) {
 	r.tombstones.expire(now)
 	r.inserts.expire(now)
 	r.calls.expire(now)
+	r.sendings.expire(now)
 }
 
 // asOf returns what a snapshot of the entry at a time keeps. The result can only be encoded.
