@@ -217,7 +217,7 @@ func syncBansCommand() *cobra.Command {
 		for _, name := range names {
 			sent, sendErr := gateway.SaveBans(ctx, name, place)
 			received, receiveErr := gateway.ImportBans(ctx, name, ban.NewLedger(place, name).Source())
-			if err := errors.Join(sendErr, receiveErr, gateway.CheckBans(ctx, name)); err != nil {
+			if err := errors.Join(sendErr, receiveErr, gateway.CheckImportedBans(ctx, name, received)); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", name, err))
 			} else {
 				say(cmd, "%s: sent %d bans and lifts, and received %d.", name, sent, received)

@@ -15,12 +15,12 @@ That is so under a new name, and under the dropped collection's own, which bug 7
 
 ## Fix
 
-It uses both, for every name from which the restore takes bans: the target's and the aliases too. A loss that the place does not make up for is a gap, which needs consent.
-It compares counts, so a place that has as many bans which the cluster never had can still hide a loss.
+It uses both, for every name from which the restore takes bans: the target's and the aliases too. A loss is a gap, which needs consent.
+At first it compared counts, so a place with as many bans which the cluster never had could hide a loss. Now the replicas repair a loss, and any that remains is a gap. See [Repairing the ledger of bans](../log/repairing-bans.md).
 
 ## Tests
 
-`test_restore_notices_that_bans_made_since_its_backup_are_lost`.
+`test_restore_notices_that_bans_made_since_its_backup_are_lost`, `test_other_bans_in_the_place_do_not_hide_a_loss` and `test_running_replicas_store_lost_bans_again`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ Lookups and listings read the ledger's files, and not its counts, as backups did
 ## Fix
 
 The REST calls and the commands share `FindBans` and `ListBans` in the gateway, which fail with the loss and its remedy.
-A lookup whose keys all have a ban in force still answers, so those can be lifted. `status` still does not read the ledgers.
+A lookup whose keys all have a ban in force still answers, so those can be lifted. `status` shows what the replicas find, within minutes. See [Repairing the ledger of bans](../log/repairing-bans.md).
 
 ## Tests
 

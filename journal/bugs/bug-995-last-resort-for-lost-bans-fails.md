@@ -1,6 +1,6 @@
 # Bug 995: The steps that an error gives for a lost file of bans fail if it was the newest
 
-State: open
+State: fixed
 
 Found by: an independent test of the operator's tools.
 
@@ -15,8 +15,8 @@ A replica that still has the lost ban in its log counts it again in `tallyBans`.
 
 ## Fix
 
-None yet. The error could say to repeat the bans first, and to restart only when the log has dropped the lost ones.
+A replica now stores again the lost records that it has in its log, its snapshot or its memory, so it neither counts nor expects one that the ledger lacks. The error no longer says to restart anything. See [Repairing the ledger of bans](../log/repairing-bans.md).
 
 ## Tests
 
-`test_the_last_resort_for_a_lost_file_of_bans_works`.
+`test_the_last_resort_for_a_lost_file_of_bans_works` and `test_the_steps_for_bans_that_no_replica_has`.

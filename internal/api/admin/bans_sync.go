@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -69,8 +70,8 @@ type exportRequest struct {
 	OrSealed bool
 }
 
-// stalledAfter outlasts a failover.
-const stalledAfter = 5 * time.Second
+// stalledAfter outlasts a failover, and importPatience several seals.
+const stalledAfter, importPatience = 5 * time.Second, 30 * time.Second
 
 func (c Client) exportedBans(request exportRequest) ban.Source {
 	return func(ctx context.Context, visit func([]ban.Record) error) error {
@@ -121,6 +122,17 @@ func (c Client) CheckBans(ctx context.Context, name string) error {
 		return loss
 	}
 	return err
+}
+
+// CheckImportedBans is CheckBans after an import of so many records. Those may be the lost ones, which count only once they are sealed.
+func (c Client) CheckImportedBans(ctx context.Context, name string, imported int) error {
+	deadline := time.Now().Add(importPatience)
+	for {
+		err := c.CheckBans(ctx, name)
+		if imported == 0 || !errors.Is(err, ban.ErrLost) || time.Now().After(deadline) || wait.Sleep(ctx, time.Second) != nil {
+			return err
+		}
+	}
 }
 
 func (s *Server) checkBans(ctx context.Context, name string, out reply) error {

@@ -304,7 +304,7 @@ func (j Job) checkLedgers(ctx context.Context, p *Plan) error {
 	return nil
 }
 
-// missingBans says what shows that a name has had bans which neither the place nor the cluster has now, if anything does.
+// missingBans says what shows that a name has had bans which the restore may lack, if anything does.
 func (j Job) missingBans(ctx context.Context, p *Plan, name string) (reason string, err error) {
 	backedUp, loss := 0, new(ban.Loss)
 	for _, m := range p.backups {
@@ -313,8 +313,11 @@ func (j Job) missingBans(ctx context.Context, p *Plan, name string) (reason stri
 	if err := j.Gateway.CheckBans(ctx, name); err != nil && !errors.As(err, &loss) {
 		return "", err
 	}
-	if backedUp == 0 && loss.Expected == 0 {
-		return "", nil
+	if loss.Expected > 0 { // Counts cannot show that the place has the very bans that are lost.
+		reason = loss.Error()
+	}
+	if backedUp == 0 {
+		return reason, nil
 	}
 	found, err := ban.Concat(ban.NewLedger(p.store, name).Source(), j.Gateway.ReachableBansOf(name)).Load(ctx)
 	switch {
@@ -323,8 +326,6 @@ func (j Job) missingBans(ctx context.Context, p *Plan, name string) (reason stri
 	case found.Len() < backedUp:
 		return fmt.Sprintf("a backup counted %d bans and lifts for %s%s in this place, but the place and the cluster have only %d; "+
 			"put that folder back, or sync the bans that the cluster had lost", backedUp, ban.Folder, name, found.Len()), nil
-	case found.Len() < loss.Expected:
-		return loss.Error(), nil
 	}
-	return "", nil
+	return reason, nil
 }

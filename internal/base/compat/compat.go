@@ -55,6 +55,7 @@ const (
 	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
 	//   - A write's guard has AsOf.
+	//   - A write's guard and its log entry have Sending, and a reply may have the verdict Copied.
 	Stamped
 
 	// Add new versions above this line.

@@ -15,7 +15,7 @@ import (
 // It precedes a copy of the name's bans, in which no loss would show.
 func (g *Gateway) CheckBans(ctx context.Context, name string) error {
 	if def := g.State.Catalog().Resolve(name); def != nil {
-		return ban.NewLedger(g.Store, def.RecordName()).CheckWithin(ctx, g.BanSource(name))
+		return ban.NewLedger(g.Store, def.RecordName()).Check(ctx)
 	}
 	return g.checkFreeNameBans(ctx, name, "")
 }
@@ -28,7 +28,7 @@ func (g *Gateway) checkFreeNameBans(ctx context.Context, name, except string) er
 	}
 	ledgers = slices.DeleteFunc(ledgers, func(ledger string) bool { return ledger == except || ledger == name && g.earlierOwner(name) != nil })
 	for _, ledger := range ledgers {
-		if err := ban.NewLedger(g.Store, ledger).CheckWithin(ctx, g.BanSource(name)); err != nil {
+		if err := ban.NewLedger(g.Store, ledger).CheckAbandoned(ctx, g.BanSource(name)); err != nil {
 			return err
 		}
 	}

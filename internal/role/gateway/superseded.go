@@ -126,7 +126,7 @@ func (g *Gateway) liftsSince(ctx context.Context, holders []*catalog.Collection,
 func liftOf(returned ban.Record, known []ban.Ban) (lift *ban.Note) {
 	isKnown := slices.ContainsFunc(known, func(b ban.Ban) bool { return b.ID == returned.ID })
 	for _, b := range known {
-		if b.ID == returned.ID || !isKnown && b.Made.Time > returned.Note.Time {
+		if b.ID == returned.ID || !isKnown && b.Made.Time > returned.Note.Time && b.Made.Reason != ban.LostReason {
 			if b.Lift == nil {
 				return nil
 			}

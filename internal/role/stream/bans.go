@@ -23,8 +23,11 @@ import (
 // banTimeout bounds one attempt to load or compact a shard's part of the ledger.
 const banTimeout = 5 * time.Minute
 
+// repairInSeal is how long a seal waits for a repair of the ledger.
+const repairInSeal = 3 * time.Second
+
 var errBansLost = errors.New("the ledger lacks a ban that the log has sealed, so the store has lost a file or was rolled back; " +
-	"put the file back, or run tidewater bans sync with a place that has a copy")
+	"put the file back, or run tidewater bans sync with a place that has a copy; failing both, delete the ledger's tallies and repeat the bans, newest first")
 
 // shardBans is a replica's part of its collection's ledger of bans.
 type shardBans struct {
@@ -36,6 +39,8 @@ type shardBans struct {
 
 	loadError  atomic.Pointer[error] // of the last attempt at a load that has not finished, or nil
 	compacting atomic.Bool
+	loss       atomic.Pointer[ban.Loss]  // that the last check could not repair, or nil
+	repair     atomic.Pointer[banRepair] // the last, or nil
 }
 
 // inheritsBans returns a shard.Config's InheritsBans. Only the first call reads the store,
@@ -58,8 +63,13 @@ func (r *runner) banLoader(ctx context.Context) shard.LoadBans {
 		ctx, cancel := context.WithCancel(ctx)
 		cancelLast = cancel
 		go func() { // Nothing waits for this, since a store in a folder that hangs ignores the context.
+			repaired := false
 			for pause := reopenEvery; ; pause = min(2*pause, time.Second) {
 				set, err := r.loadBans(ctx, expected)
+				if errors.Is(err, ban.ErrLost) && !repaired {
+					repairErr := r.repairBans(ctx) // The log and its snapshot may have what is lost.
+					repaired = repairErr == nil || errors.Is(repairErr, ban.ErrLost)
+				}
 				if ctx.Err() != nil {
 					return
 				}
@@ -114,7 +124,7 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 	}
 	last := r.report()
 	recount := last.loadingBans || last.segment == nil
-	if err := r.tallyBans(blob.UsingReserve(ctx), changes[len(changes)-1].Time); err != nil {
+	if err := r.tallyBans(blob.UsingReserve(ctx), changes[len(changes)-1].Time, len(records)); err != nil {
 		return fmt.Errorf("counting bans: %w", err)
 	}
 	if r.bans.compacting.CompareAndSwap(false, true) {
@@ -128,9 +138,9 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 	return nil
 }
 
-// tallyBans stores the replica's count of the records up to a time, all of which the ledger has been given.
+// tallyBans stores the replica's count of the records up to a time, all of which the ledger has been given, and some just added.
 // A count of the ledger's own would take new records for the ones that it has lost.
-func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp) error {
+func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp, added int) error {
 	last := r.report() // First, so that each later record that it counts is in the segment, unless it has been sealed.
 	if last.segment == nil {
 		return nil // The replica is not running.
@@ -138,6 +148,16 @@ func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp) error {
 	records := last.banRecords - len(growing.Bans(last.segment.Since(through)))
 	if records <= 0 {
 		return nil
+	}
+	// If an operator has deleted the tallies to give up a lost file, this one must not count records that only the replica has.
+	counted, err := r.bans.ledger.HasTally(ctx, r.bans.keys)
+	if err != nil {
+		return err
+	}
+	if !counted && (records > added || last.loadingBans) {
+		brief, cancel := context.WithTimeout(ctx, repairInSeal)
+		_ = r.repairBans(brief) // The seal must go on, and watchBans tries again.
+		cancel()
 	}
 	return r.bans.ledger.Tally(ctx, r.bans.keys, records)
 }
@@ -165,13 +185,14 @@ func (r *runner) compactBans(ctx context.Context, recount bool) (err error) {
 	})
 }
 
-// banProblems lists the replicas that have failed to read their bans.
+// banProblems lists the replicas that have failed to read their bans, or have found that the store lost some.
 func (s *Server) banProblems() (problems []protocol.Problem) {
 	for _, r := range s.all() {
 		if err := r.bans.loadError.Load(); err != nil && r.report().loadingBans {
 			problems = append(problems, protocol.Problem{Kind: "bans_unreadable", Detail: fmt.Sprintf(
 				"shard %s cannot read its bans, and takes no rows while this node leads it: %v", r.name, *err)})
 		}
+		problems = append(problems, r.banRepairProblems()...)
 	}
 	return problems
 }

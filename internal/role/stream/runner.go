@@ -174,6 +174,7 @@ func (r *runner) openAndRun(ctx context.Context) (err error) {
 	defer cancel()
 	recorder.Go(func() { r.keepRecord(ctx) })
 	recorder.Go(func() { r.settleDoubts(ctx) })
+	go r.watchBans(ctx) // Nothing waits for it, since a store in a folder that hangs ignores the context.
 	r.run(ctx, log)
 	return nil
 }

@@ -128,6 +128,9 @@ type Note struct {
 	Root, Collection string
 }
 
+// LostReason is the Reason of a record that a replica has stored again without its note. Its Time is then that of the repair.
+const LostReason = "the object store lost this record, and it was stored again without its reason"
+
 // MaxReason is the length of the longest reason, in bytes.
 const MaxReason = 1024
 

@@ -1,6 +1,7 @@
 package ban
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -83,20 +84,28 @@ func (s *Set) Add(records ...Record) {
 	}
 }
 
-// Merge adds the records of another set.
-func (s *Set) Merge(other *Set) {
-	for hash, held := range other.first {
-		s.Add(Record{Key: Digest{hash, held.check}, ID: held.id})
-	}
-	for key, h := range other.more {
-		for id, flag := range h.ids {
-			if flag&made != 0 {
-				s.Add(Record{Key: key, ID: id})
-			}
-			if flag&lifted != 0 {
-				s.Add(Record{Key: key, ID: id, Lifted: true})
+// All yields the set's records, which have no notes, in no order.
+func (s *Set) All() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for hash, held := range s.first {
+			if !yield(Record{Key: Digest{hash, held.check}, ID: held.id}) {
+				return
 			}
 		}
+		for key, h := range s.more {
+			for id, flag := range h.ids {
+				if flag&made != 0 && !yield(Record{Key: key, ID: id}) || flag&lifted != 0 && !yield(Record{Key: key, ID: id, Lifted: true}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Merge adds the records of another set.
+func (s *Set) Merge(other *Set) {
+	for r := range other.All() {
+		s.Add(r)
 	}
 }
 

@@ -30,8 +30,9 @@ type Loss struct {
 }
 
 func (l *Loss) Error() string {
-	return fmt.Sprintf("%v under %s, which has %d of %d bans and lifts; put the file back, or run tidewater bans sync "+
-		"with a place that has a copy; failing both, restart the stream nodes, delete %s and repeat the bans", ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
+	return fmt.Sprintf("%v under %s, which has %d of %d bans and lifts; stream nodes that still have them store them again within minutes, so do not restart those; "+
+		"otherwise put the file back, or run tidewater bans sync with a place that has a copy; failing all that, delete %s and repeat the bans, newest first",
+		ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
 }
 
 // Unwrap returns ErrLost.
@@ -57,6 +58,7 @@ func (l Ledger) tallies(ctx context.Context, within Range) (found []tally, err e
 }
 
 // LoadWhole is Load, except that it fails with ErrLost if a range that overlaps this one has fewer records than Tally has counted.
+// It then still returns the records that are left.
 func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 	tallies, err := l.tallies(ctx, within) // First, so that they count no record that is stored after the load.
 	if err != nil {
@@ -66,46 +68,66 @@ func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, t := range tallies {
-		counted := set
-		if !within.contains(t.First) || !within.contains(t.Last) { // An earlier collection had another number of shards.
-			counted, err = l.Load(ctx, t.Range)
-			if err != nil {
-				return nil, err
-			}
+	return set, l.shortfall(tallies, set.Len(), func(r Range) (*Set, error) {
+		if within.contains(r.First) && within.contains(r.Last) {
+			return set, nil
 		}
-		if found := counted.lenIn(t.Range); found < t.records {
-			return nil, &Loss{l.folder, found, t.records}
-		}
-	}
-	return set, nil
+		return l.Load(ctx, r) // An earlier collection had another number of shards.
+	})
 }
 
-// CheckWithin fails with a *Loss if the ledger has lost records, and a source that includes it does not make up for them.
-// The Loss counts the source's records.
-func (l Ledger) CheckWithin(ctx context.Context, source Source) error {
-	tallies, err := l.tallies(ctx, All)
-	if err != nil || len(tallies) == 0 {
+// shortfall returns a *Loss if the sets that load returns have fewer records than some of the tallies.
+func (l Ledger) shortfall(tallies []tally, found int, load func(Range) (*Set, error)) error {
+	slices.SortFunc(tallies, func(a, b tally) int { return b.records - a.records })
+	var short []Range
+	lost := 0
+	for _, t := range tallies {
+		set, err := load(t.Range)
+		if err != nil {
+			return err
+		}
+		missing := t.records - set.lenIn(t.Range)
+		if missing > 0 && !slices.ContainsFunc(short, t.overlaps) {
+			short, lost = append(short, t.Range), lost+missing
+		}
+	}
+	if lost == 0 {
+		return nil
+	}
+	return &Loss{l.folder, found, found + lost}
+}
+
+// CheckAbandoned is LoadWhole's check for a ledger that no collection owns. Nothing can repair such a ledger,
+// and a sync stores the lost records elsewhere, so those of a source that includes it count too.
+func (l Ledger) CheckAbandoned(ctx context.Context, source Source) error {
+	err := l.Check(ctx)
+	if !errors.Is(err, ErrLost) {
 		return err
 	}
-	if _, err := l.LoadWhole(ctx, All); !errors.Is(err, ErrLost) {
+	tallies, err := l.tallies(ctx, All)
+	if err != nil {
 		return err
 	}
 	set, err := source.Load(ctx)
 	if err != nil {
 		return err
 	}
-	var short []Range
-	lost := 0
-	for _, t := range tallies {
-		if found := set.lenIn(t.Range); found < t.records && !slices.ContainsFunc(short, t.overlaps) {
-			short, lost = append(short, t.Range), lost+t.records-found
-		}
+	return l.shortfall(tallies, set.Len(), func(Range) (*Set, error) { return set, nil })
+}
+
+// HasTally reports whether any of a range's records are counted.
+func (l Ledger) HasTally(ctx context.Context, within Range) (bool, error) {
+	tallies, err := l.tallies(ctx, within)
+	return len(tallies) > 0, err
+}
+
+// Check fails with a *Loss if the ledger has fewer records than it once had.
+func (l Ledger) Check(ctx context.Context) error {
+	counted, err := l.HasTally(ctx, All)
+	if counted && err == nil {
+		_, err = l.LoadWhole(ctx, All)
 	}
-	if lost == 0 {
-		return nil
-	}
-	return &Loss{l.folder, set.Len(), set.Len() + lost}
+	return err
 }
 
 // Fingerprint changes whenever a file or a tally comes or goes.

@@ -141,6 +141,51 @@ func (r *Replica) requestBans() {
 	})
 }
 
+// BanRepair describes a ledger that may have lost records.
+type BanRepair struct {
+	Stored *ban.Set
+	Sealed hlc.Timestamp // the ledger has been given every record up to this time
+	// Short says that it has fewer records than its tallies, and Uncounted that it has no tally.
+	Short, Uncounted bool
+	// Note is for the bans whose own the replica no longer has.
+	Note ban.Note
+}
+
+// LostBans returns the sealed records that the replica knows of and the ledger lacks.
+func (r *Replica) LostBans(ledger BanRepair) []ban.Record {
+	var unsealed, found ban.Set
+	unsealed.Add(growing.Bans(r.segment.Since(ledger.Sealed))...)
+	candidates := growing.Bans(r.segment.Since(0)) // These come first, since they have their notes.
+	for _, x := range r.bans.expected {
+		// Its absence may be all that shows a rollback. So it stays absent unless the tallies show the
+		// loss too, or an operator has given the lost records up, by deleting the tallies and repeating this one.
+		repeated := slices.ContainsFunc(candidates, func(y ban.Record) bool { return y.Key == x.Key })
+		if r.bans.incomplete && (ledger.Short || ledger.Uncounted && repeated) {
+			candidates = append(candidates, x)
+		}
+	}
+	var lost []ban.Record
+	consider := func(x ban.Record) {
+		if !ledger.Stored.Has(x) && !unsealed.Has(x) && !found.Has(x) {
+			found.Add(x)
+			lost = append(lost, x)
+		}
+	}
+	for _, x := range candidates {
+		consider(x)
+	}
+	ofLift := ledger.Note
+	ofLift.Root, ofLift.Collection = "", ""
+	for x := range r.bans.set.All() {
+		x.Note = &ledger.Note
+		if x.Lifted {
+			x.Note = &ofLift
+		}
+		consider(x)
+	}
+	return lost
+}
+
 // Bans returns how many keys the replica knows to have ever been banned, and whether it knows of all.
 // Until it does, it takes no inserts as a leader.
 func (r *Replica) Bans() (keys int, complete bool) { return r.bans.set.Keys(), !r.bans.incomplete }
