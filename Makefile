@@ -1,86 +1,108 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
 # The tests of the Java SDK are skipped without a JDK and Maven, and the chart's without Helm, which CI=1 builds.
-# Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
+# Whatever else a target needs, it installs under .tools/ or a node_modules folder.
 
 TOOLS := $(CURDIR)/.tools
-# The slowest packages come first, so that the others run beside them.
-PACKAGES ?= ./test/... ./internal/lab/... ./internal/role/coordinator/... ./...
+PACKAGES ?= ./...
+# Everything is tested as it is released. Only the race detector turns cgo on.
+export CGO_ENABLED := 0
 
-# Many tests start a whole cluster, so small machines test one package at a time.
-PARALLEL := $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )))
-# The test cache cannot see the program that those run, so it is turned off.
-GO_TEST := TIDEWATER=$(CURDIR)/bin/tidewater go test -count 1 -p $(PARALLEL) -timeout 20m
-# Compiling leaves gigabytes for the kernel to write later, which stalls the syncs of the clusters under test.
-compile_first = go list -export -deps -test $(1) $(PACKAGES) >/dev/null && sync
+# The scheduler. ONLY="1-20 41 TestName" chooses bugs' cases and tests by name, and REPEAT runs each several times.
+ONLY ?=
+REPEAT ?= 1
+SCHEDULE = --packages $(PACKAGES) --repeat $(REPEAT) --only $(ONLY)
 
-.PHONY: build release check test race regression faults fuzz promises mutants vectordbbench lint tools clean
+.PHONY: build release check short test race regression repeat durations faults fuzz promises mutants vectordbbench vet lint tools promises-tools regression-tools clients clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
-	CGO_ENABLED=0 go build -o bin/tidewater ./cmd/tidewater
+	go build -o bin/tidewater ./cmd/tidewater
 
 release: ## archives for Linux and macOS, in dist/
 	scripts/release.sh dist
 
-check: ## the inner loop: static checks and the short tests, of which those that no change touches are cached
-	go vet ./...
-	go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
+BASE ?= main
+check: ## the inner loop: static checks, the short tests, and the regression cases nearest to what has changed since BASE
+	tools/ci/run vet short regression --near $(BASE)
 
-test: build tools ## every Go test, with real stock clients and a real S3 server
-	$(call compile_first)
-	$(GO_TEST) $(PACKAGES)
-	@echo "Left to other targets: each known bug's test on a real cluster (make regression), and the fault suite (make faults)."
+# The test cache would tell runs apart by their temporary folders.
+short:
+	env -u TMPDIR go test -short ./internal/... ./client/... ./test/houserules ./test/mutants
 
-race: build tools ## the tests again under the race detector, less the long ones
-	$(call compile_first,-race)
-	$(GO_TEST) -race -short $(PACKAGES)
+STAGES ?= test
+test: ## every Go test, with real stock clients and a real S3 server; STAGES=all is the whole of CI
+	tools/ci/run $(STAGES) $(SCHEDULE)
 
-ONLY ?=
-regression: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a ## each known bug's test on a real cluster, side by side; ONLY="1-20 41" chooses bugs
-	test/regression/run $(ONLY)
+race: ## the tests again under the race detector, less the long ones
+	tools/ci/run race $(SCHEDULE)
+
+regression: ## each known bug's test on a real cluster
+	tools/ci/run regression $(SCHEDULE)
+
+BUSY ?= 3
+repeat: REPEAT = 20
+repeat: STAGES = test regression
+repeat: ## the tests that ONLY names, 20 times each, beside BUSY busy loops
+	$(if $(ONLY),,$(error name some tests, as in ONLY="TestName test_name 41"))
+	tools/ci/run $(STAGES) --busy $(BUSY) $(SCHEDULE)
+
+RESULTS ?= bin/results.jsonl
+durations: ## record the last run's durations, by which the scheduler orders and packs jobs
+	tools/ci/run all --record $(RESULTS)
 
 SUITE ?= full
-faults: $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
-	cd test/faults && go test -timeout 120m -suite $(SUITE)
+faults: build $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
+	cd test/faults && $(if $(filter race,$(SUITE)),CGO_ENABLED=1,) go test -timeout 120m -suite $(SUITE) $(if $(filter race,$(SUITE)),,-binary $(CURDIR)/bin/tidewater)
 
 DURATION ?= 10m
 SEED ?= 0
-fuzz: ## send random valid calls to a real cluster for DURATION, and check each answer against a model; SEED repeats a run
-	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED)
+fuzz: build ## send random valid calls to a real cluster for DURATION, and check each answer against a model; SEED repeats a run
+	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED) -binary $(CURDIR)/bin/tidewater
 
 SECONDS ?= 90
-promises: build $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+promises: build promises-tools ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
 	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
-	cd test/mutants && go test -v -timeout 0 -parallel $(PARALLEL) -run Caught -plant
+	cd test/mutants && go test -v -timeout 0 -parallel $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )) -run Caught -plant
 
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
 
-lint: $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, and builds for other machines
+vet:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
+
+lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed tools/lint/node_modules/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
-	CGO_ENABLED=0 GOOS=linux GOARCH=arm64 go build ./...
-	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
+	tools/lint/node_modules/.bin/oxlint --deny-warnings internal/api/console/page
+	tools/lint/node_modules/.bin/tsc --noEmit --strict --checkJs --allowJs --target es2024 --module preserve internal/api/console/page/console.js
+	python3 -B -m unittest discover -s tools/ci
+	GOOS=linux GOARCH=arm64 go build ./...
+	GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
-tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
+promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
+
+regression-tools: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a clients
+clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+	TIDEWATER=unused test/regression/python test/regression/prebuild.py
+
 clean:
-	rm -rf bin dist $(TOOLS) test/sdk/node_modules
+	rm -rf bin dist $(TOOLS) test/sdk/node_modules tools/lint/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
-	CGO_ENABLED=0 go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
+	go -C tools/seaweedfs build -ldflags='-s -w' -o $@ github.com/seaweedfs/seaweedfs/weed
 	@touch $@
 
 $(TOOLS)/helm: tools/helm/go.mod
-	CGO_ENABLED=0 go -C tools/helm build -ldflags='-s -w' -o $@ helm.sh/helm/v4/cmd/helm
+	go -C tools/helm build -ldflags='-s -w' -o $@ helm.sh/helm/v4/cmd/helm
 	@touch $@
 
 $(TOOLS)/staticcheck: tools/staticcheck/go.mod
@@ -88,18 +110,18 @@ $(TOOLS)/staticcheck: tools/staticcheck/go.mod
 	@touch $@
 
 $(TOOLS)/goclient.test: $(wildcard test/sdk/goclient/*)
-	CGO_ENABLED=0 go -C test/sdk/goclient test -c -vet=off -o $@
+	go -C test/sdk/goclient test -c -vet=off -o $@
 	@touch $@
 
 # Earlier releases, for the tests of upgrades. A checkout without their commits skips those.
 $(TOOLS)/tidewater-%:
 	@if git cat-file -e $*^{commit} 2>/dev/null; then \
 		mkdir -p $@.src && git archive $* | tar -x -C $@.src && \
-		CGO_ENABLED=0 go -C $@.src build -buildvcs=false -trimpath -o $@ ./cmd/tidewater; built=$$?; rm -rf $@.src; exit $$built; \
+		go -C $@.src build -buildvcs=false -trimpath -o $@ ./cmd/tidewater; built=$$?; rm -rf $@.src; exit $$built; \
 	fi
 
 $(TOOLS)/oldgo: $(wildcard test/sdk/oldgo/*)
-	CGO_ENABLED=0 go -C test/sdk/oldgo build -o $@
+	go -C test/sdk/oldgo build -o $@
 	@touch $@
 
 $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
@@ -108,13 +130,15 @@ $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
 	javac -proc:none -cp '$(@D)/lib/*' -d $(@D) $<
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
+# LlamaIndex needs an older pymilvus than LangChain does.
+$(TOOLS)/llamaindex/installed: test/sdk/llamaindex-requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
 $(TOOLS)/lint/installed: tools/lint/requirements.txt
-$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
+$(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@
 
-test/sdk/node_modules/installed: test/sdk/package.json
-	cd test/sdk && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
+%/node_modules/installed: %/package.json
+	cd $* && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
 	@touch $@

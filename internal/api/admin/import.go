@@ -23,8 +23,12 @@ const maxTakedownsHeld = 50_000_000
 type Importer struct {
 	Client Client
 	Name   string
+	// KeepPartitions says that the rows name no partition.
+	KeepPartitions bool
 
-	asOf hlc.Timestamp
+	asOf    hlc.Timestamp
+	after   hlc.Timestamp // asOf, or the horizon if that is later
+	keyType schema.Type
 	// takenDown has the takedowns that the leaders may not know of.
 	takenDown map[takedown.Digest]bool
 	// began is when the rows that are not yet acknowledged were first sent, in whatever form.
@@ -67,12 +71,18 @@ func (x *Importer) Start(ctx context.Context, id catalog.ID) (start ImportStart,
 // SetAsOf precedes the first Write. It takes the time at which the data was read, or zero if that is not known. No data is newer than its import.
 func (x *Importer) SetAsOf(ctx context.Context, def *catalog.Collection, start ImportStart, asOf hlc.Timestamp) error {
 	x.asOf = min(cmp.Or(asOf, gateway.AsOfUnknown), start.Now)
-	after := max(x.asOf, start.Remembered())
+	x.keyType = def.Schema.Key.Type
+	x.after = max(x.asOf, start.Remembered())
+	return x.ReadNames(ctx, def)
+}
+
+// ReadNames reads the takedowns that came with the collection's names. It must be called again if that gains one.
+func (x *Importer) ReadNames(ctx context.Context, def *catalog.Collection) error {
 	if x.unraised {
-		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: after, EarlierHoldersOf: x.Name})
+		return x.readDeletes(ctx, importDeletesRequest{Collection: def.ID, After: x.after, EarlierHoldersOf: x.Name})
 	}
 	return persist(ctx, func(ctx context.Context) error {
-		return x.Client.call(ctx, "import-earlier", earlierRequest{def.ID, def.NamedIn(), after}, nil, decodeEntries(x.addTakedowns))
+		return x.Client.call(ctx, "import-earlier", earlierRequest{def.ID, def.NamedIn(), x.after}, nil, decodeEntries(x.addTakedowns))
 	})
 }
 
@@ -86,8 +96,13 @@ func (x *Importer) addTakedowns(entries []takedown.Entry) error {
 	return nil
 }
 
+// hasTakedown allows for an earlier holder whose keys had the other type.
 func (x *Importer) hasTakedown(key schema.Key) bool {
-	return len(x.takenDown) > 0 && x.takenDown[takedown.DigestOf(key)]
+	if len(x.takenDown) == 0 {
+		return false
+	}
+	other, exists := gateway.KeyOfOtherType(key, x.keyType)
+	return x.takenDown[takedown.DigestOf(key)] || exists && x.takenDown[takedown.DigestOf(other)]
 }
 
 // Write upserts rows, which must be valid. After an error, the next batch counts as one that was held up.
@@ -123,7 +138,7 @@ func (x *Importer) writeJudged(ctx context.Context, def *catalog.Collection, row
 	}
 	if rows.Len() > 0 {
 		request := x.request(def, rows)
-		request.AsOf = x.asOf
+		request.AsOf, request.KeepPartitions = x.asOf, x.KeepPartitions
 		err = x.Client.write(ctx, request, x.began, &left)
 	}
 	left.TakenDown = append(left.TakenDown, unlisted...)

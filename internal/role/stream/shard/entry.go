@@ -41,6 +41,7 @@ const (
 	writeEdit      = codec.Tag(5)                  // has no contents, and needs compat.Attributed
 	writeAudit     = codec.Tag(6) | codec.Required // needs compat.Audited
 	writeAuditOnly = codec.Tag(7) | codec.Required // likewise
+	writeSending   = codec.Tag(9)                  // needs compat.Stamped
 )
 
 // The extensions of a snapshot.
@@ -101,6 +102,7 @@ type write struct {
 	skipped      []schema.Key
 	clientExpiry bool   // see protocol.Attempt
 	fingerprint  uint64 // see protocol.Guard, and twinBit
+	sending      uint32 // see protocol.GuardFlags
 	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
 	// amendment is set if the write is an edit. If that is staged, it takes the place of skipped in turning the chunks into the Change.
 	amendment *amendment
@@ -195,6 +197,9 @@ func (x *write) encode(w *codec.Writer) {
 	if x.Edit {
 		w.Extension(writeEdit, func() {})
 	}
+	if x.sending != 0 {
+		w.Extension(writeSending, func() { w.Uint32(x.sending) })
+	}
 	w.EndExtensions()
 }
 
@@ -226,6 +231,8 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 			x.amendment.Decode(r)
 		case writeEdit:
 			x.Edit = true
+		case writeSending:
+			x.sending = r.Uint32()
 		default:
 			return false
 		}
