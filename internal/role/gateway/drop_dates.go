@@ -11,13 +11,19 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// dateDropsWait bounds dateDrops, since the next purge tries again.
-const dateDropsWait = 2 * time.Second
+const (
+	// dateDropsWait bounds a purge's dateDrops, since the next purge tries again.
+	dateDropsWait = 2 * time.Second
+	// iteratorDateDropsWait bounds an iterator's, which nothing replaces. It outlasts a change of the catalog on a slow store.
+	iteratorDateDropsWait = time.Minute
+)
 
 // DateDrops is dateDrops for the first page of an iterator, whose snapshot must follow the dates. Its callers share the work.
 func (g *Gateway) DateDrops(ctx context.Context, id catalog.ID) error {
 	for g.withUndatedDrops(id) != nil {
-		err := g.shareWork(ctx, "date drops "+id.Folder(), func(ctx context.Context) error { return g.dateDrops(ctx, id) })
+		err := g.shareWork(ctx, "date drops "+id.Folder(), func(ctx context.Context) error {
+			return g.dateDrops(context.WithoutCancel(ctx), id, iteratorDateDropsWait)
+		})
 		if errors.Is(err, errOvertaken) {
 			err = g.Refresh(ctx)
 		}
@@ -40,12 +46,12 @@ func (g *Gateway) withUndatedDrops(id catalog.ID) *catalog.Collection {
 
 // dateDrops gives each newly dropped partition a time in the logs from which no snapshot has shown its rows.
 // That time must follow the fence: until then they may show, and a row may leave the partition in time.
-func (g *Gateway) dateDrops(ctx context.Context, id catalog.ID) error {
+func (g *Gateway) dateDrops(ctx context.Context, id catalog.ID, timeout time.Duration) error {
 	def := g.withUndatedDrops(id)
 	if def == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, dateDropsWait)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := g.Fence(ctx, def); err != nil {
 		return err

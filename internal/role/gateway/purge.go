@@ -40,7 +40,7 @@ func (g *Gateway) Purge(ctx context.Context, id catalog.ID) error {
 	dating.Go(func() {
 		err := failpoint.Hit("gateway/date-drops")
 		if err == nil {
-			err = g.dateDrops(ctx, id)
+			err = g.dateDrops(ctx, id, dateDropsWait)
 		}
 		if err != nil {
 			g.Log.Debug("a partition's drop was not dated", "collection", id, "error", err)
