@@ -1,14 +1,17 @@
 """Filters and upserts keep the last release's meaning in a mixed cluster, and change it when the version is raised."""
+import json
 import os
+from urllib.parse import urlencode
 
 import pytest
 
 import conftest
-from conftest import BINARY, create, eventually, row
+from conftest import BINARY, bug, create, eventually, row
 from test_operators_names_finds import run_with
 from test_upserts_in_partitions import keys_in
 
 
+@bug(1201)
 def test_filters_and_upserts_change_their_meaning_at_the_raise(up, monkeypatch):
     released = os.path.abspath(os.path.join(os.path.dirname(__file__), "../../.tools/tidewater-ca3a802a"))
     if not os.path.exists(released):
@@ -26,6 +29,8 @@ def test_filters_and_upserts_change_their_meaning_at_the_raise(up, monkeypatch):
         client = k.client()
         assert eventually(lambda: keys_in(client, "uk"), 60), "set-up: the cluster does not answer"
         passing = sorted(each["id"] for each in client.query("c", "a != 2", consistency_level="Strong"))
+        shown = json.loads(k.page("gateway-1", "/console/search?" + urlencode({"collection": "c", "like": "1", "filter": "a != 2"})))
+        assert sorted(int(hit["key"]) for hit in shown["hits"]) == passing, f"a query finds {passing}, and the console {shown}"
         client.upsert("c", [upserted])
         return passing, keys_in(client, "uk")
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -53,6 +54,9 @@ func (c *Console) search(ctx context.Context, name, like, where string) (found, 
 	}
 	if request.Filter, err = filter.Parse(where, &def.Schema, nil); err != nil {
 		return found{}, err
+	}
+	if !c.gateway.Allows(compat.Stamped) {
+		request.Filter = request.Filter.Lenient()
 	}
 	if request.Vector, err = c.vector(ctx, def, strings.TrimSpace(like)); err != nil {
 		return found{}, err
