@@ -13,7 +13,7 @@ def test_check_of_spelling_ignores_expired_rows(up, has_field):
     k.failpoint(["gateway-1"], "gateway/purge", "fail")
     states = [{}, {}, {"state": "live"} if has_field == "expired" else {}]
     client.insert("c", [row(key, version=1, ends=after(-60 if key == 2 else 3600), **state) for key, state in enumerate(states)])
-    reply = rest_call(k, "entities/delete", collectionName="c", filter='state != "live"' + (" and id == 2 or id == 1" if has_field == "none" else ""))
+    reply = rest_call(k, "entities/delete", collectionName="c", filter="state is null" + (" and id == 2 or id == 1" if has_field == "none" else ""))
     assert ids(client) == ([0] if has_field == "none" else [0, 1]), f"an expired row decided whether a delete is refused: {reply}"
 
 

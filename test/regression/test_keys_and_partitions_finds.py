@@ -176,7 +176,7 @@ def test_older_search_iterators_that_differ_only_in_radius(up):
     done = subprocess.run([python_with("2.4.15"), "-c", TWO_RADII, k.urls[0]], capture_output=True, text=True, timeout=60, check=False)
     found, refused = done.stdout.split(), done.returncode and "would end at a gap" in done.stderr
     assert refused or not done.returncode, "set-up: " + done.stderr
-    assert found == list(places)[:len(found) if refused else None], f"of {list(places)}, the iterator with no radius gave {found}"
+    assert found == list(places)[:max(len(found), 2) if refused else None], f"of {list(places)}, the iterator with no radius gave {found}"
 
 
 @pytest.mark.parametrize("last", [20, 4], ids=["gap", "control"])

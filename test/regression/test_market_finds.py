@@ -519,13 +519,13 @@ def test_K18_switch_between_unrelated_collections(up, banned):
     assert ids(client, "shoes") == [7, 8], f"a ban in bags deleted a row of shoes, which now has {ids(client, 'shoes')}"
 
 
-@pytest.mark.parametrize("partition", ["", "uk"], ids=["upsert_names_none", "control"])
+@pytest.mark.parametrize("write, partition", [("upsert", ""), ("insert", ""), ("upsert", "uk")], ids=["upsert_names_none", "insert_names_none", "control"])
 @bug(489)
-def test_K18_takedown_that_names_the_partition_of_the_insert(up, partition):
+def test_K18_takedown_that_names_the_partition_of_the_insert(up, write, partition):
     client = up().client()
     create(client), client.create_partition("c", "uk")
     client.insert("c", [row(7)], partition_name="uk")
-    client.upsert("c", [row(7, price=35)], partition_name=partition)
+    getattr(client, write)("c", [row(7, price=35)], partition_name=partition)
     acknowledged = attempt(client.delete, "c", ids=[7], partition_name="uk") is not None
     assert not (acknowledged and ids(client)), "the delete was acknowledged, and the row still shows"
 
