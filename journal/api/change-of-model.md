@@ -50,7 +50,7 @@ A later switch, or one from a restored collection, counts only what has changed 
 
 ## What is left
 
-- A plain upsert that reaches the new collection after the last comparison cannot be told from a new listing.
+- A plain upsert that reaches the new collection after the last comparison is a new listing, unless [the old one has ended its key](late-copies.md).
 - A takedown may lose its forward after the last comparison. It is not acknowledged, and the switch forwards it just after the move. Its repeat can be acknowledged sooner only if its filter has no meaning in the successor, or it drops a partition.
 - One gateway does the whole scan, a page at a time. A million rows took 19 s with the cluster on four cores, in one run, during which the slowest listing took 0.07 s and the slowest delete 0.14 s. Billions would take days.
   No call lasts over ten minutes, so the scan goes on between calls. It starts again on another gateway, after a restart, or if it falls too far behind the changes.

@@ -1,6 +1,6 @@
 # Bug 911: A name that passes by a rename after a canary shows a row that was taken down
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes of later switches and iterators.
 
@@ -18,6 +18,10 @@ The rename that passed the name succeeded, and the row showed under it again. Th
 Never counting such a row as newer passes this case. But it refuses an ordinary rename, in `test_later_switches_allow_the_canarys_own_changes`,
 where a key is deleted under the old name and listed again through the alias. Both histories leave the same rows. To tell them apart, the successor would have to record by which name each row was written.
 
+## Fix
+
+The name is known when the write arrives, so the late copy is refused then: see [late copies](../api/late-copies.md), which also says what is left.
+
 ## Tests
 
-`test_name_that_passes_by_a_rename_after_a_canary_shows_no_takedown`, which is expected to fail, and its control.
+`test_name_that_passes_by_a_rename_after_a_canary_shows_no_takedown` and its control.

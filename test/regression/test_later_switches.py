@@ -28,7 +28,7 @@ def switch_a_canary(client):
 def test_switch_after_a_canary_is_checked(up):
     switch_a_canary(client := (k := up()).client())
     client.upsert("c", [row(1, version=2), row(4, version=1)])
-    client.delete("c", ids=[2]), client.upsert("v2", [row(2, version=1)])  # a late copy that has dropped its condition
+    client.delete("c", ids=[2]), client.upsert("canary", [row(2, version=1)])  # a writer that missed the takedown
     client.delete("canary", ids=[3])
     message = refusal(k)
     assert message.endswith("differ: 1, 2, 4"), f"an edit and a listing have no copy, and a takedown was undone, but the switch answered {message!r}"

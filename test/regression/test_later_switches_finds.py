@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from conftest import bug, create, ids, row
+from conftest import attempt, bug, create, ids, row
 from scenarios import background, rest_call
 from test_market_finds import after, begin_change_of_model
 from test_switch_finds import list_and_copy
@@ -33,7 +33,7 @@ def test_name_that_passes_by_a_rename_after_a_canary_shows_no_takedown(up, spare
         client.create_alias("v1", "spare")
     list_and_copy(client, row(1, version=1), row(2, version=1))
     client.alter_alias("v2", "c")
-    client.delete("v1", ids=[2]), client.upsert("v2", [row(2, version=1)])  # a late copy that has dropped its condition
+    client.delete("v1", ids=[2]), attempt(client.upsert, "v2", [row(2, version=1)])  # a late copy that has dropped its condition
     client.rename_collection("v1", "old")
     reply = rest_call(k, "collections/rename", collectionName="v2", newCollectionName="v1")
     assert not reply["code"] or reply["message"].endswith("differ: 2"), f"set-up: {reply}"

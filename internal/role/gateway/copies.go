@@ -60,18 +60,13 @@ func (g *Gateway) editAfterSwitch(ctx context.Context, def *catalog.Collection, 
 func (p *pair) editUnlessEnded(ctx context.Context, e Edit) (at hlc.Timestamp, skipped []schema.Key, _ error) {
 	keys := sortedKeys(e.Patches.Keys)
 	originals, copies, err := p.readBoth(ctx, keys)
-	keys = slices.DeleteFunc(keys, func(key schema.Key) bool { return copies.rows[key] != nil || p.old.shows(originals.rows[key]) })
-	var recorded []schema.Key
-	if err == nil && len(keys) > 0 {
-		recorded, err = p.takenDown(ctx, keys)
+	if err == nil {
+		keys, err = p.ended(ctx, slices.DeleteFunc(keys, func(key schema.Key) bool { return copies.rows[key] != nil }), originals)
 	}
 	if err != nil {
 		return 0, nil, errNotRead(err)
 	}
-	ended := keySet(recorded)
-	for _, key := range keys {
-		ended[key] = ended[key] || originals.rows[key] != nil
-	}
+	ended := keySet(keys)
 	if !p.old.GaveNameTo(p.next.Collection) {
 		e.ages = p.agesOfLateCopies(&e, originals.rows, copies.rows)
 	}

@@ -55,6 +55,9 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	if err := g.checkEarlierHolders(ctx, def, name, &w); err != nil {
 		return 0, nil, err
 	}
+	if err := g.checkLateCopies(ctx, def, name, &w); err != nil {
+		return 0, nil, err
+	}
 	if len(def.Naming.Takers) == 0 {
 		return g.sendAndForward(ctx, c, def, w)
 	}

@@ -52,6 +52,16 @@ func (c *Collection) GaveNameTo(next *Collection) bool {
 	return c.hasHad(next.Name) && !slices.ContainsFunc(next.Naming.Aliases, c.hasHad)
 }
 
+// SwitchedAliasTo reports whether c's successor next has taken over one of its aliases, and has not been
+// renamed to a name of c's. The application then has no need of next's own name, except to send copies.
+func (c *Collection) SwitchedAliasTo(next *Collection) bool {
+	if c.Naming.Successor != next.ID || c.Dropping() || c.AwaitsSwitchTo(next) {
+		return false
+	}
+	renamed := c.hasHad(next.Name) && len(next.Naming.FormerNames) > 0
+	return !renamed && slices.ContainsFunc(next.Naming.Aliases, c.hasHad)
+}
+
 // SettingSuccessor returns the edit that gives a collection a successor, or none if id is zero.
 func (c *Catalog) SettingSuccessor(id ID) func(*Naming) {
 	return func(n *Naming) {
