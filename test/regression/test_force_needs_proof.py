@@ -8,6 +8,7 @@ import pytest
 
 from conftest import BINARY, attempt, bug, eventually, row
 from scenarios import background, destroyed, one_sealed_row, rest, rows_within
+from test_log import set_links
 from test_operators_names_finds import old_cluster, previous, run_with  # noqa: F401
 
 
@@ -60,6 +61,28 @@ def test_replicas_that_start_between_the_two_proofs(up):
         k.start(node)
     k.failpoint(["meta-1"], "blob/write", "")
     assert command.result().returncode == 0, f"the command left the shard fenced: {command.result().stdout}"
+    assert rows_within(client, 30) == [1], "the shard did not recover"
+
+
+@bug(1202)
+def test_replicas_that_fall_silent_between_the_two_proofs(up):
+    """As above, but their ports no longer refuse the command's connections, as if their machines had been switched off."""
+    k = up()
+    client, (*stopped, _) = one_sealed_row(k)
+    for node in stopped:
+        k.kill(node)
+    k.failpoint(["meta-1"], "blob/write", "sleep 3s")
+    command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
+    fenced = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/[0-9]*"))
+    assert eventually(fenced, 50, every=0.01), "set-up: the command recorded nothing"
+    set_links(k, ["meta-1"], stopped, "fail")
+    k.failpoint(["meta-1"], "blob/write", "")
+    done = command.result()
+    assert done.returncode and "run this command again" in done.stdout, f"the command does not say that it has fenced the log: {done.stdout}"
+    set_links(k, ["meta-1"], stopped, "")
+    for node in stopped:
+        k.start(node)
+    assert eventually(lambda: k.cli("force-recover", "--accept-data-loss", node="meta-1"), 60), "the command's advice does not work"
     assert rows_within(client, 30) == [1], "the shard did not recover"
 
 

@@ -233,6 +233,9 @@ func (j *shardRecovery) run(ctx context.Context) Recovery {
 		}
 	}
 	done.Error = obstacle.Error()
+	if ordered != nil && done.Outcome != Forced {
+		done.Error = "its old log may have been fenced, so run this command again even if the missing nodes return; " + done.Error
+	}
 	return done
 }
 
