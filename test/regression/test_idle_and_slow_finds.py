@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymilvus import DataType, MilvusException
 
-from conftest import attempt, bug, create, eventually, ids, row
+from conftest import bug, create, eventually, ids, row
 from scenarios import background, bare_schema, force_is_refused, live, one_sealed_row, rest, restart, rows_within
 from test_log import set_links
 from test_retries import Relay

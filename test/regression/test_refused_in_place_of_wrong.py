@@ -32,9 +32,9 @@ def test_node_list_that_may_have_lost_its_fractions(up):
     client.insert("c", [row(key, price=price, sizes=[price]) for key, price in enumerate([5, 9.99, 9, 6, 7.5, 8, 3, 4])])
     calls = [[where, {"p": [5, 9.99]}] for where in ("price in {p}", "price not in {p}", "array_contains_any(sizes, {p})", "sizes != {p}")]
     calls += [["price in {p}", {"p": [7.5, 6]}], ["id in {ids} and price in {p}", {"ids": [4, 5], "p": [8]}]]
-    reasons = node(k, """const reasons = [];
-        for (const [filter, exprValues] of %s) reasons.push((await a.delete({collection_name, filter, exprValues})).status.reason);
-        return reasons""" % json.dumps(calls))
+    reasons = node(k, f"const calls = {json.dumps(calls)};" + """const reasons = [];
+        for (const [filter, exprValues] of calls) reasons.push((await a.delete({collection_name, filter, exprValues})).status.reason);
+        return reasons""")
     assert ["JSON.stringify" in reason for reason in reasons] == [True] * 4 + [False] * 2, f"the deletes said {reasons}"
     client.delete("c", filter="price in {p}", filter_params={"p": [3, 4]})
     assert ids(client) == [0, 1, 2], f"the deletes left the keys {ids(client)}"
@@ -46,11 +46,11 @@ def test_node_iterator_leaves_out_no_lowest_key(up, lowest, other):
     client = (k := up()).client()
     client.create_collection("c", dimension=4, consistency_level="Strong", **({"id_type": "string", "max_length": 9} if lowest == "" else {}))
     client.insert("c", [row(1) | {"id": lowest, "n": 0}, row(1) | {"id": other, "n": 1}])
-    iterate = lambda where: node(k, """const keys = [];
+    iterate = lambda where: node(k, f"const filter = {where!r};" + """const keys = [];
         try {
-            for await (const page of await a.queryIterator({collection_name, filter: %r, batchSize: 9})) keys.push(...page.map(row => row.id));
+            for await (const page of await a.queryIterator({collection_name, filter, batchSize: 9})) keys.push(...page.map(row => row.id));
         } catch (error) { return error.message; }
-        return keys""" % where)
+        return keys""")
     for where in "", "n >= 0":
         found = iterate(where)
         assert "leaves out a live row" in found, f"the iterator of {where!r} gave {found}"
