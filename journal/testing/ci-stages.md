@@ -5,7 +5,7 @@
 CI took 35 minutes and stopped at its first failure, so each broken stage cost a whole run. Forty-five tests linked the program anew, at about 4.6 s each.
 Nothing opened what an earlier release had stored, and nothing checked the scripts.
 
-## The stages
+## The stages, in turn
 
 Every stage now runs even after a failure, and the end lists each with its time. `make test` links the program once, and the two fuzzer runs go side by side.
 The slowest packages start first. We did not time these changes separately.
@@ -13,6 +13,48 @@ The slowest packages start first. We did not time these changes separately.
 That order had a cost. It put `lab/bench` beside the heaviest tests under the race detector, on 24 cores that a second test run was also using.
 Its load lasts a second, and its generator ran up to 5.7 s late, so `TestPlantedBugsAreCaught/snapshot_early` did not find its bug.
 Running its package alone did not cure it; [a fake clock](flaky-tests.md#the-benchmarks-tests-on-a-fake-clock) did.
+
+## One scheduler
+
+CI then grew to 51 minutes on 32 cores. About 31 were regression cases that reserved three cores each and used 0.43 of one. The other stages ran one after another.
+[The scheduler](../../tools/ci/run) builds everything, syncs, and then places about 1,800 jobs by their recorded durations and loads.
+
+### What was measured
+
+All of this ran on 8 or 12 cores of a machine that other work kept busy, so the durations are long ones.
+
+| Trial | Result |
+|---|---|
+| About 600 three-core cases, drawn at random, five to a set whatever they assert | One failed: `test_ordinary_work_with_threads_of_one_client[proxy]`, five of whose relistings "took too long to come back". A stalled call looks like a retry, so that file keeps its own cores |
+| The other 558 sharing cases, packed by the scheduler, at load averages of up to 143 | None failed. They took 419 s on 12 cores, or 9 core-seconds each, against 34 with cores of their own |
+| The race stage and both profiles of the promise checker | None of 206 jobs failed. The race tests use 3,700 processor seconds, and the planner's take 562 s |
+| `test/model` and `test/operations` as whole packages | 486 and 203 s, so each of their tests is now a job |
+
+The median case used 3.6 processor seconds. The costliest, at up to 88, were compiling a Go client or installing a pymilvus, which is now done before any test starts.
+
+### Which jobs share
+
+| Option | Verdict |
+|---|---|
+| A mark on each timed case | It touches most files, and a forgotten mark makes a flaky test |
+| A list of those that may share | Every new case would cost three cores until somebody listed it |
+| **A rule that reads the case's code and its helpers, and a short list of exceptions** | A case that gains a stopwatch gains its cores by itself. The rule errs towards timed: most of those 193 cases have margins of seconds |
+| Let every three-core case share | The first trial suggests that nearly all would pass, and it would save about five minutes. One run cannot bound flakiness, and it would change the conditions of fault tests |
+| Run computation at idle priority on the timed cases' cores | Not tried. It would still take their caches and memory bandwidth |
+| Fork cases from a warm Python | Not tried. Starting takes 1.7 s a case, or about two minutes in all, but NumPy's seed and thread count would come from the parent |
+
+Each job has a session of its own, so Linux's autogroups divide a shared core by job and not by thread. We did not measure that separately.
+
+The fault suite has the whole machine and the disk to itself, as before. The fuzzer, the promise checker and the soak stay on disk, and no other job that uses it starts until they end.
+The other Go tests that start clusters now keep them in memory, as the regression cases did, since slow syncs were behind several [flaky failures](flaky-tests.md).
+The promise checker chose its ports at random from the regression cases' range. That was safe only while the stages took turns, so it now claims them.
+
+### What it costs, and what is left
+
+- A Go test sees four cores, where it saw 32 beside seven other packages. The configurations of the model's main test therefore run in turn.
+- The race detector cannot see a race between two tests of `test/model` or `test/operations`, since each has its own process.
+- We first expected 15 minutes from sharing alone. A simulation of the placement on those durations, with guesses for the unmeasured, gave about 27, without the builds.
+  Half of that is timed cases: about 12,000 core-seconds on three cores, and as much on six. The six come from marks on whole files, and giving a case fewer would change a fault test's conditions.
 
 ## Earlier releases
 
