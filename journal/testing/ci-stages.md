@@ -29,6 +29,8 @@ All of this ran on 8 or 12 cores of a machine that other work kept busy, so the 
 | The other 558 sharing cases, packed by the scheduler, at load averages of up to 143 | None failed. They took 419 s on 12 cores, or 9 core-seconds each, against 34 with cores of their own |
 | The race stage and both profiles of the promise checker | None of 206 jobs failed. The race tests use 3,700 processor seconds, and the planner's take 562 s |
 | `test/model` and `test/operations` as whole packages | 486 and 203 s, so each of their tests is now a job |
+| Those tests as jobs, in memory, with the console's, the chart's, the command's and 14 large cases that share | None of 137 failed, and the Go tests skipped the same two as on disk |
+| `make check`, with no test cached, on 12 saturated cores | 324 s, of which the planner's short tests took 173. Its two minutes have not been shown |
 
 The median case used 3.6 processor seconds. The costliest, at up to 88, were compiling a Go client or installing a pymilvus, which is now done before any test starts.
 
