@@ -11,7 +11,7 @@ from pathlib import Path
 
 from job import ROOT, Job
 
-FOLDER = ROOT / "test/regression"
+FOLDER = Path(os.environ.get("REGRESSION_FOLDER", ROOT / "test/regression"))
 USUAL_CORES = 3
 # A case is taken to depend on timing if it reads a stopwatch, sleeps for under half a second, or delays a failpoint by milliseconds.
 TIMING = re.compile(r"monotonic|perf_counter|sleep\(0\.[0-4]|sleep \d+ms")
