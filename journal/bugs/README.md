@@ -413,7 +413,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [421](bug-421-restore-expires-live-rows-old.md) | O6 | A restore expires live rows by an old TTL, and counts them as restored | fixed |
 | [422](bug-422-restore-ends-forwarding-takedowns.md) | O7 | A restore ends the forwarding of takedowns | fixed |
 | [423](bug-423-restore-turns-deletes-bans-off.md) | K10 | A restore turns `deletes_are_bans` off | fixed |
-| [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | open |
+| [424](bug-424-bans-bind-wrong-keys-after.md) | K10 | Bans bind the wrong keys after the key's type changes | fixed |
 | [425](bug-425-hidden-name-spoils-a-backup.md) | O3 | A dynamic field with a hidden field's name makes a backup impossible to restore | fixed |
 | [426](bug-426-large-row-spoils-a-backup.md) | O12 | A row of over about 48 MiB makes a backup impossible to restore | fixed |
 | [427](bug-427-release-undoes-delete-ban-filter.md) | K12 | A release undoes a delete or ban by filter, or a truncate | fixed |
@@ -477,7 +477,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [485](bug-485-seventh-gateway-joining-fails-long.md) | L5 | A seventh gateway's joining fails a long Bounded read | fixed |
 | [486](bug-486-going-back-from-seven-gateways.md) | L6 | Going back from seven gateways to six fails running iterators | fixed |
 | [487](bug-487-guarantee-timestamp-past-refused-when.md) | L10 | A guarantee timestamp in the past is refused when a shard's majority returns | fixed |
-| [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | open |
+| [488](bug-488-switching-alias-between-unrelated-collections.md) | K18 | Switching an alias between unrelated collections deletes the rows whose keys the old one banned | fixed |
 | [489](bug-489-upsert-names-no-partition-moves.md) | K18 | An upsert that names no partition moves its row, so a delete in the old partition leaves it | fixed |
 | [490](bug-490-insert-stalls-under-0-2.md) | K6 | An insert that stalls for under 0.2 s in a stateless gateway can undo a later delete | fixed |
 | [491](bug-491-inserts-stop-on-busy-cores.md) | K42 | Inserts stopped when other programs used the cores | fixed |
@@ -540,7 +540,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [576](bug-576-leftover-condition-refuses-a-takedown.md) |  | after a conditional write, pymilvus 2.4's plain delete of another key can be refused | open |
 | [570](bug-570-absent-id-that-looks-like-a-filter.md) |  | An id with quotes that is not live can name other rows | open |
 | [571](bug-571-node-iterator-that-no-gateway-follows.md) |  | The Node SDK's iterator can skip rows silently if no gateway sees all of it | open |
-| [572](bug-572-every-replica-cut-off-during-a-force.md) |  | A shard whose replicas are all cut off goes on after force-recover | open |
+| [572](bug-572-every-replica-cut-off-during-a-force.md) |  | A shard whose replicas are all cut off goes on after force-recover | fixed |
 | [600](bug-600-changes-of-different-properties.md) |  | Changes of different properties refuse each other | fixed |
 | [601](bug-601-iterator-loses-moved-rows.md) |  | An iterator loses rows that left a partition before its drop | fixed |
 | [602](bug-602-collections-of-shapes-too-costly.md) |  | Filters over collections of shapes are refused as too costly | fixed |
@@ -610,7 +610,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [733](bug-733-store-returns-between-roll-calls.md) |  | A cut-off majority that reaches the store between two roll calls goes on after force-recover | fixed |
 | [750](bug-750-iterator-cursor-with-quotes-is-taken-down.md) |  | an iterator skips rows if its last key has quotes and is taken down | fixed |
 | [751](bug-751-insert-near-the-end-of-a-long-stall.md) |  | an insert that is sent near the end of a gateway's long stall undoes a later delete | fixed |
-| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | open |
+| [752](bug-752-moved-key-with-a-further-condition.md) |  | a takedown of a key with a further condition silently misses a row that has moved | fixed |
 | [760](bug-760-held-row-of-a-dropped-partition-returns.md) |  | A held row of a dropped partition comes back | fixed |
 | [761](bug-761-copy-that-replaces-its-original-is-not-checked.md) |  | A switch from a copy that replaced its original shows takedowns again | fixed |
 | [762](bug-762-trial-of-an-older-backup-still-removes-a-ttl.md) |  | A trial of an older backup can still remove a newer one's TTL | fixed |
@@ -623,7 +623,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [743](bug-743-second-switch-to-a-collection-with-an-alias.md) |  | After a switch back, a switch is not checked if the new collection has an alias of its own | fixed |
 | [744](bug-744-switch-undoes-an-added-field.md) |  | A switch undoes a field that was added during the change of model | fixed |
 | [745](bug-745-switch-refused-whatever-is-set.md) |  | A switch stays refused after the new collection's property has been set as asked | fixed |
-| [775](bug-775-negated-delete-removes-rows-without-the-member.md) |  | a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps | open |
+| [775](bug-775-negated-delete-removes-rows-without-the-member.md) |  | a delete by `a != 2` silently removes rows that lack `a`, which Milvus keeps | fixed |
 | [776](bug-776-delete-by-a-constant-filter.md) |  | a delete by `1 == 1` or `true` empties the collection, where Milvus refuses it | fixed |
 | [777](bug-777-index-parameters-described-flat.md) |  | an index's nested `params` are described flat, and as strings | fixed |
 | [778](bug-778-empty-value-turns-a-switch-off.md) |  | an empty value for a true-or-false property is accepted, and turns `tidewater.deletes_are_bans` off | fixed |
@@ -635,7 +635,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [804](bug-804-rollback-before-any-backup.md) |  | A restore does not warn of a takedown that a rollback lost before any backup recorded it | open |
 | [805](bug-805-last-moments-of-a-restore.md) |  | A restore misses the takedowns of its last few milliseconds | open |
 | [806](bug-806-java-with-a-short-backoff.md) |  | Java's retry undoes a takedown if its backoff was shortened | open |
-| [807](bug-807-proxy-resends-a-write.md) |  | A proxy's own resend of an insert undoes a takedown | open |
+| [807](bug-807-proxy-resends-a-write.md) |  | A proxy's own resend of an insert undoes a takedown | fixed |
 | [795](bug-795-delete-by-filter-is-held-too-long.md) |  | a delete by filter is held for longer than a delete may take | fixed |
 | [785](bug-785-floor-of-a-later-epoch.md) |  | a replica takes the floor of a peer from a later epoch | fixed |
 | [786](bug-786-returning-takedowns-miss-a-successor.md) |  | a returning replica's takedowns miss the collection's successor | fixed |
@@ -646,7 +646,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [880](bug-880-catalog-of-many-collections.md) | K36 | the catalog took up to 126 times the size of its definitions | fixed |
 | [881](bug-881-slow-readers-take-every-tokens-room.md) | K28 | one token's slow readers got every other's large results refused | fixed |
 | [882](bug-882-iterator-across-a-switch-blames-a-drop.md) | K37 | an iterator across a switch said that its collection had been dropped | fixed |
-| [883](bug-883-no-takedowns-without-the-store-and-a-replica.md) | K24 | a shard refuses takedowns while the store and one replica are both down | open |
+| [883](bug-883-no-takedowns-without-the-store-and-a-replica.md) | K24 | a shard refuses takedowns while the store and one replica are both down | fixed |
 | [884](bug-884-resent-append-fails.md) | K37 | a resent append fails although it applied | open |
 | [885](bug-885-idle-shard-waits-for-an-election.md) | K37 | a bounded query to an idle shard can wait for an election | open |
 | [810](bug-810-spare-alias-taken-for-a-switch-back.md) |  | A spare alias that moves to the old collection makes the live one count as its copy | fixed |
@@ -658,7 +658,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [816](bug-816-copy-ignores-when-the-first-ttl-was-set.md) |  | A copy expires before its original if an attempt to set the first TTL had failed | fixed |
 | [817](bug-817-second-switch-compares-only-versions.md) |  | A second change of model compares only versions, though no copy had a condition | fixed |
 | [818](bug-818-returning-takedown-misses-the-name.md) |  | A returning replica's takedown can still miss the name's next holder | fixed |
-| [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | open |
+| [819](bug-819-no-store-and-one-follower-down.md) |  | Without the store and one follower, a shard refuses takedowns although etcd is up | fixed |
 | [820](bug-820-force-recover-waits-for-a-dropped-collection.md) |  | force-recover waits 52 s and fails if a collection is dropped while it runs | fixed |
 | [840](bug-840-second-restore-leaves-out-live-rows.md) |  | A second restore leaves out live rows that a delete by filter had spared | fixed |
 | [841](bug-841-restore-misses-a-lost-file-of-bans.md) |  | A restore does not notice that bans made since its backup are lost | fixed |
@@ -689,24 +689,24 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [875](bug-875-replicas-cut-off-from-the-cluster.md) |  | Replicas that are cut off from the store and the other stream nodes go on after force-recover | fixed |
 | [876](bug-876-returning-ban-that-was-lifted.md) |  | A returning replica's ban deletes a listing that followed its lift | fixed |
 | [877](bug-877-returning-takedown-beyond-the-record.md) |  | A returning replica's takedown is dropped if the record of written keys does not reach back to it | open |
-| [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | open |
+| [878](bug-878-refused-force-leaves-a-fence.md) |  | A force-recover that is refused at its last roll call leaves the shard stalled | fixed |
 | [890](bug-890-stateless-read-waits-for-a-silent-owner.md) |  | A stateless gateway's read can wait for a silent owner after the other has come back | open |
 | [891](bug-891-searchers-keep-closed-indexes.md) |  | A query node's searchers keep the codes of closed indexes in memory | fixed |
 | [892](bug-892-challenged-node-insert-forgets-its-stall.md) |  | A stalled insert of the Node SDK undoes a delete if its client's earlier calls were slow to arrive | fixed |
-| [893](bug-893-busy-cluster-refuses-a-lone-writer.md) |  | A busy cluster can refuse an upsert by a key's only writer | open |
-| [897](bug-897-finished-import-looks-unfinished.md) |  | A finished import can look unfinished, so the next leaves out rows | open |
-| [898](bug-898-command-hangs-on-a-paused-node.md) |  | A command hangs if the node that it names is paused | open |
+| [893](bug-893-busy-cluster-refuses-a-lone-writer.md) |  | A busy cluster can refuse an upsert by a key's only writer | fixed |
+| [897](bug-897-finished-import-looks-unfinished.md) |  | A finished import can look unfinished, so the next leaves out rows | fixed |
+| [898](bug-898-command-hangs-on-a-paused-node.md) |  | A command hangs if the node that it names is paused | fixed |
 | [910](bug-910-later-switch-deletes-a-renewed-row.md) |  | A later switch deletes a row that was renewed in the successor | fixed |
-| [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | open |
+| [911](bug-911-rename-after-a-canary-shows-a-takedown.md) |  | A name that passes by a rename after a canary shows a row that was taken down | fixed |
 | [912](bug-912-iterator-skips-a-row-moved-during-a-drop.md) |  | An iterator skips a row that left a partition as its drop began | fixed |
 | [925](bug-925-nightly-job-that-clears-by-filter.md) |  | A job that clears by a filter loses most of its rows on the night after a failed import | fixed |
 | [926](bug-926-finished-import-stays-on-record.md) |  | An import that is finished with its first `--skip` stays on record, and the next one leaves out rows | fixed |
 | [927](bug-927-import-leaves-out-a-relisted-row.md) |  | A job that truncates and imports loses the rows that were listed again since a failed night | fixed |
 | [928](bug-928-retried-imports-skip-loses-its-start.md) |  | The `--skip` of a retried import loses the first run's start, and revives a deleted row | fixed |
-| [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | open |
+| [905](bug-905-older-search-iterator-that-no-gateway-follows.md) |  | The older search iterator ends at a gap in the scores if the gateway does not know its radius | fixed |
 | [906](bug-906-pymilvus-2-4-iterator-whose-last-key-is-taken-down.md) |  | An iterator of pymilvus 2.4 skips rows if its last key has quotes or a backslash and is taken down | fixed |
 | [985](bug-985-java-search-iterator-with-or.md) |  | Java's older search iterator repeats rows, or never ends, if its filter has an `or` | fixed |
-| [986](bug-986-sample-ends-an-unfinished-import.md) |  | An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows | open |
+| [986](bug-986-sample-ends-an-unfinished-import.md) |  | An import of a file's first rows ends the record of its unfinished import, whose restart then revives deleted rows | fixed |
 | [945](bug-945-stopped-drained-nodes-strand-every-shard.md) |  | Stopping two drained stream nodes stops every shard during an outage of the store | fixed |
 | [946](bug-946-filter-outlasts-erasure-after-a-downgrade.md) |  | A delete's filter is not erased after a downgrade | fixed |
 | [920](bug-920-sync-skips-a-name-that-lost-its-bans.md) |  | A sync of all names skips a dropped name that has lost all its bans | fixed |
@@ -717,7 +717,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [958](bug-958-switch-restores-a-removed-dynamic-field.md) |  | A switch brings back a removed dynamic field that the new collection declares | open |
 | [993](bug-993-last-switch-undoes-copied-edits.md) |  | After a canary, the last switch undoes edits that were copied | fixed |
 | [994](bug-994-no-release-after-force-recover.md) |  | No held row can be released after force-recover leaves one stream node of three | fixed |
-| [995](bug-995-last-resort-for-lost-bans-fails.md) |  | The steps that an error gives for a lost file of bans fail if it was the newest | open |
+| [995](bug-995-last-resort-for-lost-bans-fails.md) |  | The steps that an error gives for a lost file of bans fail if it was the newest | fixed |
 | [996](bug-996-upgrade-from-0f898bb2-deletes-every-collection.md) |  | A rolling upgrade from 0f898bb2 deletes every collection's rows if the catalog is large | fixed |
 | [997](bug-997-restore-beside-0f898bb2.md) |  | A restore fails through a gateway of 0f898bb2, or stops its nodes from changing the catalog | fixed |
 
@@ -767,6 +767,25 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | K69 | 43f9add6 and 1856a014 change only the journal. | see K41 and K42 |
 | K70 | Many tests' plain gRPC clients now send `tidewater-first-attempt`. | not undone yet |
 | K71 | Open bugs' tests are accepted whether they pass or fail (test/regression/conftest.py). CI runs only the quick faults, and no promise check. Six planted faults in delete by filter are not caught by its package's tests (195). | still so |
+
+## Found in ca3a802a
+
+| # | What happens | State |
+|---|---|---|
+| [1000](bug-1000-switch-to-a-restored-copy-undoes-takedowns.md) | A switch to a restored copy undoes takedowns | fixed |
+| [1001](bug-1001-switch-to-a-rebuild-undoes-takedowns.md) | A switch to a plain rebuild undoes takedowns | fixed |
+| [1020](bug-1020-import-of-an-earlier-export-revives-rows.md) | An import of an earlier export brings back a row that was taken down | fixed |
+| [1021](bug-1021-repeated-import-doubles-auto-id-rows.md) | A repeated import with auto IDs doubles its rows | fixed |
+| [1022](bug-1022-import-refuses-quoted-numbers.md) | An import refuses numbers in quotes | fixed |
+| [1040](bug-1040-listing-starts-again-after-a-throttled-page.md) | A listing of S3 started again when one page failed | fixed |
+| [1041](bug-1041-check-store-tests-too-little.md) | `check-store` passed a store whose multipart uploads overwrite objects | fixed |
+| [1060](bug-1060-plain-copy-after-the-switch.md) | A plain copy that lands after a checked switch undoes a takedown | fixed |
+| [1080](bug-1080-upserted-row-survives-its-partitions-drop.md) | A row that was upserted with no partition survived its partition's drop | fixed |
+| [1081](bug-1081-rest-score-replaces-a-field.md) | A REST search replaced a field named `distance` with the score | fixed |
+| [1082](bug-1082-node-iterator-leaves-out-the-lowest-keys.md) | The Node SDK's query iterator left out the lowest keys | fixed |
+| [1200](bug-1200-iterator-refused-after-a-drop-on-a-slow-store.md) | After a partition's drop, a slow store stopped every new iterator | fixed |
+| [1201](bug-1201-console-filter-during-an-upgrade.md) | During an upgrade, the console's filter had two meanings | fixed |
+| [1202](bug-1202-refusal-after-the-fence-reads-like-one-before.md) | A forced recovery that failed after its fence did not say so | fixed |
 
 ## What remains
 
