@@ -216,7 +216,7 @@ func syncBansCommand() *cobra.Command {
 		var failures []error
 		for _, name := range names {
 			sent, sendErr := gateway.SaveBans(ctx, name, place)
-			received, receiveErr := gateway.ImportBans(ctx, name, ban.NewLedger(place, name).Source())
+			received, receiveErr := gateway.ImportBindingBans(ctx, name, ban.NewLedger(place, name).Source(), 0)
 			if err := errors.Join(sendErr, receiveErr, gateway.CheckImportedBans(ctx, name, received)); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", name, err))
 			} else {
@@ -244,7 +244,11 @@ func copyBansCommand() *cobra.Command {
 				return fmt.Errorf("there is no collection %q, and no bans under that name", name)
 			}
 		}
-		copied, err := gateway.ImportBans(cmd.Context(), args[1], gateway.BansOf(args[0]))
+		from, err := gateway.KeyType(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		copied, err := gateway.ImportBindingBans(cmd.Context(), args[1], gateway.BansOf(args[0]), from)
 		if err == nil {
 			say(cmd, "Copied %d bans and lifts.", copied)
 			err = gateway.CheckBans(cmd.Context(), args[0])

@@ -29,7 +29,7 @@ Two other ways were weighed, and not built. Every write of an integer could look
 Banning 7 along with "7" would double the bans of every collection whose strings are numbers, and would miss those already stored.
 
 We meant to delete the reversal of short strings, `ban/unhash.go`. It stays for `bans copy` and `bans sync` into a live collection with integer keys, which change no name's type.
-Refusing a sync would stop all its other bans, and dropping the conversion would free keys that are bound today. Longer numbers and 0 are still not converted there.
+Refusing a sync would stop all its other bans, and dropping the conversion would free keys that are bound today. Longer numbers and 0 are refused there (bug 1220).
 
 ## Tests
 
