@@ -268,6 +268,22 @@ func (c *Collection) Clock() (latest hlc.Timestamp) {
 	return latest
 }
 
+// ShardClocks is shardclient.Status.Clocks at present, by the replicas that have heard best.
+func (c *Collection) ShardClocks() (clocks []hlc.Timestamp) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.client.now()
+	for _, r := range c.replicas {
+		for shard := range r.remote.Clocks {
+			if shard == len(clocks) {
+				clocks = append(clocks, 0)
+			}
+			clocks[shard] = max(clocks[shard], r.remote.ClockAt(shard, now))
+		}
+	}
+	return clocks
+}
+
 // errEnded returns why the collection takes no more calls, or nil.
 func (c *Collection) errEnded() error {
 	c.mu.Lock()

@@ -82,6 +82,14 @@ func (r *Remote) Hear(asked, now time.Duration, s Status) {
 	}
 }
 
+// ClockAt returns what a shard's clock has reached at one of the gateway's elapsed times, or zero if that is not known.
+func (r *Remote) ClockAt(shard int, now time.Duration) hlc.Timestamp {
+	if r.Clocks[shard] == 0 {
+		return 0
+	}
+	return r.Clocks[shard].Add(now - r.heard)
+}
+
 // reached returns an elapsed time that the Machine had reached at one of the gateway's.
 func (r *Remote) reached(at time.Duration) time.Duration {
 	span := at - r.ours

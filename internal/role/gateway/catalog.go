@@ -137,6 +137,7 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
+	def.NoteLogTime(g.LogsPresent())
 	g.awaitStreamNodes(ctx)
 	for {
 		var old *catalog.Collection

@@ -84,7 +84,7 @@ func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collecti
 		if t.Holder.Origin != nil { // Its earlier deletes were a restore's.
 			t.After = max(t.After, t.Holder.Origin.Opened)
 		}
-		t.Since, t.IsCopy = to.rowsSince(), to.IsRestoredCopyOf(t.Holder, cluster)
+		t.Since, t.IsCopy = min(to.rowsSince(), to.logTimeAtCreation()), to.IsRestoredCopyOf(t.Holder, cluster)
 		if t.IsCopy {
 			t.Since = to.Origin.Opened
 		}
