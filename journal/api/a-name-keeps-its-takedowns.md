@@ -31,7 +31,7 @@ A delete does not record the name that it was sent to. So a name has all the del
   The record of written keys went with the logs, so every updated key would have been refused just when the old collection was gone. It now stays for as long as the collection has deletes on record.
   Scanning the collection at its drop was rejected, since a drop must be quick and must work on a full store.
 - **Clocks.** A collection's creation is dated by a gateway, and deletes by the holder's logs. The check subtracts the time by which those logs are behind, and counts everything if the creation is in the future.
-  A creating gateway that was ahead by less than the collection's age goes unnoticed. It hides the takedowns of that long after the creation.
+  That missed a creating gateway that was ahead by less than the collection's age, so a creation now notes the logs' time too (bug 1221).
 
 ## Takedowns just before the move
 
@@ -71,6 +71,6 @@ Written keys are thinned after 25 hours, so an older collection is still scanned
 - A switch back is refused if the new collection has had takedowns that it did not forward.
 - A dropped collection keeps 16 bytes for each key written in its last day, until the horizon.
 - A delete older than the horizon is not known. The lapsed successor's refusal had no such limit. A restored copy that old is refused, but two old collections that share an alias could never switch if all were.
-- A restore under a name ignores the earlier holders that were restored from other backups. A scratch name that takes a different collection every night would otherwise hold rows for each test's deletes.
+- A scratch name that takes a different collection every night holds rows for each test's deletes, unless the restore is given `--ignore-deletes-in`. Such holders were at first left out, which undid takedowns (bug 1222).
 
 Nine older tests passed a name to rows that it had taken down or banned, or expected the old refusal. They now expect this one, and follow its advice.

@@ -110,7 +110,8 @@ func TestARestoreFollowsTheWholeLineage(t *testing.T) {
 	s.delete("b", 99)
 	s.drop("b")
 
-	s.restoreAs("a", place, "b", all)
+	s.restoreHolding("a", place, "b", all.less(99), 0, 99) // Only the name itself keeps that takedown (bug 1222).
+	s.release("a", place, "b", all, 99)
 	s.delete("b", 1)
 	s.run("backup", "b", place)
 	s.restoreAs("b", place, "c", all.less(1))

@@ -139,7 +139,7 @@ func (r *nameRecord) stillDown(ctx context.Context, wanted func(takedown.Digest)
 }
 
 // TakedownsOfFreeName returns what a name keeps down against the rows of a backed-up collection, which is to be restored under it.
-// It leaves out the deletes of the holders that the restore reads itself, and of copies that were restored from other backups.
+// It leaves out the deletes of the holders that the restore reads itself.
 func (g *Gateway) TakedownsOfFreeName(ctx context.Context, name string, backedUp *catalog.Collection, read []catalog.ID) ([]takedown.Deletion, error) {
 	current, err := g.CurrentCatalog(ctx)
 	if err != nil {
@@ -152,7 +152,7 @@ func (g *Gateway) TakedownsOfFreeName(ctx context.Context, name string, backedUp
 	}
 	r := g.newNameRecord(tenures)
 	for i, t := range tenures {
-		if t.Holder.Origin != nil || slices.Contains(read, t.Holder.ID) {
+		if slices.Contains(read, t.Holder.ID) {
 			r.through[i] = hlc.Max
 		}
 	}
