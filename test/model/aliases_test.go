@@ -59,7 +59,7 @@ func TestNamesThatMove(t *testing.T) {
 		stale, err := client.Open[int64](t.Context(), other, "live")
 		must(t, err)
 		gateway := nodes.WithRole(meta.GatewayRole)[1]
-		setFailpoint(t, gateway, "store", "fail")
+		setFailpoint(t, gateway, "blob/read", "fail")
 		insist(t, func(ctx context.Context) error { return admin.AlterAlias(ctx, "live", "green") })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -69,7 +69,7 @@ func TestNamesThatMove(t *testing.T) {
 			t.Error("a read was answered from the old collection")
 		}
 		calls.Wait()
-		setFailpoint(t, gateway, "store", "")
+		setFailpoint(t, gateway, "blob/read", "")
 		if len(liveKeys(t, old)) != 1 || len(liveKeys(t, stale)) != 0 {
 			t.Error("a call reached the old collection")
 		}

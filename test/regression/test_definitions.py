@@ -80,10 +80,11 @@ def test_every_write_after_every_change(up, layout, fault):
 
     def state(change, key):
         rows = client.query(change, f"id == {key}", ["stock", "ends", "title"])
-        banned = rest_call(k, "entities/upsert", collectionName=change, data=[row(key)])["code"]
+        probes[change, key] = rest_call(k, "entities/upsert", collectionName=change, data=[row(key)])
+        banned = probes[change, key]["code"]
         return [{**found, "id": 0} for found in rows], banned, change == "forward" and key in ids(client, "forward_next")
 
-    pairs, replies = list(itertools.product(CHANGES, WRITES)), {}
+    pairs, replies, probes = list(itertools.product(CHANGES, WRITES)), {}, {}
     unmount()
     k.signal("gateway-2", signal.SIGSTOP) if fault == "paused" else cut(k, "gateway-2", others)
     with ThreadPoolExecutor(len(pairs)) as pool:
@@ -100,7 +101,7 @@ def test_every_write_after_every_change(up, layout, fault):
         wanted = send(change, write, 0), state(change, keys[write, 0])
         got = late[change, write].result(), state(change, keys[write, 1])
         if got != wanted:
-            wrong[change, write] = f"{got}, not {wanted}, after the reply {replies[change, write, 1]}"
+            wrong[change, write] = f"{got}, not {wanted}, after the reply {replies[change, write, 1]}, and the probes {[probes[change, keys[write, n]] for n in (1, 0)]}"
     assert not wrong, f"writes through a gateway that had missed a change differ from their twins: {wrong}"
 
 

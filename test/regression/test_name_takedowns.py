@@ -342,7 +342,8 @@ def test_a_switch_to_a_restored_copy_under_takedowns_and_a_slow_store(up, layout
             assert not shown.get("data"), f"a row shows after its takedown: {shown}"
 
     unknown = []
-    k.failpoint(["gateway-1", "gateway-2"], "store", "sleep 50ms")
+    for point in "blob/read", "blob/write":
+        k.failpoint(["gateway-1", "gateway-2"], point, "sleep 50ms")
     with ThreadPoolExecutor(2) as pool:
         moderators = [pool.submit(take_down, gateway) for gateway in range(2)]
         try:

@@ -361,7 +361,7 @@ func (t *takeover) refusal(def *catalog.Collection, keys []schema.Key) error {
 		remedy += "; 'tidewater bans copy " + t.name + " " + def.Name + "' deletes the banned ones"
 	}
 	return failure.Invalid.Errorf("the name has not moved, because %[1]q has rows whose keys were taken down or banned under %[2]q, and not listed again there. "+
-		"If they are the same listings, %[3]s. Then repeat the call. If they are unrelated, give %[1]q another name or alias. The keys, %[4]d in all: %[5]s",
+		"If they are the same listings, %[3]s. Then repeat the call, and insert again any that should be listed. If they are unrelated, give %[1]q another name or alias. The keys, %[4]d in all: %[5]s",
 		def.Name, t.name, remedy, len(keys), schema.NameKeys(sortedKeys(keys)))
 }
 
