@@ -33,7 +33,7 @@ func (j Job) Export(ctx context.Context, out io.Writer) (at hlc.Timestamp, rows 
 	var w *parquetio.Writer
 	begin := func() (err error) {
 		if w == nil {
-			w, err = parquetio.NewWriter(out, s.Collection)
+			w, err = parquetio.NewExportWriter(out, s.Collection)
 			if err == nil {
 				w.SetSnapshot(parquetio.Snapshot{Cluster: s.Cluster, Time: s.Time})
 			}

@@ -56,6 +56,7 @@ const (
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
 	//   - A write's guard has AsOf.
 	//   - A write's guard and its log entry have Sending, and a reply may have the verdict Copied.
+	//   - A schema may have the hidden fields $stamp and $listed.
 	Stamped
 
 	// Add new versions above this line.

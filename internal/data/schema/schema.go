@@ -40,7 +40,12 @@ func (f *Field) Filled(stored Value) Value {
 }
 
 // Hidden reports whether f is one of Tidewater's own fields, which clients neither write nor read.
-func (f *Field) Hidden() bool { return f.Name == PartitionField || f.Name == WrittenField }
+func (f *Field) Hidden() bool {
+	return f.Name == PartitionField || f.Name == WrittenField || f.IsStamp()
+}
+
+// IsStamp reports whether f is one of the two hidden fields of a row's stamp, which no export has.
+func (f *Field) IsStamp() bool { return f.Name == StampField || f.Name == ListedField }
 
 // The hidden fields. A collection gains each when it first needs it.
 const (
@@ -48,6 +53,11 @@ const (
 	PartitionField = "$partition"
 	// WrittenField is the Timestamp from which a row's time to live is counted.
 	WrittenField = "$written"
+	// StampField is an Int64 that every write of a row renews at random, unless it is a copy that derives it from its original's.
+	StampField = "$stamp"
+	// ListedField comes with StampField. It is an Int64 with the catalog version of the definition under which
+	// the row was last listed, or 0 if that was before the field was added. Edits keep it.
+	ListedField = "$listed"
 )
 
 // Schema is immutable. A later definition of its collection may have more Attrs, other limits on

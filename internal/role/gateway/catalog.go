@@ -137,6 +137,9 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
+	if def.HasStamps() && !g.Allows(compat.Stamped) {
+		return failure.Invalid.Errorf("the backup's rows have stamps, which need cluster version %d; finish the upgrade first", compat.Stamped)
+	}
 	def.NoteLogTime(g.LogsPresent())
 	g.awaitStreamNodes(ctx)
 	for {

@@ -257,6 +257,8 @@ func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) (_ 
 			if len(values[i].Bytes) > schema.MaxJSON {
 				err = f.Check(values[i])
 			}
+		case f.IsStamp():
+			values[i] = schema.Value{Type: schema.Int64, Int: catalog.NewStamp()}
 		case f.Name == schema.WrittenField || slices.ContainsFunc(c.edit.Ops, func(op schema.FieldOp) bool { return op.Attr == i }):
 		case f.Name == schema.PartitionField:
 			values[i] = schema.Value{Type: schema.Int64, Int: c.partitions[c.old.field(original, f.Name).Int]}
@@ -304,9 +306,14 @@ func (c *copyCall) replacing(e Edit) Edit {
 	if !e.Whole {
 		return e
 	}
-	e.Version.Op, e.Ops = c.next.Schema.Attr(c.version), nil
-	for attr := range c.next.Schema.Attrs {
-		e.Ops = append(e.Ops, c.next.Schema.Op(attr, schema.Set))
+	e.Ops = nil
+	for attr, f := range c.next.Schema.Attrs {
+		if f.Name == c.version {
+			e.Version.Op = len(e.Ops)
+		}
+		if !f.IsStamp() {
+			e.Ops = append(e.Ops, c.next.Schema.Op(attr, schema.Set))
+		}
 	}
 	return e
 }

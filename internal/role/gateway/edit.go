@@ -56,7 +56,7 @@ func (g *Gateway) edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 		return 0, nil, err
 	}
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
-	g.stamp(g.newestDefinition(c), &e.Patches) // for those that become new rows
+	g.fillHiddenOfEdit(g.newestDefinition(c), &e)
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
@@ -114,7 +114,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 	}
 	newest := c.Newest()
 	for i := range w.Parts {
-		g.stamp(g.newestDefinition(c), &w.Parts[i].Rows)
+		g.date(g.newestDefinition(c), &w.Parts[i].Rows)
 		keepAges(g.newestDefinition(c), &w.Parts[i].Rows, e.ages)
 		w.Parts[i].Tags = newest.Tag(&w.Parts[i].Rows)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -12,12 +13,48 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// This file is what a write does about its rows' hidden fields: the time of writing, and the partition.
+// This file is what a write does about its rows' hidden fields: the time of writing, the stamp, and the partition.
 
-// stamp starts some rows' time to live, if their collection has ever had one.
-func (g *Gateway) stamp(def *catalog.Collection, rows *schema.Rows) {
+// date starts some rows' time to live, if their collection has ever had one.
+func (g *Gateway) date(def *catalog.Collection, rows *schema.Rows) {
 	if attr := def.Schema.Attr(schema.WrittenField); attr >= 0 && rows.Len() > 0 {
 		rows.SetAttr(attr, schema.TimestampValue(g.StampTime(def)))
+	}
+}
+
+// setHidden gives some rows an integer in a hidden field, if their collection has that field.
+func setHidden(def *catalog.Collection, rows *schema.Rows, field string, n int64) {
+	if attr := def.Schema.Attr(field); attr >= 0 && rows.Len() > 0 {
+		rows.SetAttr(attr, schema.Value{Type: schema.Int64, Int: n})
+	}
+}
+
+// fillHidden gives new rows their time of writing and a new stamp.
+func (g *Gateway) fillHidden(def *catalog.Collection, rows *schema.Rows) {
+	g.date(def, rows)
+	setHidden(def, rows, schema.StampField, catalog.NewStamp())
+}
+
+// noteListing records the definition that a write's rows are listed under, unless it is an edit.
+// That goes for restored rows too, whose versions may be another cluster's.
+func noteListing(def *catalog.Collection, w *shardclient.Write) {
+	if !def.HasStamps() {
+		return
+	}
+	for i := range w.Parts {
+		if w.Edits == nil || w.Edits[i] != nil && w.Edits[i].Inherits {
+			setHidden(def, &w.Parts[i].Rows, schema.ListedField, int64(def.ChangedIn))
+		}
+	}
+}
+
+// fillHiddenOfEdit prepares the patches to become new rows. It has an op renew the stamps
+// of the rows that exist, so that a leader which patches one again does that too.
+func (g *Gateway) fillHiddenOfEdit(def *catalog.Collection, e *Edit) {
+	g.fillHidden(def, &e.Patches)
+	if def.HasStamps() {
+		setHidden(def, &e.Patches, schema.ListedField, int64(def.ChangedIn))
+		e.Ops = append(slices.Clip(e.Ops), def.Schema.Op(def.Schema.Attr(schema.StampField), schema.Set))
 	}
 }
 
@@ -31,6 +68,7 @@ func sendUnder(ctx context.Context, c *serving.Collection, def *catalog.Collecti
 			return 0, nil, err
 		}
 	}
+	noteListing(def, &w)
 	w.Retry.BeforeEpoch = epochAfter(def)
 	// A process that pauses itself runs on for a moment, so a test also delays the write at the second point.
 	if err := errors.Join(failpoint.Hit("partition/checked"), failpoint.Hit("partition/send")); err != nil {

@@ -378,10 +378,14 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 			naming.SuccessorSetIn = c.Version
 		}
 		c.Reroute(c.Get(from.ID))
+		if to.ID != 0 && naming.Successor == to.ID && !c.Closed(to.ID) {
+			c.AddStamps(c.Get(from.ID))
+			c.AddStamps(c.Get(to.ID))
+		}
 		return nil
 	})
 	if err == nil {
-		err = g.fenceChanged(ctx, from.ID)
+		err = g.fenceChanged(ctx, from.ID, to.ID)
 	}
 	if err != nil || to.ID == 0 {
 		return err

@@ -291,7 +291,7 @@ func (p *pair) dated(copied schema.Row, original *schema.Row) schema.Row {
 		return p.next.withField(copied, schema.WrittenField, p.old.livesFrom(original))
 	}
 	one := schema.Rows{Keys: []schema.Key{copied.Key}, Attrs: [][]byte{copied.Attrs}}
-	p.g.stamp(p.next.Collection, &one)
+	p.g.date(p.next.Collection, &one)
 	copied.Attrs = one.Attrs[0]
 	return copied
 }

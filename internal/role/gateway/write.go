@@ -31,7 +31,7 @@ type Mutation struct {
 	SkipBanned bool
 	// Restore marks a restore's own write, which an incomplete collection accepts.
 	Restore bool
-	// dated says that the rows already have their times of writing.
+	// dated says that the rows already have their times of writing and their stamps.
 	dated bool
 	// inherit is set by Upsert.
 	inherit *protocol.Edit
@@ -61,7 +61,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		}
 	}
 	if !m.Restore && !m.dated {
-		g.stamp(g.newestDefinition(c), &m.Rows)
+		g.fillHidden(g.newestDefinition(c), &m.Rows)
 	}
 	// A delete that some shards took is never decoded again, and rows with auto IDs go to one shard.
 	if m.Rows.Len() > 0 && (condition.FromClient || !condition.Set()) {

@@ -45,6 +45,16 @@ type Writer struct {
 
 // NewWriter begins a file, which carries the collection's definition.
 func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
+	return newWriter(out, def, &def.Schema)
+}
+
+// NewExportWriter is NewWriter for a file that leaves out the rows' stamps.
+func NewExportWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
+	return newWriter(out, def.WithoutStamps(), &def.Schema)
+}
+
+// newWriter writes def's fields, from rows that have another schema with at least those.
+func newWriter(out io.Writer, def *catalog.Collection, ofRows *schema.Schema) (*Writer, error) {
 	s := &def.Schema
 	group := parquet.Group{s.Vector: parquet.List(nodes[schema.Float])}
 	if s.Precision != schema.Float32Vector { // Every reader knows floats, and their unused bits compress away.
@@ -57,7 +67,7 @@ func NewWriter(out io.Writer, def *catalog.Collection) (*Writer, error) {
 		}
 	}
 	text, err := json.Marshal(def)
-	return &Writer{schema: s, file: parquet.NewGenericWriter[any](out, parquet.NewSchema(def.Name, group),
+	return &Writer{schema: ofRows, file: parquet.NewGenericWriter[any](out, parquet.NewSchema(def.Name, group),
 		parquet.KeyValueMetadata(versionKey, version), parquet.KeyValueMetadata(collectionKey, string(text)))}, err
 }
 
