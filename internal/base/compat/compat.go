@@ -52,7 +52,7 @@ const (
 
 	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
-	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
+	//   - The catalog has Naming.Takers, Move.Left, Drop.KeyType and the note of a collection's oldest data.
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
 	//   - A write's guard has AsOf.
 	//   - A write's guard and its log entry have Sending, and a reply may have the verdict Copied.

@@ -195,7 +195,7 @@ func (r *nameRecord) checkGaps(t catalog.Tenure, gaps []takedown.Interval) error
 		if r.g.State.Catalog().Dropped(t.Holder.ID) {
 			end = min(end, t.Holder.DroppedAt())
 		}
-		if end > gap.After && end <= expired && t.IsCopy {
+		if end > max(gap.After, t.Opened) && end <= expired && t.IsCopy {
 			return failure.Invalid.Errorf("the name has not moved, because the other collection was restored before the horizon, and the record of the deletes in %q since then "+
 				"has expired; restore a newer backup, or set the property tidewater.forward_takedowns_to of %[1]q", t.Holder.Name)
 		}

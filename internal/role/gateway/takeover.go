@@ -160,7 +160,7 @@ func (g *Gateway) resumeTakeover(key takeoverKey, tenures []catalog.Tenure) *tak
 	}
 	t := left.(*takeover)
 	usable := slices.EqualFunc(t.record.tenures, tenures, func(a, b catalog.Tenure) bool {
-		return a.Holder.ID == b.Holder.ID && a.After == b.After && a.Through == b.Through
+		return a.Holder.ID == b.Holder.ID && a.After == b.After && a.Through == b.Through && a.Since == b.Since
 	})
 	select {
 	case <-t.scanned:

@@ -77,7 +77,7 @@ func (c *Collection) UndroppedAt(snapshot hlc.Timestamp) *filter.Expr {
 func sameIdentity(a, b map[string]string) bool {
 	identity := func(notes map[string]string) map[string]string {
 		notes = maps.Clone(notes)
-		maps.DeleteFunc(notes, func(key, _ string) bool { return strings.HasPrefix(key, noteRedefined) })
+		maps.DeleteFunc(notes, func(key, _ string) bool { return strings.HasPrefix(key, noteRedefined) || key == noteOldestData })
 		return notes
 	}
 	return maps.Equal(identity(a), identity(b))

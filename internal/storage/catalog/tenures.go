@@ -21,6 +21,7 @@ type Tenure struct {
 	// logs if IsCopy, which is its IsRestoredCopyOf this holder, and otherwise by a gateway's clock.
 	Since  hlc.Timestamp
 	IsCopy bool
+	Opened hlc.Timestamp // when that copy was
 }
 
 // Taker is a collection to which an alias is about to be switched, with no forwarding. Until then, each takedown in the
@@ -42,10 +43,11 @@ func (n *Naming) RemoveTaker(taker Taker) bool {
 }
 
 // rowsSince returns the time before which none of c's rows can have been read from anywhere.
-// A collection that was restored or imported has that of its source.
+// A collection that was restored or imported has that of its source, or of its oldest data.
 func (c *Collection) rowsSince() hlc.Timestamp {
 	at, _ := strconv.ParseUint(c.Notes[NoteCreated], 10, 64)
-	return hlc.Timestamp(at)
+	read, _ := c.oldestData()
+	return min(hlc.Timestamp(at), read)
 }
 
 // IsRestoredCopyOf reports whether c's restore left out the rows that another collection had deleted by then.
@@ -65,9 +67,9 @@ func (c *Collection) IsRestoredCopyOf(other *Collection, cluster string) bool {
 func (c *Catalog) NeedsHistory(name string, to *Collection) bool {
 	hasOlderRows := to.Origin != nil || to.rowsSince() != to.Created()
 	mayBeDrop := func(d Drop) bool {
-		byLiveHolder := func(m Move) bool { return m.Version == d.Version && c.Get(m.From) != nil }
+		// One that only records a move counts too, since it replaces the name's earlier entry. See RecordDrop.
 		heldName := d.Key != "" || d.Name == ""
-		return heldName && (hasOlderRows || d.Version > uint64(to.ID)) && !slices.ContainsFunc(c.MovesOf(name), byLiveHolder)
+		return heldName && (hasOlderRows || d.Version > uint64(to.ID))
 	}
 	return slices.ContainsFunc(c.DropsOf(name), mayBeDrop)
 }
@@ -86,7 +88,7 @@ func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collecti
 		}
 		t.Since, t.IsCopy = min(to.rowsSince(), to.logTimeAtCreation()), to.IsRestoredCopyOf(t.Holder, cluster)
 		if t.IsCopy {
-			t.Since = to.Origin.Opened
+			t.Since, t.Opened = to.copiedSince(), to.Origin.Opened
 		}
 		tenures = append(tenures, t)
 	}
