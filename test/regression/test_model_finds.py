@@ -52,3 +52,27 @@ def test_rename_to_a_name_whose_dropped_holder_took_a_row_down(up, made_again):
     client.delete("v1", ids=[1])
     client.rename_collection("v1", "c")
     assert ids(client) == [2]
+
+
+@bug(1102)
+@pytest.mark.parametrize("route", ["alias", "rename"])
+def test_import_into_a_former_holder_that_then_takes_its_name_back(up, route):
+    client = (k := up(gateways=1)).client()
+    holder = "v0" if route == "alias" else "c"
+    for name in holder, "v1", "v2":
+        create(client, name)
+    if route == "alias":
+        client.create_alias("v0", "c")
+    client.insert("c", [row(1), row(2)])
+    k.cli("export", "c", file := k.dir / "c.parquet")
+    client.delete("c", ids=[1])
+    if route == "alias":
+        client.alter_alias("v1", "c")
+        client.alter_alias("v2", "c")
+    else:
+        client.drop_collection("c")
+        client.rename_collection("v1", "c")
+        client.rename_collection("c", "v1")
+    k.cli("import", "v1", file, check=False)
+    client.alter_alias("v1", "c") if route == "alias" else client.rename_collection("v1", "c")
+    assert ids(client) == [2], "the name's return undid the takedown"

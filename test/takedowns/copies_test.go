@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/client"
-	"github.com/parcelbright/tidewater/test/regression"
 )
 
 // pendingCopy is a batch that the application has read from one collection, and has yet to write to another.
@@ -68,10 +67,7 @@ func (h *history) landCopy() {
 		i := h.dice.IntN(len(h.copies))
 		batch := h.copies[i]
 		h.copies = slices.Delete(h.copies, i, i+1)
-		// A plain copy that lands after its switch undoes takedowns for as long as bug 911 is open.
-		if batch.conditional || !batch.to.served || !regression.IsOpen(911) {
-			h.write(batch)
-		}
+		h.write(batch)
 	}
 }
 

@@ -15,7 +15,9 @@ import (
 
 // hasUnknownPast reports whether some takedowns since a time concern def, and may be unknown to its leaders.
 func hasUnknownPast(current *catalog.Catalog, def *catalog.Collection, after hlc.Timestamp) bool {
-	movedSince := func(m catalog.Move) bool { return max(m.At, m.Left) > after && def.HasName(m.Name) }
+	movedSince := func(m catalog.Move) bool {
+		return max(m.At, m.Left) > after && def.HasName(m.Name) || m.From == def.ID && (m.Left == 0 || m.Left > after)
+	}
 	movesForgotten := len(def.Naming.Predecessors) > 0 && len(current.Moves) > 0 && current.Moves[0].At > after
 	otherKeys := func(d catalog.Drop) bool { return d.KeyType != 0 && d.KeyType != def.Schema.Key.Type }
 	retyped := def.Created() > after && slices.ContainsFunc(current.DropsOf(def.Name), otherKeys)
@@ -56,14 +58,18 @@ func (s *Server) servedBefore(current *catalog.Catalog, def, holder *catalog.Col
 			served = takedown.Interval{After: after, Through: origin.Opened}
 		}
 	}
-	for _, name := range append([]string{holder.Name}, holder.Naming.Aliases...) {
+	for _, name := range slices.Concat([]string{holder.Name}, holder.Naming.Aliases, holder.Naming.AllAliases, holder.Naming.FormerNames) {
+		moves, leftIn := movesBefore(current, holder, name)
+		if !holder.HasName(name) && uint64(def.ID) > leftIn {
+			continue
+		}
 		var until hlc.Timestamp
-		for _, move := range current.MovesOf(name) {
+		for _, move := range moves {
 			if move.From == def.ID {
 				until = max(move.At, move.Left)
 			}
 		}
-		moveForgotten := until == 0 && len(current.Moves) > 0 && (Relative{}).Named(def).HasHadName(name)
+		moveForgotten := until == 0 && holder.HasName(name) && len(current.Moves) > 0 && (Relative{}).Named(def).HasHadName(name)
 		if def.HasName(name) {
 			until = def.DroppedAt()
 			if until > after {
@@ -77,6 +83,21 @@ func (s *Server) servedBefore(current *catalog.Catalog, def, holder *catalog.Col
 		}
 	}
 	return served
+}
+
+// movesBefore returns a name's moves before holder gave it up, and the version of the catalog in which it did, if that is known.
+// The takedowns until then concern an import, since the name may come back. That move would check only the later ones.
+func movesBefore(current *catalog.Catalog, holder *catalog.Collection, name string) (_ []catalog.Move, leftIn uint64) {
+	moves := current.MovesOf(name)
+	if holder.HasName(name) {
+		return moves, 0
+	}
+	for i, move := range slices.Backward(moves) {
+		if move.From == holder.ID {
+			return moves[:i], move.Version
+		}
+	}
+	return nil, 0
 }
 
 // clientsAfter moves a time past the deletes that a collection's restore replayed.
