@@ -15,7 +15,7 @@ A move checks only the takedowns since its target last had the name. An import r
 ## Fix
 
 An import also reads those, up to the time at which its target gave up the name.
-Our first version compared times for that, and failed one run in 50, probably because a move's time is an estimate that can lag. It now compares versions of the catalog.
+Two versions that compared the data's time with that of the move failed one run in 50 and one in 40. A move's times are in the logs of the collection that leaves, and lag if those are idle. No such time is used now.
 
 ## Tests
 

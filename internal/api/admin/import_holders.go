@@ -16,7 +16,9 @@ import (
 // hasUnknownPast reports whether some takedowns since a time concern def, and may be unknown to its leaders.
 func hasUnknownPast(current *catalog.Catalog, def *catalog.Collection, after hlc.Timestamp) bool {
 	movedSince := func(m catalog.Move) bool {
-		return max(m.At, m.Left) > after && def.HasName(m.Name) || m.From == def.ID && (m.Left == 0 || m.Left > after)
+		// No time dates the earlier holders of a name that def gave up, since its own logs may have been idle.
+		gaveUpTakenName := m.From == def.ID && m.Name != def.RecordName()
+		return gaveUpTakenName || max(m.At, m.Left) > after && (def.HasName(m.Name) || m.Name == def.RecordName())
 	}
 	movesForgotten := len(def.Naming.Predecessors) > 0 && len(current.Moves) > 0 && current.Moves[0].At > after
 	otherKeys := func(d catalog.Drop) bool { return d.KeyType != 0 && d.KeyType != def.Schema.Key.Type }
