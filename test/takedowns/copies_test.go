@@ -36,6 +36,7 @@ func (h *history) forward(from, to *collection) {
 	}
 	want := h.step("forward the takedowns of %s to %q", from.name, name)
 	h.check(h.clients[0].ForwardTakedowns(h.ctx(), from.name, name))
+	h.abandonCopies(from.successor)
 	from.successor = to
 	h.settle(want)
 }

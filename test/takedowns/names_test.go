@@ -32,6 +32,7 @@ func (h *history) drop(c *collection) {
 	h.check(h.clients[0].Drop(h.ctx(), c.name))
 	delete(h.holders, c.name)
 	h.abandonCopies(c)
+	h.abandonCopies(c.successor) // The guide has the original outlast them.
 	h.settle(want)
 }
 
