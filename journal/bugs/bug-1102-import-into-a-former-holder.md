@@ -15,8 +15,11 @@ A move checks only the takedowns since its target last had the name. An import r
 ## Fix
 
 An import also reads those, up to the time at which its target gave up the name.
-Two versions that compared the data's time with that of the move failed one run in 50 and one in 40. A move's times are in the logs of the collection that leaves, and lag if those are idle. No such time is used now.
+
+The case with a rename then failed about one run in 35. We twice blamed a move's time, which lags if the log is idle, and took it out of the rule. That changed nothing.
+A trace showed an older fault, which also hit names that the target still has. `ServedSince` told who had taken a name by comparing times in two collections' logs.
+The next holder's was 17 ms before the drop and 3 ms after the takedown, so the dropped collection seemed to have taken the name only then. It now compares versions of the catalog.
 
 ## Tests
 
-`test_import_into_a_former_holder_that_then_takes_its_name_back`.
+`test_import_into_a_former_holder_that_then_takes_its_name_back`, and `TestANameThatPassesAfterADropDoesNotShortenTheDroppedHoldersTenure`.

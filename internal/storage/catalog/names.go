@@ -153,6 +153,8 @@ func (c *Catalog) ServedSince(def *Collection, name string, start hlc.Timestamp)
 		case move.Name == name && move.From == def.ID && move.At > start:
 			return min(named, other)
 		case passed <= start || move.From == def.ID || def.DroppedAt() != 0 && passed >= def.DroppedAt():
+		case move.Name == name && def.HasName(name) && move.Version > def.NamedIn():
+			// The name passed on from def's drop. The next holder's logs may date that before the drop.
 		case move.Name == name:
 			named = passed
 		case move.Version > uint64(def.ID) && def.hasHad(move.Name):
