@@ -47,6 +47,7 @@ On ca3a802a all four default seeds fail, within 44 steps. On the cures, as they 
 - A delete by filter is forwarded as a filter once a name has moved, so it can remove a successor's row that the original lacks.
 - A restore holds a live row if a related collection deleted its key before the backup, and the backup did not know. That happens to a relisted key whose first takedown was forwarded to a successor.
   It exits with 3, or with 0 if that collection has since taken the backup's name. The guide says so, and the row can be released, so the oracle allows it.
+- An import left out, and named, a key that was taken down just before a forced recovery and listed in a later feed. A returning replica had probably repeated that delete at a later time. The oracle allows it for such keys.
 - One forced recovery seemed to go past a silent node. The node had died of the hangup that a paused process gets when its shell exits.
 
 ## What it leaves out

@@ -89,10 +89,11 @@ func (h *history) importFile() {
 		r := f.rows[key]
 		overruled := slices.ContainsFunc(h.namesOf(c), func(name string) bool { return h.down[name][key] > asOf })
 		named := regexp.MustCompile(fmt.Sprintf(`\bkey %d\b`, key)).MatchString(out)
+		takenDown := h.removedAfter(key, asOf) || slices.Contains(h.repeated, key)
 		switch {
 		case overruled && !named && status == 0:
 			h.t.Fatalf("key %d was taken down since the file was read, and the import does not say that it left it out", key)
-		case overruled, named && c.rows[key] == row{} && (h.everBanned(key) || status == leftOut && h.removedAfter(key, asOf)):
+		case overruled, named && c.rows[key] == row{} && (h.everBanned(key) || status == leftOut && takenDown):
 			want.must(c, key, row{})
 		default:
 			want.must(c, key, r)

@@ -20,7 +20,7 @@ func (h *history) forceRecovery() {
 		h.step("stop sealing")
 		index.Kill()
 	}
-	states := []map[*collection]rows{h.state()}
+	states, stopped := []map[*collection]rows{h.state()}, h.now
 	for range 8 {
 		pick(h, []func(){h.list, h.list, h.edit, h.deleteKeys, h.deleteSeller, h.ban})()
 		states = append(states, h.state())
@@ -29,6 +29,11 @@ func (h *history) forceRecovery() {
 	want := h.step("lose %s and %s, and force %s", lost[0].Name, lost[1].Name, lagging.Name)
 	h.force(lagging, lost)
 	for _, c := range h.live() {
+		for key, at := range c.deleted {
+			if at > stopped {
+				h.repeated = append(h.repeated, key)
+			}
+		}
 		for _, state := range states {
 			for key := range state[c] {
 				want[place{c, key}] = sinceLastTakedown(states, c, key)

@@ -71,6 +71,7 @@ type history struct {
 	lastKey, lastVersion, lastName int64
 	copies                         []pendingCopy
 	backups                        []*backup
+	repeated                       []int64 // keys whose takedowns a returning replica may repeat, at a later time
 	files                          []file
 }
 
