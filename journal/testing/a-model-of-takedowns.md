@@ -40,7 +40,7 @@ On ca3a802a all four default seeds fail, within 44 steps. On the cures, as they 
 | An import into a former holder, and a switch back | None; found while tracing another | [Bug 1102](../bugs/bug-1102-import-into-a-former-holder.md) |
 | A plain copy that lands after its switch | About 1 of 5 | Known beforehand as bug 1060, whose cure had yet to land |
 | A plain copy that lands after its original has been dropped | 1 of 16 | A known issue. The guide drops the original an hour later, and the model now ends its copies first |
-| A restore under a name ignores the takedowns of an earlier holder that was itself restored | 1 of 12 | Deliberate, for scratch names. The oracle has this one exception |
+| A restore under a name ignores the takedowns of an earlier holder that was itself restored | 1 of 12 | Deliberate at first, for scratch names, and then fixed as bug 1222 |
 
 ## Where the oracle was wrong, or gave way
 

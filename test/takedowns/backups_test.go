@@ -68,9 +68,6 @@ func (h *history) restore() {
 	c := h.add(name)
 	c.backup, c.served = b, name == plainName
 	for key, r := range b.rows {
-		if h.downInRestoredCopy(name, key) {
-			r.wanted = h.now
-		}
 		want.must(c, key, r)
 		if b.of.deleted[key] > b.made {
 			want.must(c, key, row{})
@@ -85,13 +82,6 @@ func (h *history) restore() {
 			c.removed[key] = h.now
 		}
 	}
-}
-
-// downInRestoredCopy reports whether a name's last takedown of a key was in a restored collection. That is the one
-// exception to the rule, and is in docs/known-issues.md: a restore takes such a holder for a scratch copy.
-func (h *history) downInRestoredCopy(name string, key int64) bool {
-	at := h.down[name][key]
-	return at != 0 && slices.ContainsFunc(h.all, func(c *collection) bool { return c.backup != nil && c.deleted[key] == at })
 }
 
 // mayHold reports whether a restore may leave a row out. Status 0 allows only for takedowns in a collection that has had the backup's name or the target's.
