@@ -38,6 +38,7 @@ On ca3a802a all four default seeds fail, within 44 steps. On the cures, as they 
 | An import into an existing collection hid a takedown from the next switch | At least 3 of 16 | [Bug 1100](../bugs/bug-1100-import-hides-a-takedown-from-a-switch.md) |
 | A name forgot a dropped holder once it had moved again | About 3 of 12 | [Bug 1101](../bugs/bug-1101-name-forgets-a-dropped-holder.md) |
 | An import into a former holder, and a switch back | None; found while tracing another | [Bug 1102](../bugs/bug-1102-import-into-a-former-holder.md) |
+| A switch to a restored copy missed another copy's takedowns from before the backup | 1 of about 70 | [Bug 1103](../bugs/bug-1103-switch-between-copies-of-one-original.md) |
 | A plain copy that lands after its switch | About 1 of 5 | Known beforehand as bug 1060, whose cure had yet to land |
 | A plain copy that lands after its original has been dropped | 1 of 16 | A known issue. The guide drops the original an hour later, and the model now ends its copies first |
 | A restore under a name ignores the takedowns of an earlier holder that was itself restored | 1 of 12 | Deliberate at first, for scratch names, and then fixed as bug 1222 |

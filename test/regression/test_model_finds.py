@@ -76,3 +76,18 @@ def test_import_into_a_former_holder_that_then_takes_its_name_back(up, route):
     k.cli("import", "v1", file, check=False)
     client.alter_alias("v1", "c") if route == "alias" else client.rename_collection("v1", "c")
     assert ids(client) == [2], "the name's return undid the takedown"
+
+
+@bug(1103)
+def test_switch_to_a_later_copy_of_the_same_original(up):
+    create(client := (k := up(gateways=1)).client(), "original")
+    client.insert("original", [row(1), row(2)])
+    k.cli("backup", "original", k.dir / "b")
+    k.cli("restore", "original", k.dir / "b", "--as", "v1")
+    client.create_alias("v1", "c")
+    client.delete("c", ids=[1])
+    client.flush("c")
+    k.cli("backup", "original", k.dir / "b")
+    k.cli("restore", "original", k.dir / "b", "--as", "v2")
+    client.alter_alias("v2", "c")
+    assert ids(client) == [2], "the switch undid the takedown"

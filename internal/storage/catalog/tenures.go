@@ -89,6 +89,9 @@ func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collecti
 		t.Since, t.IsCopy = min(to.rowsSince(), to.logTimeAtCreation()), to.IsRestoredCopyOf(t.Holder, cluster)
 		if t.IsCopy {
 			t.Since, t.Opened = to.copiedSince(), to.Origin.Opened
+			if to.Origin.Parent != t.Holder.ID.In(cluster) { // A restore keeps a row that another collection deleted before the backup.
+				t.Since = min(t.Since, to.rowsSince())
+			}
 		}
 		tenures = append(tenures, t)
 	}
