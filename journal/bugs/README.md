@@ -783,9 +783,16 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1080](bug-1080-upserted-row-survives-its-partitions-drop.md) | A row that was upserted with no partition survived its partition's drop | fixed |
 | [1081](bug-1081-rest-score-replaces-a-field.md) | A REST search replaced a field named `distance` with the score | fixed |
 | [1082](bug-1082-node-iterator-leaves-out-the-lowest-keys.md) | The Node SDK's query iterator left out the lowest keys | fixed |
+| [1100](bug-1100-import-hides-a-takedown-from-a-switch.md) | A switch to a collection that was filled from an older file undoes takedowns | fixed |
+| [1101](bug-1101-name-forgets-a-dropped-holder.md) | A name forgets a dropped holder's takedowns once it has moved again | fixed |
+| [1102](bug-1102-import-into-a-former-holder.md) | An import into a name's former holder, and a switch back, undo a takedown | fixed |
+| [1103](bug-1103-switch-between-copies-of-one-original.md) | A switch between two restored copies of one collection undoes a takedown | fixed |
 | [1200](bug-1200-iterator-refused-after-a-drop-on-a-slow-store.md) | After a partition's drop, a slow store stopped every new iterator | fixed |
 | [1201](bug-1201-console-filter-during-an-upgrade.md) | During an upgrade, the console's filter had two meanings | fixed |
 | [1202](bug-1202-refusal-after-the-fence-reads-like-one-before.md) | A forced recovery that failed after its fence did not say so | fixed |
+| [1220](bug-1220-copied-bans-miss-keys-of-another-type.md) | Copied bans silently miss keys of another type | fixed |
+| [1221](bug-1221-fast-clock-at-creation-hides-takedowns.md) | A fast clock at a collection's creation hides the takedowns that follow it | fixed |
+| [1222](bug-1222-restore-ignores-a-restored-holders-takedowns.md) | A restore under a name ignores the takedowns of a holder that was itself restored | fixed |
 
 ## What remains
 
