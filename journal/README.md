@@ -12,6 +12,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Full disks](log/full-disks.md)
 - [Large inserts, and capacity for deletes](log/large-inserts.md)
 - [Recovering a shard whose replicas will not return](log/force-recover.md)
+- [Forced recovery needs proof](log/force-needs-proof.md)
 - [A log disk that has failed](log/failed-disks.md)
 - [Snapshots and ticks](log/snapshots-and-ticks.md)
 - [A leader that no gateway can reach](log/hidden-leader.md)
@@ -19,6 +20,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Where replicas and regions go after a fault](log/after-a-fault.md)
 - [Takedown leases](log/takedown-leases.md)
 - [Bans](log/bans.md)
+- [Repairing the ledger of bans](log/repairing-bans.md)
 - [The bans of a free name](api/bans-of-a-free-name.md)
 - [Retries, delayed requests and takedowns](log/retries.md)
 - [A review of retries, staged inserts and limits](reviews/review-of-retries-and-limits.md)
@@ -26,6 +28,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [The layout of a gateway's growing rows](log/growing-layout.md)
 - [Aliases and rename](api/aliases-and-rename.md), databases and truncate
 - [A change of model: the old collection decides](api/change-of-model.md)
+- [A name keeps its takedowns](api/a-name-keeps-its-takedowns.md)
+- [Late copies: the name that a write uses says what it is](api/late-copies.md)
 - [The edit record](log/edit-record.md): partial updates
 
 ## From growing to sealed
@@ -47,6 +51,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A restore that can prove it knows every takedown](handoff/restore-and-takedowns.md)
 - [One rule for restores, which never orders two histories](handoff/restore-rule.md)
 - [Telling a restarted import from a new one](handoff/restarted-imports.md)
+- [A file never overrules a takedown](handoff/imports-and-takedowns.md), which replaced that
 - [Erasing the filters that a restored collection keeps](handoff/erasing-kept-filters.md)
 - [Merging the small files of the record of takedowns](handoff/merging-takedowns.md)
 - [The region image](handoff/region-image.md), a design for warm restarts and checkpoints (superseded)
@@ -86,6 +91,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Cheaper routing and tagging](search/cheaper-routing.md)
 - [What searching costs in a cluster](search/search-budget.md)
 - [Filters that exclude the query's own neighbourhood](search/distant-filters.md)
+- [Long rows under IP: measured, not cured](search/long-rows-under-ip.md)
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
 - [Zones: surviving the loss of a rack](cluster/zones.md)
@@ -137,6 +143,8 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Stalled and oversized requests, and strangers](api/stalled-requests.md)
 - [Conditional writes, and delete by filter](api/conditional-writes.md)
 - [A delete by a misspelt field](api/misspelt-fields.md)
+- [A comparison with a missing member is unknown](api/json-unknown.md)
+- [An upsert keeps its row's partition](api/upserts-keep-partitions.md)
 - [Overlapping deletes by filter](api/overlapping-deletes-by-filter.md)
 - [Long reads and iterators keep their snapshots](api/pinned-snapshots.md)
 
@@ -156,6 +164,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 - [Fixes ported from the work that CI refused](testing/ported-fixes.md)
 - [The simulator](testing/simulator.md)
+- [A seeded model of takedowns, names, restores, imports and forced recovery](testing/a-model-of-takedowns.md)
 - [The fault suite and its checker](testing/fault-suite.md)
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
@@ -217,4 +226,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [An independent review of checkpoints, images, direct writes and idle collections](reviews/review-of-durability-and-erasure.md)
 - [An independent review of the short codes, the order of ties and compaction's budget](reviews/review-of-short-codes-and-the-budget.md)
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
+- [Review of the small cures and forced recovery](reviews/review-of-the-small-cures-and-forced-recovery.md)
+- [Review of a name's takedowns, and of imports](reviews/review-of-names-and-imports.md)
+- [Review of CI's scheduler](reviews/review-of-the-scheduler.md)
 - [The stages of CI, and the data of earlier releases](testing/ci-stages.md)
