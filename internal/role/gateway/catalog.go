@@ -137,9 +137,6 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
-	if def.HasStamps() && !g.Allows(compat.Stamped) {
-		return failure.Invalid.Errorf("the backup's rows have stamps, which need cluster version %d; finish the upgrade first", compat.Stamped)
-	}
 	def.NoteLogTime(g.LogsPresent())
 	g.awaitStreamNodes(ctx)
 	for {
@@ -174,6 +171,9 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 		}
 		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), before.CheckFree(def.Name), check(c.DropsOf(def.Name))); err != nil {
 			return err
+		}
+		if def.HasStamps() && !c.Allows(compat.Stamped) {
+			return failure.Invalid.Errorf("the backup's rows have stamps, which need cluster version %d; finish the upgrade first", compat.Stamped)
 		}
 		var alive, dead []transport.Addr
 		members := g.Meta.Members()
