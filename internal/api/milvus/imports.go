@@ -10,19 +10,22 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/dataset"
 )
 
 func (s *server) startImport(ctx context.Context, r *milvuspb.ImportRequest) (*milvuspb.ImportResponse, error) {
-	if len(r.Options) > 0 {
-		return nil, unsupported("the import option %.80q", r.Options[0].GetKey())
+	asOf, err := importAsOf(r.Options)
+	if err != nil {
+		return nil, err
 	}
 	c, err := s.described(ctx, r.CollectionName)
 	if err != nil {
 		return nil, err
 	}
-	job := catalog.Import{Paths: r.Files}
+	job := catalog.Import{Paths: r.Files, AsOf: asOf}
 	if r.PartitionName != "" {
 		c, err = c.writing(r.PartitionName)
 		if err != nil {
@@ -43,11 +46,35 @@ func (s *server) startImport(ctx context.Context, r *milvuspb.ImportRequest) (*m
 	return &milvuspb.ImportResponse{Status: success, Tasks: []int64{id}}, err
 }
 
+// asOfOption says when an import's data was read.
+const asOfOption = "as_of"
+
+func importAsOf(options []*commonpb.KeyValuePair) (at hlc.Timestamp, err error) {
+	for _, option := range options {
+		if option.GetKey() != asOfOption {
+			return 0, unsupported("the import option %.80q", option.GetKey())
+		}
+		at, err = dataset.ParseAsOf(option.GetValue())
+		if err != nil {
+			return 0, invalid("%s is %.80q; %v", asOfOption, option.GetValue(), err)
+		}
+	}
+	return at, nil
+}
+
 // importReport is a job as clients see it.
 type importReport struct {
 	catalog.Import
 	collection *catalog.Collection
 	percent    int
+}
+
+// leftOut returns the folder of the object store that names the keys which were left out, if any were.
+func (r importReport) leftOut() string {
+	if r.Counts.Banned+r.Counts.TakenDown == 0 {
+		return ""
+	}
+	return dataset.LeftOutFolder(r.ID)
 }
 
 func (s *server) reportImport(ctx context.Context, def *catalog.Collection, job catalog.Import) importReport {
@@ -113,6 +140,7 @@ func (r importReport) message() *milvuspb.GetImportStateResponse {
 			{Key: "progress_percent", Value: strconv.Itoa(r.percent)},
 			{Key: "banned_rows", Value: strconv.FormatInt(r.Counts.Banned, 10)},
 			{Key: "taken_down_rows", Value: strconv.FormatInt(r.Counts.TakenDown, 10)},
+			{Key: "left_out_keys", Value: r.leftOut()},
 		},
 	}
 }

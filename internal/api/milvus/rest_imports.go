@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"strconv"
 	"time"
@@ -21,11 +22,30 @@ func (o *cloudOption) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
+// importOptions keeps the value of asOfOption, and only the names of the others, which may be credentials.
+type importOptions map[string]string
+
+func (o *importOptions) UnmarshalJSON(text []byte) error {
+	var given map[string]json.RawMessage
+	if err := json.Unmarshal(text, &given); err != nil {
+		return err
+	}
+	*o = importOptions{}
+	for name, raw := range given {
+		var value string
+		if name == asOfOption && json.Unmarshal(raw, &value) != nil {
+			value = string(raw) // A timestamp may be a number.
+		}
+		(*o)[name] = value
+	}
+	return nil
+}
+
 type restImportRequest struct {
 	inPartition
 	inCloud
 	Files   [][]string
-	Options map[string]cloudOption
+	Options importOptions
 
 	ObjectURL, ObjectURLs, AccessKey, SecretKey, Token, VolumeName, StageName, DataPaths cloudOption
 }
@@ -35,8 +55,8 @@ func (s *server) restStartImport(ctx context.Context, r restImportRequest) (rest
 		return restReply{}, unsupported("an import from outside the cluster's object store")
 	}
 	request := &milvuspb.ImportRequest{CollectionName: r.CollectionName, PartitionName: r.PartitionName, Files: slices.Concat(r.Files...)}
-	for key := range r.Options {
-		request.Options = append(request.Options, &commonpb.KeyValuePair{Key: key})
+	for key, value := range r.Options {
+		request.Options = append(request.Options, &commonpb.KeyValuePair{Key: key, Value: value})
 	}
 	reply, err := s.startImport(ctx, request)
 	if err != nil {
@@ -88,6 +108,7 @@ func (r importReport) record() record {
 		"jobId": strconv.FormatInt(r.ID, 10), "collectionName": localName(r.collection.Name),
 		"state": r.State, "progress": r.percent, "reason": r.Reason,
 		"totalRows": r.Counts.Read, "importedRows": r.Counts.Imported, "bannedRows": r.Counts.Banned, "takenDownRows": r.Counts.TakenDown,
-		"createTime": r.Created.Time().UTC().Format(time.RFC3339), "completeTime": ended,
+		"leftOutKeys": r.leftOut(),
+		"createTime":  r.Created.Time().UTC().Format(time.RFC3339), "completeTime": ended,
 	}
 }

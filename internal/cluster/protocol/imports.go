@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -44,6 +45,9 @@ type ImportTask struct {
 	// Collection has the job as its active import.
 	Collection *catalog.Collection `json:",omitempty"`
 	Split      ImportSplit         `json:",omitzero"`
+	// Deletes has the takedowns that a bucket's keys are checked against. Their records may have expired until Expired.
+	Deletes []catalog.DeleteSource `json:",omitempty"`
+	Expired hlc.Timestamp          `json:",omitempty"`
 	// Chunk is the file of the rows to sample or route.
 	Chunk string `json:",omitempty"`
 	// Centroids are regions with cells and no rows: those to route to, or the one to build.
@@ -56,6 +60,10 @@ type ImportSplit struct {
 	From, To    int
 	Rows        int64
 	FirstAutoID int64 `json:",omitempty"`
+	// Exported is the time of the file's snapshot, if it is an export.
+	Exported hlc.Timestamp `json:",omitempty"`
+	// NamesakeIn is the cluster that it was exported from, if its collection had the ID or a name of the one that takes it.
+	NamesakeIn string `json:",omitempty"`
 }
 
 // ImportResult is the result of an ImportTask.

@@ -106,7 +106,8 @@ func (r *importRun) fail(ctx context.Context, seen catalog.Import, reason string
 		if job.Counts != seen.Counts { // A later coordinator may be about to publish, so the next attempt must look again.
 			return
 		}
-		job.State, job.Reason, job.Ended, job.Counts = catalog.ImportFailed, reason, hlc.At(time.Now()), catalog.ImportCounts{}
+		job.End(catalog.ImportFailed, hlc.At(time.Now()))
+		job.Reason, job.Counts = reason, catalog.ImportCounts{}
 	})
 }
 
@@ -190,7 +191,12 @@ func (r *importRun) buildAndPublish(ctx context.Context, def *catalog.Collection
 	if err != nil {
 		return err
 	}
-	err = r.update(ctx, catalog.ImportRunning, func(job *catalog.Import) { job.Counts = b.counts })
+	err = r.updateCatalog(ctx, catalog.ImportRunning, func(c *catalog.Catalog, def *catalog.Collection) {
+		def.ActiveImport().Counts = b.counts
+		if len(regions) > 0 && c.MustNoteData(def, b.asOf) { // A name that passes to it must be checked from that time on.
+			def.NoteData(b.asOf)
+		}
+	})
 	if err != nil {
 		return err
 	}
@@ -215,7 +221,8 @@ func (r *importRun) open(ctx context.Context, published view.Number) error {
 		return err
 	}
 	return r.update(ctx, catalog.ImportRunning, func(job *catalog.Import) {
-		job.State, job.View, job.Ended = catalog.ImportCompleted, uint64(published), hlc.At(time.Now())
+		job.End(catalog.ImportCompleted, hlc.At(time.Now()))
+		job.View = uint64(published)
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -28,12 +30,18 @@ type importBuild struct {
 	def    *catalog.Collection
 	job    protocol.Job
 	counts catalog.ImportCounts
+	// asOf is the time since which takedowns count against the rows. It is hlc.Max if they have auto IDs.
+	asOf hlc.Timestamp
 }
 
 // run returns regions that lack bases, IDs and owners.
 func (b *importBuild) run(ctx context.Context) ([]view.Region, error) {
 	splits, err := b.inspect(ctx)
 	if err != nil || b.counts.Read == 0 {
+		return nil, err
+	}
+	b.asOf, err = dataTime(b.def, splits, b.node.Net.Cluster())
+	if err != nil {
 		return nil, err
 	}
 	keyBytes := b.counts.Read * int64(keyOverhead+min(b.def.Schema.Key.MaxLength, longKey))
@@ -45,7 +53,11 @@ func (b *importBuild) run(ctx context.Context) ([]view.Region, error) {
 		return nil, err
 	}
 	kept, err := b.stage(ctx, protocol.ImportDedupe, buckets, func(i int) protocol.ImportTask {
-		return protocol.ImportTask{Collection: b.def, Inputs: chunks.Files, Part: view.RegionID(i), Parts: buckets}
+		now := time.Now()
+		return protocol.ImportTask{
+			Collection: b.def, Inputs: chunks.Files, Part: view.RegionID(i), Parts: buckets,
+			Deletes: deletesSince(b.def, b.asOf), Expired: catalog.Remembered(hlc.At(now), b.node.State.Catalog().EffectiveHorizon(now)),
+		}
 	})
 	b.counts.Imported, b.counts.Banned, b.counts.TakenDown = kept.Kept, kept.Banned, kept.TakenDown
 	if err != nil || kept.Kept == 0 {

@@ -67,11 +67,3 @@ func (g *Gateway) Unlisted(ctx context.Context, def *catalog.Collection, keys []
 	}
 	return unlisted, err
 }
-
-// KeyOfOtherType returns what stands for a key in a collection whose keys have the other type.
-func KeyOfOtherType(key schema.Key, of schema.Type) (_ schema.Key, exists bool) {
-	if of == schema.String {
-		return convertKey(key, of, schema.Int64)
-	}
-	return convertKey(key, of, schema.String)
-}

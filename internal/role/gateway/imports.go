@@ -20,7 +20,7 @@ const maxImportPathBytes = 64 << 10
 var errNotNew = failure.Invalid.Errorf("a bulk import needs a new, empty collection; 'tidewater import' adds rows to one that has had some")
 
 // StartImport begins a bulk import into an empty collection, and returns its ID. From then on, every delete
-// applies to the imported rows. Repeating the call while the job runs returns the same ID.
+// applies to the imported rows. Repeating the call while the job runs returns the same ID. The job's AsOf may be dataset.AsOfNow.
 func (g *Gateway) StartImport(ctx context.Context, id catalog.ID, job catalog.Import) (int64, error) {
 	if err := checkImportPaths(job.Paths); err != nil {
 		return 0, err
@@ -31,6 +31,9 @@ func (g *Gateway) StartImport(ctx context.Context, id catalog.ID, job catalog.Im
 	}
 	if def := current.Get(id); def == nil || !def.Importing() {
 		if err := g.checkEmpty(ctx, id); err != nil {
+			return 0, err
+		}
+		if err := g.dateImport(ctx, current, id, &job); err != nil {
 			return 0, err
 		}
 	}
@@ -48,13 +51,16 @@ func (g *Gateway) StartImport(ctx context.Context, id catalog.ID, job catalog.Im
 		switch {
 		case active == nil && def.FirstReadableView() != 0: // This may be a late retry, and the rows may have been taken down.
 			return errNotNew
+		case active == nil && def.NamedIn() != current.Get(id).NamedIn():
+			return failure.Unavailable.Errorf("collection %q gained a name as the import began; try again", def.Name)
 		case active == nil:
-			job.Created = hlc.At(g.StampTime(def))
-			job.ID = c.AddImport(def, job)
-		case slices.Equal(active.Paths, job.Paths) && active.Partition == job.Partition:
+			added := job
+			added.Created, added.AsOf = hlc.At(g.StampTime(def)), min(job.AsOf, job.Began)
+			job.ID = c.AddImport(def, added)
+		case slices.Equal(active.Paths, job.Paths) && active.Partition == job.Partition && active.AsOf == min(job.AsOf, active.Began):
 			job.ID = active.ID
 		default:
-			return failure.Invalid.Errorf("bulk import %d is filling collection %q; one job must name all the files", active.ID, def.Name)
+			return failure.Invalid.Errorf("bulk import %d is filling collection %q; one job must name all the files, and a repeated call the same options", active.ID, def.Name)
 		}
 		return nil
 	})

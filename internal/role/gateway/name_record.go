@@ -214,7 +214,7 @@ func (r *nameRecord) takedownOf(key schema.Key, of schema.Type) (found nameTaked
 		return found, false
 	}
 	for _, t := range [...]schema.Type{schema.Int64, schema.String} {
-		form, exists := convertKey(key, of, t)
+		form, exists := key.Convert(of, t)
 		if !exists {
 			continue
 		}

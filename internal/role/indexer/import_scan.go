@@ -4,23 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
-	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
 	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
-	"github.com/parcelbright/tidewater/internal/storage/takedown"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-// This file has the stages of a bulk import that decide which rows the collection gets.
+// This file has the stages of a bulk import that read its files.
 
 // A chunk is a file of checked rows that fits in memory. These are its sections.
 const (
@@ -43,10 +39,15 @@ func referencedPosition(b *segment.Block, i int) int { return int(b.Vectors[i]) 
 // inspectFile checks a file's columns, and divides it into splits.
 func (w *Worker) inspectFile(ctx context.Context, task protocol.ImportTask) (result protocol.ImportResult, err error) {
 	err = dataset.WithStored(ctx, w.store, task.Split.File, func(file *parquetio.File) error {
-		for _, s := range file.Splits(int64(task.RegionRows)) {
-			result.Splits = append(result.Splits, protocol.ImportSplit{File: task.Split.File, From: s.From, To: s.To, Rows: s.Rows})
+		def, split := task.Collection, protocol.ImportSplit{File: task.Split.File, Exported: file.Snapshot.Time}
+		if (dataset.Export{Collection: file.Collection}).IsOf(def.ID, append([]string{def.Name}, def.Naming.Aliases...)...) {
+			split.NamesakeIn = file.Snapshot.Cluster
 		}
-		return file.CheckColumns(&task.Collection.Schema, recordOptions(task.Collection))
+		for _, s := range file.Splits(int64(task.RegionRows)) {
+			split.From, split.To, split.Rows = s.From, s.To, s.Rows
+			result.Splits = append(result.Splits, split)
+		}
+		return file.CheckColumns(&def.Schema, recordOptions(def))
 	})
 	return result, err
 }
@@ -125,6 +126,10 @@ func completeRows(def *catalog.Collection, rows *schema.Rows, firstAutoID int64)
 	if job.Partition != 0 {
 		rows.SetAttr(s.Attr(schema.PartitionField), schema.Value{Type: schema.Int64, Int: job.Partition})
 	}
+	if def.HasStamps() {
+		rows.SetAttr(s.Attr(schema.StampField), schema.Value{Type: schema.Int64, Int: catalog.NewStamp()})
+		rows.SetAttr(s.Attr(schema.ListedField), schema.Value{Type: schema.Int64, Int: job.ID})
+	}
 	s.Place(rows)
 	return def.CheckPartitions(rows)
 }
@@ -140,71 +145,6 @@ func chunkSections(task protocol.ImportTask, rows segment.Block) []segment.Secti
 		addReference(&sections[chunkKeys+key.Shard(task.Parts)].Block, key, i)
 	}
 	return sections
-}
-
-// dedupeBucket chooses the last row of each key in a bucket, unless the key is banned or has been taken down. It writes a section of references for each chunk.
-func (w *Worker) dedupeBucket(ctx context.Context, task protocol.ImportTask) (result protocol.ImportResult, _ error) {
-	set, err := ban.NewLedger(w.store, task.Collection.RecordName()).LoadWhole(ctx, ban.ShardRange(int(task.Part), task.Parts))
-	if err != nil {
-		return result, failure.Unavailable.Errorf("cannot read the bans: %v", err)
-	}
-	down, err := w.takenDownSinceFirstJob(ctx, task.Collection)
-	if err != nil {
-		return result, err
-	}
-	type place struct{ chunk, position int32 }
-	last, bans := map[schema.Key]place{}, ban.Union{set}
-	var banned, takenDown int64
-	err = w.gather(ctx, task.Inputs, chunkKeys+task.Part, func(chunk int, references *segment.Block) error {
-		for i, key := range references.Keys {
-			switch {
-			case bans.Banned(key):
-				banned++
-			case len(down) > 0 && down[takedown.DigestOf(key)]:
-				takenDown++
-			default:
-				last[key] = place{int32(chunk), int32(referencedPosition(references, i))}
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return result, err
-	}
-	sections := numberedSections(len(task.Inputs))
-	for _, p := range last {
-		addReference(&sections[p.chunk].Block, schema.Key{}, int(p.position))
-	}
-	result, err = w.scatter(ctx, task, sections)
-	return protocol.ImportResult{Files: result.Files, Kept: int64(len(last)), Banned: banned, TakenDown: takenDown}, err
-}
-
-// takenDownSinceFirstJob returns the keys that were taken down before the active job, but after an earlier one began. That one would
-// have left them out, and so must its repeat. The collection is empty, so none of them has been listed again.
-func (w *Worker) takenDownSinceFirstJob(ctx context.Context, def *catalog.Collection) (map[takedown.Digest]bool, error) {
-	job, down := def.ActiveImport(), map[takedown.Digest]bool{}
-	if job.FirstBase == 0 {
-		return nil, nil
-	}
-	record, since := takedown.NewRecord(w.store, uint64(def.ID)), takedown.Interval{After: job.FirstBase, Through: job.Base}
-	for shard := range def.Shards {
-		gaps, err := record.ScanShard(ctx, shard, since, func(entries []takedown.Entry) error {
-			for _, e := range entries {
-				if e.Cause != schema.Expiry && e.Cause != schema.Truncate {
-					down[e.Key] = true
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
-		}
-		if len(gaps) > 0 {
-			return nil, failure.Invalid.Errorf("the record of takedowns no longer reaches back to this collection's first import, so this one "+
-				"could list a row that was taken down since %s; import up-to-date files into a new collection", job.FirstBase.Time().UTC().Format(time.RFC3339))
-		}
-	}
-	return down, nil
 }
 
 // keptRows returns those of a chunk's rows that dedupeBucket chose, in order.

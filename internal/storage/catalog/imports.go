@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 )
 
@@ -23,16 +21,36 @@ type Import struct {
 	// Reason says why the job failed.
 	Reason string `json:"Reason,omitempty"`
 
+	// Began is the time in the collection's logs as the job was asked for, and Remembered is a horizon before that.
+	Began      hlc.Timestamp `json:"Began"`
+	Remembered hlc.Timestamp `json:"Remembered"`
+	// AsOf is when the files' data was read, if the caller said so. It is no later than Began.
+	AsOf hlc.Timestamp `json:"AsOf,omitempty"`
+	// Earlier has the other collections whose takedowns the job must not undo, until it ends. Those have all been sealed.
+	Earlier []DeleteSource `json:"Earlier,omitempty"`
+
 	// Base and LastRegion are from the view in which the collection was found empty. The rows count as
 	// written at Base, so every later delete applies to them.
 	Base       hlc.Timestamp `json:"Base,omitempty"`
 	LastRegion uint32        `json:"LastRegion,omitempty"`
-	// FirstBase, unless zero, is the Base of the collection's first job, which added no row. The takedowns since then apply to this one's rows too.
-	FirstBase hlc.Timestamp `json:"FirstBase,omitempty"`
 	// Counts is set before the rows are published.
 	Counts ImportCounts `json:"Counts,omitzero"`
 	// View is set on completion. Earlier views may lack the rows.
 	View uint64 `json:"View,omitempty"`
+}
+
+// DeleteSource is the part of a collection's record of takedowns that is in (After, Through].
+type DeleteSource struct {
+	ID      ID            `json:"ID"`
+	Name    string        `json:"Name"`
+	Shards  int           `json:"Shards"`
+	After   hlc.Timestamp `json:"After"`
+	Through hlc.Timestamp `json:"Through"`
+}
+
+// DeletesIn returns the source of c's deletes in (after, through].
+func (c *Collection) DeletesIn(after, through hlc.Timestamp) DeleteSource {
+	return DeleteSource{c.ID, c.Name, len(c.Shards), after, through}
 }
 
 // ImportCounts accounts for the rows in an import's files. Those that are neither imported, banned nor taken down
@@ -41,7 +59,7 @@ type ImportCounts struct {
 	Read     int64 `json:"Read"`
 	Imported int64 `json:"Imported"`
 	Banned   int64 `json:"Banned"`
-	// TakenDown counts the rows whose keys were deleted during or after an earlier job.
+	// TakenDown counts the rows whose keys were taken down between the reading of the data and Base.
 	TakenDown int64 `json:"TakenDown,omitempty"`
 }
 
@@ -58,6 +76,11 @@ const (
 
 // Active reports whether the job has yet to end.
 func (i *Import) Active() bool { return i.State == ImportPending || i.State == ImportRunning }
+
+// End gives the job its last state.
+func (i *Import) End(state ImportState, at hlc.Timestamp) {
+	i.State, i.Ended, i.Earlier = state, at, nil
+}
 
 // ActiveImport returns the import that has yet to end, or nil.
 func (c *Collection) ActiveImport() *Import {
@@ -97,9 +120,6 @@ const maxImports = 8
 // AddImport gives a pending job to def, which is part of a catalog that is being edited, and returns its ID.
 func (c *Catalog) AddImport(def *Collection, job Import) int64 {
 	job.ID, job.State = int64(c.Version), ImportPending
-	if n := len(def.Imports); n > 0 {
-		job.FirstBase = cmp.Or(def.Imports[n-1].FirstBase, def.Imports[n-1].Base)
-	}
 	def.Imports = append(def.Imports[max(0, len(def.Imports)+1-maxImports):], job)
 	c.Reroute(def)
 	return job.ID

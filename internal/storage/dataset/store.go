@@ -3,6 +3,7 @@ package dataset
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
@@ -15,8 +16,12 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 )
 
-// StoreFolder is the only part of a cluster's object store that a bulk import may read. The cluster writes nothing there.
+// StoreFolder is the only part of a cluster's object store that a bulk import may read.
 const StoreFolder = "imports/"
+
+// LeftOutFolder returns where a job lists the keys that it left out, which is all that the cluster writes in StoreFolder.
+// Those keys are in the job's files too, and like them are their owner's to erase. An import of a folder passes over this one.
+func LeftOutFolder(job int64) string { return fmt.Sprintf("%s_left-out/%d/", StoreFolder, job) }
 
 // maxStorePath is S3's limit on an object's name.
 const maxStorePath = 1024
