@@ -108,6 +108,9 @@ func restore(cmd *cobra.Command, job backup.Job, plan *backup.Plan) error {
 		if plan.Uncounted != nil {
 			say(cmd, "WARNING: the rows that were deleted as %s opened are left out, but are neither counted nor listed as held: %v.", job.Collection, plan.Uncounted)
 		}
+		if plan.AuditNotRestored != nil {
+			say(cmd, "WARNING: some of the backup's audit log was not restored: %v.", plan.AuditNotRestored)
+		}
 		describeForwarding(cmd, plan, job.Collection)
 		if plan.Expired > 0 {
 			say(cmd, "WARNING: %d rows have expired since the backup. They count as held, and cannot be released.", plan.Expired)

@@ -128,7 +128,12 @@ func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) e
 		if next.ClusterVersion == 0 && s.FirstVersion != nil {
 			next.ClusterVersion = s.FirstVersion()
 		}
-		return edit(next)
+		err := edit(next)
+		// In the first change, no version stands for the newest.
+		if next.AuditFloor.IsZero() && (next.ClusterVersion == 0 || next.Allows(compat.Audited)) {
+			next.AuditFloor = time.Now().UTC()
+		}
+		return err
 	})
 	if err == nil {
 		s.notices.Announce(catalogTopic, c.Version)

@@ -15,7 +15,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/net/auth"
-	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // audit runs the command of that name, which must give a complete answer.
@@ -26,7 +25,7 @@ func (s *site) audit(collection string, key any) (found admin.KeyAudit) {
 }
 
 // expectTakedowns takes each takedown as "action, caller, reason".
-func (s *site) expectTakedowns(collection string, key any, want ...string) []audit.Takedown {
+func (s *site) expectTakedowns(collection string, key any, want ...string) []admin.Takedown {
 	s.t.Helper()
 	var got []string
 	takedowns := s.audit(collection, key).Takedowns
@@ -79,7 +78,7 @@ func TestTheAuditLogProvesEveryKindOfTakedown(t *testing.T) {
 
 	c, err := client.Open[string](ctx, moderator, "listings")
 	s.check(err)
-	at, err := c.Delete(client.WithReason(ctx, "contrefaçon"), "secret key")
+	at, err := c.Delete(client.WithReason(client.WithReason(ctx, "replaced"), "contrefaçon"), "secret key")
 	s.check(err)
 	if got := s.expectTakedowns("listings", "secret key", "delete, moderation, contrefaçon")[0]; uint64(got.Timestamp) != uint64(at) {
 		t.Errorf("the delete's timestamp was %d, not %d", at, got.Timestamp)
@@ -90,10 +89,8 @@ func TestTheAuditLogProvesEveryKindOfTakedown(t *testing.T) {
 	s.run("unban", "listings", "secret ban", "--reason", "appeal upheld")
 	s.expectTakedowns("listings", "secret ban", "ban, moderation, case 17")
 	s.mentions(s.run("audit", "listings", "secret ban"), "Taken down by ban", `by operator at 127.0.0.1: "appeal upheld"`)
-	s.check(own.DropPartition(ctx, "shoes"))
-	if got := s.audit("listings", "secret partition").Takedowns; len(got) != 1 || got[0].Action != audit.DropPartition {
-		t.Errorf("the partition's row has %+v", got) // The background purge may have been first, so the caller is not checked.
-	}
+	s.check(own.DropPartition(client.WithReason(ctx, "偽物\n🚲"), "shoes"))
+	s.expectTakedowns("listings", "secret partition", "drop of a partition, operator, 偽物\n🚲")
 	s.expectTakedowns("listings", "secret truncate")
 	s.check(s.client.Truncate(ctx, "listings"))
 	s.expectTakedowns("listings", "secret truncate", "truncate, operator, ")
@@ -152,6 +149,7 @@ func TestAnAcknowledgedDeleteKeepsItsRecordWhenEveryNodeIsKilled(t *testing.T) {
 	for _, n := range s.WithRole("stream") {
 		s.setFailpoint(n, "seal/before", "fail")
 	}
+	s.check(second(c.Insert(ctx, row(5, 0), row(299_999, 0), row(1<<40, 0))))
 	keys := make([]int64, 300_000) // so that each shard's part is staged
 	for i := range keys {
 		keys[i] = int64(i)
@@ -190,6 +188,7 @@ func TestTheAuditLogExpires(t *testing.T) {
 	c := s.create("listings")
 	s.mentions(s.run("audit-log", "retention"), "2160h")
 	s.run("audit-log", "retention", "10s")
+	s.check(second(c.Insert(t.Context(), row(1, 0))))
 	began := time.Now()
 	s.check(second(c.Delete(t.Context(), 1)))
 	s.check(c.Flush(t.Context()))
@@ -247,7 +246,7 @@ func TestTokensAndCertificatesChangeWithoutARestart(t *testing.T) {
 func TestAnAliasKeepsTheTakedownsThatWereUnsealedAtItsSwitch(t *testing.T) {
 	t.Parallel()
 	s, ctx := start(t, local.Options{Stream: 1, Query: 1, Index: 1, Env: []string{"TIDEWATER_SEAL=100000,1m"}}), t.Context()
-	s.create("v1")
+	s.check(second(s.create("v1").Insert(ctx, row(7, 0))))
 	s.create("v2")
 	s.check(s.client.CreateAlias(ctx, "listings", "v1"))
 	s.delete("listings", 7)

@@ -93,8 +93,8 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 	t.Log("last seen after", last)
 	for collection, key := range map[string]string{"listings": "the key of the old row", "busy": "-1"} {
 		s.eventually("the audit log to say so of "+collection, func() bool {
-			found, err := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller).AuditKey(t.Context(), collection, key)
-			return err == nil && len(found.Takedowns) == 1 && !found.Takedowns[0].Erased.IsZero()
+			found, err := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller).AuditKeys(t.Context(), admin.AuditRequest{Collection: collection, Keys: []string{key}})
+			return err == nil && len(found[0].Takedowns) == 1 && !found[0].Takedowns[0].Erased.IsZero()
 		})
 	}
 	if left, err := c.Count(t.Context(), client.Options{Level: client.Strong}); err != nil || left.Count != 3000 {

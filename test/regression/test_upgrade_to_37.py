@@ -1,7 +1,9 @@
 """A cluster of ca3a802a is upgraded one node at a time. It gains text search, bulk import and the audit log only once its version is raised."""
 import os
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import pytest
 from pymilvus import DataType
@@ -89,7 +91,9 @@ def test_new_features_wait_for_the_version(released):
     assert "needs cluster version 37" in k.cli("audit", "c", "1", check=False).stdout
     assert not (k.dir / "store" / "audit").exists(), "the store has an audit log that the last release would never expire"
 
+    raised = datetime.now(UTC)
     assert eventually(lambda: k.cli("cluster-version", "--raise")), "set-up: the version was not raised"
+    assert datetime.fromisoformat(json.loads(k.cli("audit", "c", "1", "--json").stdout)["since"]) > raised, "the audit log claims the time before it began"
     add_vector(), add_text(), create_listings(client, "text")
     client.insert("text", [listing(1), listing(2)]), client.delete("text", [1])
     expect(k, client, "text", [2], "once the version is raised")

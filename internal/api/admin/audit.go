@@ -161,7 +161,7 @@ func (s *Server) auditRetention(ctx context.Context, r durationRequest, out repl
 		return failure.Invalid.Errorf("the audit log's retention must be at least %v, not %v", catalog.MinAuditRetention, *r.Set)
 	}
 	err := s.State.Update(ctx, func(c *catalog.Catalog) error {
-		c.AuditRetentionSetting = *r.Set
+		c.SetAuditRetention(*r.Set, time.Now())
 		return nil
 	})
 	if err != nil {

@@ -115,6 +115,9 @@ func (s *Server) Handler() http.Handler {
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
 	route("resume-forwarding", s.Gateway != nil, decoded(s.resumeForwarding))
+	route("audit-keys", s.Gateway != nil, decoded(s.auditKeys))
+	route("export-audit", s.Gateway != nil, decoded(s.exportAudit))
+	route("import-audit", s.Gateway != nil, decoded(s.importAudit))
 	for name, serve := range s.banRoutes() {
 		route(name, s.Gateway != nil, serve)
 	}

@@ -52,6 +52,8 @@ type Plan struct {
 	ReplayedThrough map[string]hlc.Timestamp
 	// Uncounted, unless nil, says why Held and the stored list may lack the rows that were deleted as the collection opened.
 	Uncounted error
+	// AuditNotRestored, unless nil, says why the audit log may lack some of the backup's records.
+	AuditNotRestored error
 
 	records records
 	store   blob.Store

@@ -1,11 +1,8 @@
 package milvus
 
 import (
-	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/json"
-	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
@@ -19,9 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/role/gateway"
 	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
-
-// reasonHeader gives the reason for a delete. pymilvus cannot send a header, so it begins its request ID with reasonPrefix.
-const reasonHeader, reasonPrefix = "tidewater-reason", "reason:"
 
 // addressOf returns the address of a gRPC caller, and "" for any other.
 func addressOf(ctx context.Context) string {
@@ -64,19 +58,6 @@ func attributed[Reply any](s *server, method string, h handler, run func(context
 		}
 		return run(ctx, request)
 	}
-}
-
-func withReason(ctx context.Context) (context.Context, error) {
-	// gRPC carries text beyond ASCII only as binary metadata.
-	binary, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(header(ctx, reasonHeader+"-bin"), "="))
-	if err != nil {
-		return nil, invalid("%s-bin is not base64", reasonHeader)
-	}
-	reason := cmp.Or(header(ctx, reasonHeader), string(binary))
-	if inID, ok := strings.CutPrefix(sdkretry.RequestID(ctx), reasonPrefix); ok {
-		reason = cmp.Or(reason, inID)
-	}
-	return audit.WithReason(ctx, reason)
 }
 
 // recorded returns a handler that is in the audit log if attributed has marked its call.

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -18,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -55,7 +57,7 @@ func (s *server) deleteIn(ctx context.Context, c *collection, call writeCall, r 
 		return nil, err
 	}
 	if options.ban == nil && c.Properties.DeletesAreBans {
-		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, "deleted while "+banProperty+" was set")}
+		options.ban = &ban.Order{ID: call.banID(), Note: s.note(ctx, cmp.Or(audit.ReasonOf(ctx), "deleted while "+banProperty+" was set"))}
 		options.banImplied = true
 	}
 	return s.deleteRows(ctx, c, call, r, options)

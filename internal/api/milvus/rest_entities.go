@@ -10,6 +10,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // restLimit is the limit of a search or a query that names none, as in Milvus.
@@ -53,8 +55,13 @@ func (s *server) restDelete(ctx context.Context, r struct {
 	restFilter
 	restCondition
 	PartitionName string
+	Reason        string
 }) (restReply, error) {
 	templates, err := r.templates()
+	if err != nil {
+		return restReply{}, err
+	}
+	ctx, err = audit.WithReason(ctx, r.Reason)
 	if err != nil {
 		return restReply{}, err
 	}

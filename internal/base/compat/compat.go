@@ -62,7 +62,7 @@ const (
 	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log.
 	//   - A schema may have analyzers, BM25 functions, sparse vectors and further vector fields, or no dense one.
 	//   - Filters may match text, and a read may search a field or count its terms.
-	//   - The catalog has Collection.Imports and AuditRetention, and a guard has Imported.
+	//   - The catalog has Collection.Imports, Collection.DropCauses, AuditRetention and AuditFloor, and a guard has Imported.
 	//   - Index nodes run the tasks of bulk imports, by protocol.ImportTaskMethod, and serve views and centroids to gateways.
 	//   - A node may have the text role. Until then it holds nothing, since no collection has a field for it.
 	Audited

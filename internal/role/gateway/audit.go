@@ -7,6 +7,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/net/auth"
 	"github.com/parcelbright/tidewater/internal/storage/audit"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // auditOf returns what the audit log will say of m's deletes. It is empty until the logs can hold that.
@@ -28,5 +29,20 @@ func (g *Gateway) auditOfCopiedBan(ctx context.Context) audit.Cause {
 	if !g.Allows(compat.Audited) {
 		return ""
 	}
-	return audit.NewCause(audit.Ban, cmp.Or(auth.CallerOf(ctx), "the cluster"), "applies a ban from another collection or cluster")
+	return audit.NewCause(audit.Ban, cmp.Or(auth.CallerOf(ctx), audit.TheCluster), "applies a ban from another collection or cluster")
+}
+
+// holding marks a context's deletes as holds. Its own reason is left out, since one call holds the rows of others' takedowns too.
+func holding(ctx context.Context) context.Context {
+	return audit.WithCause(ctx, audit.NewCause(audit.Held, audit.TheCluster, ""))
+}
+
+// dropsByCause groups a collection's dropped partitions by who dropped them, and why.
+func dropsByCause(def *catalog.Collection) map[audit.Cause][]int64 {
+	drops := map[audit.Cause][]int64{}
+	for _, id := range def.DroppedPartitions {
+		cause := cmp.Or(audit.Cause(def.DropCauses[id]), audit.NewCause(audit.DropPartition, audit.TheCluster, ""))
+		drops[cause] = append(drops[cause], id)
+	}
+	return drops
 }

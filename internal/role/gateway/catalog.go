@@ -192,7 +192,7 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
-		def.Naming, def.FormerKeys, def.EndingTTL, def.Imports = naming, nil, catalog.TTL{}, nil
+		def.Naming, def.FormerKeys, def.EndingTTL, def.Imports, def.DropCauses = naming, nil, catalog.TTL{}, nil, nil
 		c.Inherit(&def, def.Name)
 		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)

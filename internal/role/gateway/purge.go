@@ -77,11 +77,14 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 		}
 	}
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
-	dropping := audit.WithAction(WithCause(ctx, schema.ByFilter), audit.DropPartition)
-	for done := len(def.DroppedPartitions) == 0; !done; {
-		var err error
-		if done, err = g.deleteAll(Decoded(dropping, def.Name, def), def, def.InDroppedPartitions()); err != nil {
-			return err
+	for cause, partitions := range dropsByCause(def) {
+		dropping := Decoded(audit.WithCause(WithCause(ctx, schema.ByFilter), cause), def.Name, def)
+		for done := false; !done; {
+			var err error
+			done, err = g.deleteAll(dropping, def, def.InPartitionIDs(partitions))
+			if err != nil {
+				return err
+			}
 		}
 	}
 	logTime, err := g.Now(ctx, def.ID)
@@ -90,7 +93,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	}
 	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
 	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
-	ctx = audit.WithAction(WithCause(ctx, schema.Expiry), audit.Expiry)
+	ctx = audit.WithCause(WithCause(ctx, schema.Expiry), audit.NewCause(audit.Expiry, audit.TheCluster, ""))
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err

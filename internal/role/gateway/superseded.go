@@ -33,7 +33,6 @@ func (g *Gateway) returnedDelete() shardclient.Retry {
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
 func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
-	ctx = audit.WithAction(ctx, audit.Returned)
 	id := old.Shard.Collection
 	lost, err := takedown.NewRecord(g.Store, uint64(id)).Lost(ctx, 0)
 	if err != nil || len(lost) == 0 {
@@ -52,6 +51,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		if w.Time <= lost[0].After {
 			continue
 		}
+		ctx := audit.WithCause(ctx, w.Audit.As(audit.Returned))
 		lifts, lifted, err := g.liftsSince(ctx, append(heirs, def), w)
 		if err != nil {
 			return none, err

@@ -90,7 +90,7 @@ func (g *Gateway) holdBatch(ctx context.Context, def *catalog.Collection, rows [
 	kept := map[schema.Key]bool{}
 	for len(keys) > 0 {
 		n := ConditionalBatch(keys)
-		written, skipped, err := g.WriteRestored(ctx, def.ID, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: since})
+		written, skipped, err := g.WriteRestored(holding(ctx), def.ID, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: since})
 		if err != nil {
 			return nil, err
 		}

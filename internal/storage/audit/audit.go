@@ -71,6 +71,12 @@ func (l Log) list(ctx context.Context, tier int, prefix string) (files []file, e
 	return files, err
 }
 
+func newRequests(ctx context.Context) (*errgroup.Group, context.Context) {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(requestsAtOnce)
+	return requests, ctx
+}
+
 // gather returns, in order of time, what read finds in those of a stream's files that reach since. It also names the damaged files.
 func (l Log) gather(ctx context.Context, stream string, since hlc.Timestamp, read func(context.Context, file) ([]record, error)) (found []record, damaged []string, _ error) {
 	seen := map[string]bool{}
@@ -82,8 +88,7 @@ func (l Log) gather(ctx context.Context, stream string, since hlc.Timestamp, rea
 			if err != nil {
 				return nil, nil, err
 			}
-			reads, ctx := errgroup.WithContext(ctx)
-			reads.SetLimit(requestsAtOnce)
+			reads, ctx := newRequests(ctx)
 			for _, f := range files {
 				if f.through < since || seen[f.object()] {
 					continue

@@ -46,11 +46,11 @@ func deletion(at hlc.Timestamp, key int64) []Deletion {
 
 func takedownsOf(t *testing.T, l Log, key int64) []Takedown {
 	t.Helper()
-	found, damaged, err := l.Takedowns(t.Context(), listings, schema.Key{Int: key})
+	found, damaged, err := l.Takedowns(t.Context(), listings, []schema.Key{{Int: key}, {Int: key + 1}})
 	if err != nil || damaged != nil {
 		t.Fatal(damaged, err)
 	}
-	return found
+	return found[schema.Key{Int: key}]
 }
 
 func TestEveryDeleteIsFoundOnceThroughRepeatsAndMerges(t *testing.T) {
@@ -175,7 +175,8 @@ func TestDamageToAnyByteIsReportedEvenAfterAMerge(t *testing.T) {
 			must(t, l.Store.Put(t.Context(), f.object(), broken))
 			must(t, l.AddDeletions(t.Context(), listings, 0, deletion(epoch+1, 1)))
 			must(t, l.Merge(t.Context(), time.Hour))
-			found, damaged, err := l.Takedowns(t.Context(), listings, schema.Key{Int: 1})
+			byKey, damaged, err := l.Takedowns(t.Context(), listings, []schema.Key{{Int: 1}})
+			found := byKey[schema.Key{Int: 1}]
 			if err != nil || len(found) != 1 || !slices.Equal(damaged, []string{f.object()}) {
 				t.Fatalf("damage at byte %d gave %v, %v, %v", i, found, damaged, err)
 			}
@@ -196,7 +197,7 @@ func TestExpiryKeepsYoungRecordsAndTheNamesThatLeadToThem(t *testing.T) {
 	l, dropped := fourDeletes(t), func(uint64) bool { return true }
 	must(t, l.AddName(t.Context(), "listings", listings))
 	must(t, l.Expire(t.Context(), epoch.Add(150*time.Minute), dropped))
-	if named, _ := l.Named(t.Context(), "listings"); len(takedownsOf(t, l, 1)) != 1 || !slices.Equal(named, []Collection{listings}) {
+	if named, _ := l.Holders(t.Context(), "listings", nil); len(takedownsOf(t, l, 1)) != 1 || !slices.Equal(named, []Holder{{listings, hlc.Max}}) {
 		t.Fatalf("the name leads to %v, and the key has %v", named, takedownsOf(t, l, 1))
 	}
 	must(t, l.Expire(t.Context(), hlc.Max, func(uint64) bool { return false }))
@@ -213,7 +214,7 @@ func TestADeleteIsErasedByTheFirstErasureThatCoversIt(t *testing.T) {
 	l, noon := Log{blob.NewMemory()}, epoch.Time().UTC().Add(12*time.Hour)
 	must(t, l.AddErasure(t.Context(), 7, 200, noon.Add(time.Hour)))
 	must(t, l.AddErasure(t.Context(), 7, 100, noon))
-	erasures, _, err := l.Erasures(t.Context(), 7)
+	erasures, _, err := l.Erasures(t.Context(), listings)
 	must(t, err)
 	for deleted, want := range map[hlc.Timestamp]time.Time{100: noon, 101: noon.Add(time.Hour), 201: {}} {
 		if got := erasures.Of(deleted); !got.Equal(want) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,7 +28,17 @@ const (
 	Switch Action = "switch of a name"
 	// Returned is that of a delete which a replica hands over when it returns after a forced recovery.
 	Returned Action = "delete from a replaced log"
+	// Held is that of a row in a restored copy, which is taking a name under which its key was taken down.
+	Held Action = "hold for a name's takedown"
 )
+
+// TheCluster is the caller of the deletes that nobody asked for.
+const TheCluster = "the cluster"
+
+// FindsRows reports whether the action deletes only the keys of rows that it has read.
+func (a Action) FindsRows() bool {
+	return a == DeleteByFilter || a == Truncate || a == DropPartition || a == Expiry || a == Held
+}
 
 // Cause says who deleted some keys, how and why. It travels with the delete, and only a look-up takes it apart.
 type Cause string
@@ -44,13 +55,25 @@ func (c Cause) parts() (action Action, caller, reason string) {
 	return cmp.Or(Action(first), Delete), caller, reason
 }
 
-// MaxReason is the length of a delete's longest reason, in bytes. Every shard that the call reaches logs a copy.
-const MaxReason = 256
+// As returns c with another action.
+func (c Cause) As(action Action) Cause {
+	_, caller, reason := c.parts()
+	return NewCause(action, caller, reason)
+}
+
+// MaxReason is the length of a delete's longest reason, in bytes, which is that of a ban's. Every shard that the call reaches logs a copy.
+const MaxReason = 1024
 
 type (
 	actionKey struct{}
 	reasonKey struct{}
+	causeKey  struct{}
 )
+
+// WithCause gives a context's deletes a Cause, whoever its caller is. It is for a call that finishes the work of another.
+func WithCause(ctx context.Context, cause Cause) context.Context {
+	return context.WithValue(ctx, causeKey{}, cause)
+}
 
 // WithAction names the action of a context's deletes. The first name stands, since one action may be made of another.
 func WithAction(ctx context.Context, action Action) context.Context {
@@ -60,25 +83,39 @@ func WithAction(ctx context.Context, action Action) context.Context {
 	return context.WithValue(ctx, actionKey{}, action)
 }
 
-// WithReason gives the reason for a context's deletes.
-func WithReason(ctx context.Context, reason string) (context.Context, error) {
-	if reason == "" {
+// WithReason adds to the reasons for a context's deletes. A call may give one in several places, and none is left out.
+func WithReason(ctx context.Context, reasons ...string) (context.Context, error) {
+	all, _ := ctx.Value(reasonKey{}).([]string)
+	for _, reason := range reasons {
+		if reason != "" && !slices.Contains(all, reason) {
+			all = append(slices.Clip(all), reason)
+		}
+	}
+	if len(all) == 0 {
 		return ctx, nil
 	}
-	if len(reason) > MaxReason || !utf8.ValidString(reason) {
-		return nil, failure.Invalid.Errorf("a delete's reason has up to %d bytes of UTF-8", MaxReason)
+	ctx = context.WithValue(ctx, reasonKey{}, all)
+	switch reason := ReasonOf(ctx); {
+	case len(reason) > MaxReason:
+		return nil, failure.Invalid.Errorf("a reason may have up to %d bytes, and this one has %d", MaxReason, len(reason))
+	case !utf8.ValidString(reason):
+		return nil, failure.Invalid.Errorf("the reason is not UTF-8; if your client cannot send that in a header, " +
+			"percent-encode it, and send the request ID reason-encoded:TEXT")
 	}
-	return context.WithValue(ctx, reasonKey{}, reason), nil
+	return ctx, nil
 }
 
 // ReasonOf returns what WithReason was given, or "".
 func ReasonOf(ctx context.Context) string {
-	reason, _ := ctx.Value(reasonKey{}).(string)
-	return reason
+	all, _ := ctx.Value(reasonKey{}).([]string)
+	return strings.Join(all, "; ")
 }
 
 // CauseOf returns the Cause of a caller's deletes under a context. Without a caller, they are the cluster's own.
 func CauseOf(ctx context.Context, caller string) Cause {
+	if cause, given := ctx.Value(causeKey{}).(Cause); given {
+		return cause
+	}
 	action, _ := ctx.Value(actionKey{}).(Action)
-	return NewCause(cmp.Or(action, Delete), cmp.Or(caller, "the cluster"), ReasonOf(ctx))
+	return NewCause(cmp.Or(action, Delete), cmp.Or(caller, TheCluster), ReasonOf(ctx))
 }

@@ -35,13 +35,15 @@ type Event struct {
 	Action     string    `json:"action"`
 	Collection string    `json:"collection,omitempty"`
 	// CollectionID is that of the collection which had the name when the action began.
-	CollectionID uint64    `json:"collectionId,omitempty"`
-	Alias        string    `json:"alias,omitempty"`
-	Reason       string    `json:"reason,omitempty"`
-	Detail       string    `json:"detail,omitempty"`
-	Outcome      string    `json:"outcome"`
-	Ended        time.Time `json:"ended,omitzero"`
-	Count        int       `json:"count,omitempty"` // of rejected calls
+	CollectionID uint64 `json:"collectionId,omitempty"`
+	// Cluster is that of the Collection, if the event came from a backup.
+	Cluster string    `json:"cluster,omitempty"`
+	Alias   string    `json:"alias,omitempty"`
+	Reason  string    `json:"reason,omitempty"`
+	Detail  string    `json:"detail,omitempty"`
+	Outcome string    `json:"outcome"`
+	Ended   time.Time `json:"ended,omitzero"`
+	Count   int       `json:"count,omitempty"` // of rejected calls
 	// ID joins the record of an action's start to that of its end.
 	ID string `json:"id"`
 }
@@ -68,11 +70,15 @@ func (l Log) Rejections(ctx context.Context, since time.Time) ([]Event, []string
 	return l.eventsSince(ctx, rejectedStream, since)
 }
 
-// ActionsOn is Actions for all those that named one collection.
-func (l Log) ActionsOn(ctx context.Context, collection string) ([]Event, []string, error) {
-	digest := digestOf(schema.Key{Str: collection})
+// ActionsOn is Actions for all those that gave a collection one of some names.
+func (l Log) ActionsOn(ctx context.Context, names ...string) ([]Event, []string, error) {
+	digests := make([]uint64, len(names))
+	for i, name := range names {
+		digests[i] = digestOf(schema.Key{Str: name})
+	}
+	slices.Sort(digests)
 	return decodeEvents(l.gather(ctx, actionStream, 0, func(ctx context.Context, f file) ([]record, error) {
-		return l.readDigest(ctx, f, digest)
+		return l.readDigests(ctx, f, digests)
 	}))
 }
 

@@ -205,8 +205,8 @@ func (f file) decode(records []record, data []byte) ([]record, error) {
 	return records, err
 }
 
-// readDigest returns the records of a file that have a digest.
-func (l Log) readDigest(ctx context.Context, f file, digest uint64) (records []record, _ error) {
+// readDigests returns the records of a file that have one of some digests, which are in order.
+func (l Log) readDigests(ctx context.Context, f file, digests []uint64) (records []record, _ error) {
 	read := func(offset, size int) ([]byte, error) {
 		if int64(offset+size) > f.size {
 			return nil, errDamaged
@@ -223,17 +223,23 @@ func (l Log) readDigest(ctx context.Context, f file, digest uint64) (records []r
 		return nil, err
 	}
 	for _, b := range blocks {
-		if digest < b.first || digest > b.last {
+		next, _ := slices.BinarySearch(digests, b.first)
+		if next == len(digests) || digests[next] > b.last {
 			continue
 		}
 		data, err := read(b.offset, b.size)
 		if err != nil {
 			return nil, err
 		}
-		records, err = f.decodeBlock(records, b, data)
+		all, err := f.decodeBlock(nil, b, data)
 		if err != nil {
 			return nil, err
 		}
+		for _, r := range all {
+			if _, wanted := slices.BinarySearch(digests, r.digest); wanted {
+				records = append(records, r)
+			}
+		}
 	}
-	return slices.DeleteFunc(records, func(r record) bool { return r.digest != digest }), nil
+	return records, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -115,30 +116,30 @@ func (l Log) merge(ctx context.Context, inputs []file, tier int) error {
 // ClockStore returns the place for the clock by which the log expires.
 func (l Log) ClockStore() blob.Store { return blob.Within(l.Store, root) }
 
-// Expire deletes the files that hold nothing after a time, and then the names of the dropped collections that have no records left.
+// Expire deletes the files that hold nothing after a time, and then the names of the dropped or restored collections that have no records left.
 func (l Log) Expire(ctx context.Context, through hlc.Timestamp, dropped func(collection uint64) bool) error {
 	names, err := l.Store.List(ctx, namesFolder)
 	if err != nil {
 		return err
 	}
 	var expired []blob.Object
-	recorded := map[uint64]bool{}
+	recorded := map[string]bool{} // by the folder that the stream is in
 	for tier := range tiers {
 		files, err := l.list(ctx, tier, "")
 		if err != nil {
 			return err
 		}
 		for _, f := range files {
-			var collection uint64
 			if f.through <= through {
 				expired = append(expired, blob.Object{Name: f.object()})
-			} else if _, err := fmt.Sscanf(f.stream, deletesPrefix+"%d/", &collection); err == nil {
-				recorded[collection] = true
+			} else {
+				recorded[path.Dir(path.Clean(f.stream))+"/"] = true
 			}
 		}
 	}
 	for _, object := range names {
-		if c, ok := parseName(object.Name); ok && dropped(c.ID) && !recorded[c.ID] {
+		h, ok := parseHolder(object.Name)
+		if ok && (h.Through <= through && h.Through != hlc.Max || h.Cluster == "" && dropped(h.ID) && !recorded[h.folder(deletesKind)]) {
 			expired = append(expired, object)
 		}
 	}

@@ -56,6 +56,8 @@ type Catalog struct {
 	HorizonRaise HorizonRaise
 	// AuditRetentionSetting is the AuditRetention that an operator has set, or 0 for the default.
 	AuditRetentionSetting time.Duration
+	// AuditFloor is a time before which the audit log may lack records, whatever its retention. See AuditedSince.
+	AuditFloor time.Time
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version
@@ -99,6 +101,8 @@ type Collection struct {
 	ClusteringKey string `json:"ClusteringKey,omitempty"`
 	// DroppedPartitions has the IDs of those whose rows may not all have been purged.
 	DroppedPartitions []int64 `json:"DroppedPartitions,omitempty"`
+	// DropCauses has the audit.Cause of each of those drops, for whichever gateway purges its rows. It needs compat.Audited.
+	DropCauses map[int64]string `json:"DropCauses,omitempty"`
 	// Expired has the cutoff that each earlier TTL had reached, by its field, until its rows have been purged.
 	Expired map[string]int64 `json:"Expired,omitempty"`
 	// EndingTTL is the last TTL, until Expired has its final cutoff. Reads wait meanwhile. It needs compat.Fenced.

@@ -127,6 +127,6 @@ func (c *Collection) outline() *Collection {
 	naming.Aliases, naming.Successor = c.Naming.Aliases, c.Naming.Successor
 	return &Collection{
 		ID: c.ID, Name: c.Name, Naming: naming, Shards: c.Shards, Origin: c.Origin, Notes: c.historyNotes(),
-		ChangedIn: c.ChangedIn, Properties: c.Properties, Expired: c.Expired,
+		ChangedIn: c.ChangedIn, Properties: c.Properties, Expired: c.Expired, Imports: c.importsOutline(),
 	}
 }

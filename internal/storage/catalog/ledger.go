@@ -42,6 +42,7 @@ type record struct {
 	ForgottenDrops uint64        `json:"ForgottenDrops,omitempty"`
 	HorizonRaise   HorizonRaise  `json:"HorizonRaise,omitzero"`
 	AuditRetention time.Duration `json:"AuditRetention,omitempty"`
+	AuditFloor     time.Time     `json:"AuditFloor,omitzero"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
@@ -138,8 +139,8 @@ func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
-		AuditRetentionSetting: r.AuditRetention,
-		Moves:                 r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
+		AuditRetentionSetting: r.AuditRetention, AuditFloor: r.AuditFloor,
+		Moves: r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
 
@@ -148,7 +149,7 @@ func (c *Catalog) encode() ([]byte, error) {
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
-		AuditRetention: c.AuditRetentionSetting,
+		AuditRetention: c.AuditRetentionSetting, AuditFloor: c.AuditFloor,
 	})
 	if err != nil || len(data) < compressFrom || !c.Allows(compat.Attributed) {
 		return data, err

@@ -6,12 +6,14 @@ const warn = warnings => (warnings ?? []).map(warning => el("p", {}, judged(fals
 /** @type {(collection: string, key: string) => Promise<import("./dom.js").Content[]>} */
 async function lookUp(collection, key) {
   /** @type {import("./types").KeyAudit} */
-  const {since, takedowns, bans, warnings} = await get("../admin/v1/audit", {collection, key});
+  const {since, takedowns, bans, stillIn, warnings} = await get("../admin/v1/audit", {collection, key});
   return [
     ...warn(warnings),
+    ...warn(stillIn?.map(held => `The key ${held.unread ? "may still have" : "still has"} a row in ${held.collection} (${held.link}).`)),
     takedowns?.length ? table(["Action", "By", "Reason", "Hidden", "Bytes erased"], takedowns.map(t => [
-      t.action, t.caller, prose(t.reason ?? ""), moment(t.hidden), t.erased ? moment(t.erased) : "not yet",
+      t.rowUnknown ? `${t.action}, if it had a row` : t.action, t.caller, prose(t.reason ?? ""), moment(t.hidden), t.erased ? moment(t.erased) : "not yet",
     ])) : el("p", {}, `The audit log has no takedown of this key since ${moment(since)}.`),
+    takedowns?.some(t => t.erased) ? note("Erasure covers rows. It does not cover backups, exports, or the filters of deletes that a restored collection keeps.") : "",
     bans?.length ? table(["Banned", "By", "Reason", "Lifted"], bans.map(ban => [
       moment(ban.time), ban.caller, prose(ban.reason), prose(ban.lifted ? `${moment(ban.lifted.time)} by ${ban.lifted.caller}: ${ban.lifted.reason}` : "no"),
     ])) : "",

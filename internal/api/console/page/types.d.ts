@@ -78,7 +78,8 @@ interface Note {
 
 export interface KeyAudit {
   since: string;
-  takedowns: {action: string, caller: string, reason?: string, hidden: string, erased?: string}[] | null;
+  takedowns: {action: string, caller: string, reason?: string, hidden: string, erased?: string, rowUnknown?: boolean}[] | null;
+  stillIn?: {collection: string, link: string, unread?: string}[] | null;
   bans: (Note & {lifted?: Note})[] | null;
   warnings?: string[] | null;
 }

@@ -39,7 +39,7 @@ func (r *Replica) Inspect() protocol.Inspection {
 // They include those that it does not know to have committed, since a restart forgets that.
 func (r *Replica) Unsealed() (writes []protocol.MirroredWrite) {
 	add := func(c *growing.Change) {
-		writes = append(writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Written: c.Rows.Keys, Deletes: c.Deletes, Bans: c.Bans})
+		writes = append(writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Written: c.Rows.Keys, Deletes: c.Deletes, Bans: c.Bans, Audit: c.Audit})
 	}
 	for _, c := range r.segment.Since(0) {
 		add(c)
