@@ -172,10 +172,13 @@ def restore_that_holds_the_row(k, client):
 
 def replay_of_a_restore(k, client):
     fill(client, "v1"), k.cli("backup", "v1", k.dir / "backups")
-    k.failpoint(["gateway-1"], "restore/replay", "fail")
-    restoring = background(k.cli, "restore", "v1", k.dir / "backups", "--as", "c", node="gateway-1")
-    assert eventually(lambda: "finish-restore" in k.cli("audit-log").stdout), "set-up: the restore did not load its rows"
-    client.delete("v1", ids=[1], **WHY), k.failpoint(["gateway-1"], "restore/replay", "")
+    k.failpoint(["gateway-1"], "restore/replay", "pause")
+    restoring = background(k.cli, "restore", "v1", k.dir / "backups", "--as", "c")
+    try:
+        assert eventually(lambda: "stopped" in k.proc("gateway-1", "status")), "set-up: the restore did not reach its last step"
+        k.client(1).delete("v1", ids=[1], **WHY)
+    finally:
+        k.signal("gateway-1", signal.SIGCONT)
     assert restoring.result(), "set-up: the restore failed"
     return [("v1", "delete", "case 17"), ("c", "restore", "")]
 
@@ -194,8 +197,10 @@ def returning_replica(k, client):
 SOURCES = {source: {} for source in (
     by_key, by_filter, ban, ban_by_filter, delete_that_is_a_ban, copied_ban, expiry, expiry_in_the_purge_of_another_call, truncate, partition_drop,
     partition_drop_that_finishes_by_itself, partition_drop_that_an_import_finishes, import_that_leaves_the_row_out, collection_drop, forwarding,
-    checked_switch, hold_by_a_switch, restore_that_holds_the_row, replay_of_a_restore,
-)} | {hold_during_a_switch: {"gateways": 2}, veto_of_a_switch: {"gateways": 2}, returning_replica: {"gateways": 2, "stream": 6, "query": 2}}
+    checked_switch, hold_by_a_switch, restore_that_holds_the_row,
+)}
+SOURCES |= {source: {"gateways": 2} for source in (hold_during_a_switch, veto_of_a_switch, replay_of_a_restore)}
+SOURCES[returning_replica] = {"gateways": 2, "stream": 6, "query": 2}
 
 
 @bug(1162)
