@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -120,6 +121,9 @@ func keyText(s *schema.Schema, key schema.Key) string {
 
 func (c *Console) read(ctx context.Context, def *catalog.Collection, request read.Request) ([]read.Hit, error) {
 	request.Filter = request.Filter.And(def.Visible(c.gateway.ExpiryTime(def)))
+	if !c.gateway.Allows(compat.Stamped) {
+		request.Filter = request.Filter.Lenient()
+	}
 	answer, err := c.gateway.Read(ctx, def.ID, gateway.Query{Requests: []read.Request{request}})
 	if err != nil {
 		return nil, err
