@@ -12,7 +12,7 @@ from conftest import BINARY, Cluster, bug, create, eventually, ids, row
 from scenarios import rest_call
 from test_audit_sources import WHY, audit, started
 from test_market_finds import FORWARD
-from test_name_takedowns import fill, restored_copy
+from test_name_takedowns import fill, refused, restored_copy, seal, switch
 
 
 def change_of_model(k, client):
@@ -76,14 +76,26 @@ def test_a_key_that_never_had_a_row_has_no_takedown(up):
     assert [t.get("rowUnknown") for t in audit(k, "c", 1)["takedowns"]] == [True], "a takedown was lost with the record of written keys"
 
 
+def bulk_import(k, client, name):
+    """No log gets the rows, so the record of written keys lacks them."""
+    create(client, name), (k.dir / "store/imports").mkdir()
+    pq.write_table(pa.table({"id": [1, 2], "vector": pa.array([row(1)["vector"], row(2)["vector"]], pa.list_(pa.float32()))}), k.dir / "store/imports/a.parquet")
+    assert rest_call(k, "jobs/import/create", collectionName=name, files=[["imports/a.parquet"]])["code"] == 0, "set-up: no import"
+    assert eventually(lambda: ids(client, name) == [1, 2], 60), "set-up: the import did not finish"
+
+
+@bug(1164)
+def test_a_switch_to_a_bulk_import_undoes_no_takedown(up):
+    k, client = started(up)
+    fill(client, "v1"), client.create_alias("v1", "c"), bulk_import(k, client, "v2")
+    client.delete("c", ids=[1]), seal(k, client, "v1")
+    assert refused(reply := switch(k, "v2"), "1"), f"the name has the rows {ids(client)}: {reply}"
+
+
 @bug(1163)
 def test_a_row_from_a_bulk_import_has_its_takedown(up):
-    """No log has had the row."""
     k, client = started(up)
-    create(client), (k.dir / "store/imports").mkdir()
-    pq.write_table(pa.table({"id": [1, 2], "vector": pa.array([row(1)["vector"], row(2)["vector"]], pa.list_(pa.float32()))}), k.dir / "store/imports/a.parquet")
-    assert rest_call(k, "jobs/import/create", collectionName="c", files=[["imports/a.parquet"]])["code"] == 0, "set-up: no import"
-    assert eventually(lambda: ids(client) == [1, 2], 60), "set-up: the import did not finish"
+    bulk_import(k, client, "c")
     client.delete("c", ids=[1])
     assert len(audit(k, "c", 1)["takedowns"]) == 1, "the takedown of an imported row is not shown"
     client.drop_collection("c")

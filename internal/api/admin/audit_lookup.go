@@ -46,6 +46,7 @@ func (s *Server) lookUpKeys(ctx context.Context, r AuditRequest) ([]KeyAudit, er
 		return nil, err
 	}
 	l.sealNewestDeletes(ctx)
+	slices.SortStableFunc(l.holders, func(a, b audit.Holder) int { return cmp.Compare(b.Through, a.Through) }) // A copy precedes its original.
 	for _, holder := range l.holders {
 		if err := l.addDeletes(ctx, holder); err != nil {
 			return nil, err
@@ -136,7 +137,7 @@ func (l *keyLookup) addDeletes(ctx context.Context, holder audit.Holder) error {
 			hadRow := t.Action.FindsRows() || listings[key].written
 			for _, a := range answers[key] {
 				switch {
-				case t.Timestamp > holder.Through:
+				case t.Timestamp > holder.Through && !slices.ContainsFunc(a.Takedowns, replays(t)):
 				case !hadRow && t.Timestamp <= listings[key].knownThrough:
 					a.Misses = append(a.Misses, t)
 				default:
@@ -146,6 +147,11 @@ func (l *keyLookup) addDeletes(ctx context.Context, holder audit.Holder) error {
 		}
 	}
 	return nil
+}
+
+// replays returns a test for a restore's delete that may have repeated t. That keeps the reason for a takedown which was made during the restore.
+func replays(t audit.Takedown) func(Takedown) bool {
+	return func(later Takedown) bool { return later.Action == audit.Restore && later.Timestamp >= t.Timestamp }
 }
 
 // listing says whether a key is known to have been written. If not, it was not written until knownThrough.

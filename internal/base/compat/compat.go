@@ -59,7 +59,8 @@ const (
 	Stamped
 
 	// Audited follows Stamped. An operator raises a cluster to it, and a new cluster starts with it.
-	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log.
+	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log,
+	//     and backups have excerpts of it. A returning replica's writes have MirroredWrite.Audit.
 	//   - A schema may have analyzers, BM25 functions, sparse vectors and further vector fields, or no dense one.
 	//   - Filters may match text, and a read may search a field or count its terms.
 	//   - The catalog has Collection.Imports, Collection.DropCauses, AuditRetention and AuditFloor, and a guard has Imported.

@@ -40,10 +40,11 @@ func (g *Gateway) findWrites(ctx context.Context, def *catalog.Collection, withi
 			}
 		}
 	}
-	if recent.After <= within.After {
-		return true, nil
+	whole = true
+	if recent.After > within.After {
+		whole, err = lastwrite.Writes(ctx, g.Store, def, within, recent.After, last)
 	}
-	return lastwrite.Writes(ctx, g.Store, def, within, recent.After, last)
+	return whole && def.BulkImportBase() == 0, err // No log has had the rows of a bulk import.
 }
 
 // mayHaveAny returns false if the records show that a collection has no row for any of some bans, or of the name's sealed takedowns.
