@@ -16,7 +16,7 @@ import (
 
 func TestAnActionIsDatedBeforeItWaitsForTheStore(t *testing.T) {
 	var askedStore, arrived time.Time
-	s := newServer(nil, nil, slog.New(slog.DiscardHandler), nil)
+	s := newServer(&stub{}, nil, slog.New(slog.DiscardHandler), nil)
 	s.audit = &audit.Recorder{Log: audit.Log{Store: blob.NewMemory()}, Active: func(context.Context) bool { return true }, Catalog: func(context.Context) (*catalog.Catalog, error) {
 		askedStore = time.Now()
 		return &catalog.Catalog{}, nil

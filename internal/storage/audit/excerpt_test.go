@@ -26,7 +26,7 @@ func exported(t *testing.T, l Log) (files [][]byte) {
 
 func TestRestoredRecordsStayApartAndExpire(t *testing.T) {
 	from, to, key := fourDeletes(t), Log{blob.NewMemory()}, schema.Key{Int: 1}
-	many := make([]schema.Key, 1_500_000) // more than one excerpt holds
+	many := make([]schema.Key, 1_700_000) // more than one excerpt holds
 	for i := range many {
 		many[i].Int = int64(i + 10)
 	}
