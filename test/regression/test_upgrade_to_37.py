@@ -1,6 +1,6 @@
 """A cluster of ca3a802a is upgraded one node at a time. It gains text search, bulk import and the audit log only once its version is raised."""
-import os
 import json
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime

@@ -27,9 +27,12 @@ func (c Client) ExportAudit(ctx context.Context, id catalog.ID, visit func(excer
 }
 
 func (s *Server) exportAudit(ctx context.Context, id catalog.ID, out reply) error {
-	def := s.State.Catalog().Get(id)
-	if def == nil || !s.State.Catalog().Allows(compat.Audited) {
+	if !s.State.Catalog().Allows(compat.Audited) {
 		return nil
+	}
+	def := s.State.Catalog().Get(id)
+	if def == nil {
+		return out.answer([]string{"no record was copied, since the collection has been dropped"})
 	}
 	var warnings []string
 	exported := map[audit.Collection]bool{}
