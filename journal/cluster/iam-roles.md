@@ -15,7 +15,7 @@ Nodes took keys only from variables or a file, so an operator on AWS had to make
 ## What reading the library showed
 
 - By default it fetches a role's keys with the S3 client's own transport. Ours judges an endpoint's health by its requests, so the role has a client of its own, with a timeout of 3 s.
-- It renews keys with a fifth of their life left, and fails every request if that renewal fails. A short outage of STS would have stopped sealing while the keys were good for 12 more minutes. They are now kept until they expire, and renewal is tried every 30 s.
+- It renews keys with a fifth of their life left, and fails every request if that renewal fails. A short outage of STS would have stopped sealing while the keys were good for 12 more minutes. They are now kept, and renewal is tried every 30 s. At first their stated expiry ended that, which was [bug 1145](../bugs/bug-1145-overdue-keys-of-a-role.md).
 - It did not renew after S3 said `ExpiredToken`, as happens when the node's clock is slow. That reply now discards the keys.
 
 Instance roles (IMDSv2), IRSA and pod identity are tested against one mock on loopback. An ECS task's role has a fixed address, so it is not tested. Nothing has run against AWS.

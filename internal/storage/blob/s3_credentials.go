@@ -34,8 +34,9 @@ func credentialsFor(options url.Values, region string) (*credentials.Credentials
 	return credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}), nil
 }
 
-// roleKeys keeps using a role's keys until they expire, if they cannot be renewed. The library renews them with
-// a fifth of their life left, and would fail every request from then on. Its Credentials serialise the calls.
+// roleKeys keeps using a role's keys while they cannot be renewed. The library renews them with a fifth of their life left, and would
+// fail every request from then on. In an outage of its own, AWS serves and accepts keys that are overdue, so the store's
+// verdict ends their use, and their stated expiry does not. Its Credentials serialise the calls.
 type roleKeys struct {
 	*credentials.IAM
 	last credentials.Value
@@ -43,14 +44,19 @@ type roleKeys struct {
 
 // RetrieveWithCredContext implements credentials.Provider.
 func (r *roleKeys) RetrieveWithCredContext(c *credentials.CredContext) (credentials.Value, error) {
+	refused := !r.IsExpired() // Only the store's refusal asks for keys before their renewal is due.
 	keys, err := r.IAM.RetrieveWithCredContext(c)
-	switch left := time.Until(r.last.Expiration); {
-	case err == nil:
+	if err == nil {
 		r.last = keys
-	case left > 0:
-		r.SetExpiration(time.Now().Add(min(left, roleRetryInterval)), 0)
-	default:
+	}
+	left := time.Until(r.last.Expiration)
+	switch {
+	case err != nil && (r.last.AccessKeyID == "" || refused && left <= 0):
 		return keys, fmt.Errorf("getting the IAM role's keys: %v", err)
+	case left <= 0:
+		r.SetExpiration(time.Now().Add(roleRetryInterval), 0)
+	case err != nil:
+		r.SetExpiration(time.Now().Add(min(left, roleRetryInterval)), 0)
 	}
 	return r.last, nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // mockAWS plays S3, instance metadata, a container's agent and STS on one loopback port.
@@ -122,8 +124,10 @@ func TestS3SignsWithARolesKeysAndRenewsThem(t *testing.T) {
 			expect(1)
 			m.locked(func() { m.issued, m.life = 2, -time.Minute }) // S3 now calls the first keys expired.
 			expect(3)
-			expect(4) // The third had expired by the clock.
-			m.locked(func() { m.down = true })
+			expect(3) // The third are overdue by the clock, but S3 takes them. See bug 1145.
+			m.locked(func() { m.issued = 4 })
+			expect(5)
+			m.locked(func() { m.issued, m.down = 6, true })
 			if err := store.Delete(t.Context(), "x"); err == nil || !strings.Contains(err.Error(), "IAM role") {
 				t.Errorf("without keys, got %v", err)
 			}
@@ -145,6 +149,35 @@ func TestARolesKeysAreUsedWhileTheyCannotBeRenewed(t *testing.T) {
 			t.Errorf("after a failed renewal came %d more requests for keys: %v", m.roleRequests, err)
 		}
 	})
+}
+
+// See bug 1145.
+func TestOverdueKeysAreKeptAndRenewedAtIntervals(t *testing.T) {
+	m := newMockAWS(t)
+	m.life = -time.Minute
+	role := &roleKeys{IAM: &credentials.IAM{Endpoint: m.URL, Client: m.Client()}}
+	var ahead time.Duration
+	role.CurrentTime = func() time.Time { return time.Now().Add(ahead) }
+	keys := credentials.New(role)
+	for i, step := range []struct {
+		due, down bool
+		want      string
+	}{{want: "key-1"}, {due: true, want: "key-2"}, {due: true, down: true, want: "key-2"}, {due: true, want: "key-3"}} {
+		m.locked(func() { m.down, m.roleRequests = step.down, 0 })
+		if step.due {
+			ahead = roleRetryInterval + time.Second
+		}
+		got, err := keys.GetWithContext(nil)
+		m.locked(func() {
+			if err != nil || got.AccessKeyID != step.want || m.roleRequests == 0 {
+				t.Fatalf("step %d gave %q after %d requests, want %s: %v", i, got.AccessKeyID, m.roleRequests, step.want, err)
+			}
+		})
+		ahead = 0
+		if keys.IsExpired() {
+			t.Fatalf("after step %d, the next request would ask for keys again", i)
+		}
+	}
 }
 
 func TestNoRoleIsSoughtUnlessTheURLAsks(t *testing.T) {
