@@ -8,6 +8,8 @@ import unittest
 from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_milvus import BM25BuiltInFunction, Milvus
+from langchain_milvus.utils.sparse import BaseSparseEmbedding
+from pymilvus import MilvusException
 
 for noisy in "pymilvus", "langchain_milvus":  # they log each expected refusal
     logging.getLogger(noisy).setLevel(logging.CRITICAL)
@@ -20,6 +22,14 @@ IDS = ["a", "b", "c"]
 
 def texts(documents):
     return sorted(document.page_content for document in documents)
+
+
+class Letters(BaseSparseEmbedding):
+    def embed_query(self, query):
+        return {ord(letter): 1.0 for letter in query}
+
+    def embed_documents(self, texts):
+        return [self.embed_query(text) for text in texts]
 
 
 class LangChain(unittest.TestCase):
@@ -79,6 +89,20 @@ class LangChain(unittest.TestCase):
         self.assertEqual(texts(store.similarity_search("sofa", expr="price < 100")), ["green lamp", "red bike"])
         self.assertTrue(store.delete(["b"]))
         self.assertEqual(texts(store.similarity_search("sofa")), ["green lamp", "red bike"])
+
+    def test_sparse_embedding_with_default_parameters(self):  # See bug 1140.
+        for name, embedding, fields in ("lc_sparse", Letters(), "sparse"), ("lc_both", [EMBEDDING, Letters()], ["dense", "sparse"]):
+            store = Milvus(embedding, collection_name=name, connection_args={"uri": URIS[0]}, vector_field=fields)
+            store.add_documents(DOCUMENTS, ids=IDS)
+            self.assertEqual(texts(store.similarity_search("green lamp", k=1)), ["green lamp"])
+
+    def test_default_parameters_of_every_index(self):
+        store = self.store()
+        store.add_documents(DOCUMENTS, ids=IDS)
+        for index, defaults in store.default_search_params.items():
+            with self.subTest(index):
+                self.assertEqual(texts(store.similarity_search("blue sofa", k=1, param={"params": defaults["params"]})), ["blue sofa"])
+        self.assertRaisesRegex(MilvusException, "exatc", store.similarity_search, "blue sofa", param={"params": {"exatc": True}})
 
     def test_keywords_alone_and_two_embeddings(self):
         for name, embedding, options in [("lc_words", None, dict(builtin_function=BM25BuiltInFunction(), vector_field="sparse")),

@@ -105,6 +105,15 @@ func (s *server) options(pairs []*commonpb.KeyValuePair) (options, error) {
 	return o, nil
 }
 
+// tuningParams tune how Milvus finds an answer, and are ignored: here recall does that. None changes which answer is right.
+var tuningParams = strings.Fields(
+	"ef nprobe level hints search_k reorder_k refine_k refine_ratio rbq_bits_query rbq_query_bits max_empty_result_buckets ensure_topk_full " +
+		"search_list search_list_size beamwidth beam_width_ratio dim_max_score_ratio refine_factor " +
+		// Those of graphs on a GPU.
+		"itopk_size search_width min_iterations max_iterations team_size " +
+		// Those that build an index. Frameworks send them with a search too, where Milvus ignores them.
+		"index_type nlist M m efConstruction nbits nrq sq_type refine refine_type with_raw_data drop_ratio_build inverted_index_algo")
+
 func (o *options) set(p param) (err error) {
 	switch p.key {
 	case "topk", "limit":
@@ -157,11 +166,10 @@ func (o *options) set(p param) (err error) {
 		o.stopsForBest = strings.EqualFold(p.value, "true")
 	case "drop_ratio_search": // It lets Milvus leave out a sparse query's smallest values. Here none is left out.
 		_, err = p.number(0, math.Nextafter(1, 0))
-	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints",
-		"dim_max_score_ratio", "search_list_size", "beam_width_ratio":
-		// These tune how Milvus finds an answer. Here recall does that.
 	default:
-		err = o.pageOptions.set(p)
+		if !slices.Contains(tuningParams, p.key) {
+			err = o.pageOptions.set(p)
+		}
 	}
 	return err
 }
