@@ -44,20 +44,29 @@ func FromPoint(attr int, longitude, latitude float64) func(schema.Row) (float64,
 	}
 }
 
-// factor returns 1 if d is nil.
-func (d *Decay) factor(row schema.Row) float64 {
-	if d == nil {
-		return 1
-	}
-	distance, known := d.Distance(row)
+// logFactor returns the logarithm of the factor at a distance, which stays finite long after the factor has rounded to zero.
+func (d *Decay) logFactor(distance float64) float64 {
 	scales := max(0, distance-d.Offset) / d.Scale
-	switch {
-	case !known:
-		return 0
-	case d.Curve == Gauss:
-		return math.Pow(d.AtScale, scales*scales)
-	case d.Curve == Exponential:
-		return math.Pow(d.AtScale, scales)
+	switch d.Curve {
+	case Gauss:
+		return math.Log(d.AtScale) * scales * scales
+	case Exponential:
+		return math.Log(d.AtScale) * scales
 	}
-	return max(0, 1-scales*(1-d.AtScale))
+	return math.Log(max(0, 1-scales*(1-d.AtScale)))
+}
+
+// lower applies the decay to a row's score. Whatever its sign, a score loses 1 - factor times its size.
+func (d *Decay) lower(s *score, row schema.Row) {
+	distance, known := d.Distance(row)
+	if !known {
+		distance = math.Inf(1)
+	}
+	logFactor := d.logFactor(distance)
+	s.distance = distance
+	if s.undecayed > 0 {
+		s.value, s.log = s.undecayed*math.Exp(logFactor), math.Log(s.undecayed)+logFactor
+	} else {
+		s.value, s.log = s.undecayed*(2-math.Exp(logFactor)), math.Inf(-1)
+	}
 }

@@ -29,7 +29,7 @@ func (s Scale) similarity(distance float32, normalize bool) float64 {
 	d := float64(distance)
 	switch {
 	case s == Distance:
-		return 1 - 2*math.Atan(d)/math.Pi
+		return 2 * math.Atan2(1, d) / math.Pi // which is 1 - 2 atan(d) / π, but precise for a large d
 	case s == Cosine && normalize:
 		return 1 - d/2
 	case s == Cosine:
@@ -37,7 +37,7 @@ func (s Scale) similarity(distance float32, normalize bool) float64 {
 	case !normalize:
 		return -d
 	case s == Product:
-		return 0.5 + math.Atan(-d)/math.Pi
+		return math.Atan2(1, d) / math.Pi // likewise, 0.5 + atan(-d) / π
 	}
 	return 2 * math.Atan(-d) / math.Pi
 }
@@ -85,8 +85,24 @@ type Ranker struct {
 	Normalize bool
 	// Branches combines a row's scores in the branches that found it.
 	Branches Combine
-	// Decay, unless nil, multiplies the result. The hits must then have their attributes.
+	// Decay, unless nil, lowers the result. The hits must then have their attributes.
 	Decay *Decay
+}
+
+// score is a fused row's. A client gets its value as a float32, which is the same for many rows far from a decay's origin.
+type score struct {
+	row              int
+	value, undecayed float64
+	log              float64 // of a decayed value, or -Inf unless that is positive
+	distance         float64 // from a decay's origin
+}
+
+// compare puts the better first, and never contradicts the order of the rounded values.
+func (a *score) compare(b *score) int {
+	if float32(a.value) != float32(b.value) {
+		return cmp.Compare(b.value, a.value)
+	}
+	return cmp.Or(cmp.Compare(b.log, a.log), cmp.Compare(b.value, a.value), cmp.Compare(b.undecayed, a.undecayed), cmp.Compare(a.distance, b.distance))
 }
 
 // Fuse returns each of the branches' rows once, best first. A hit's distance is its negated score.
@@ -113,11 +129,34 @@ func (r *Ranker) Fuse(branches []Branch) []read.Hit {
 			}
 		}
 	}
-	for i := range fused {
-		fused[i].Distance = -float32(scores[i].score(r.Branches) * r.Decay.factor(fused[i].Row))
+	return r.rank(fused, scores)
+}
+
+// rank returns some hits with their final scores, best first.
+func (r *Ranker) rank(hits []read.Hit, tallies []tally) []read.Hit {
+	scores := make([]score, len(hits))
+	for i := range hits {
+		value := tallies[i].score(r.Branches)
+		if r.K > 0 { // The same ranks must tie, in whatever order they were added up.
+			value = float64(float32(value))
+		}
+		scores[i] = score{row: i, value: value, undecayed: value}
+		if r.Decay != nil {
+			r.Decay.lower(&scores[i], hits[i].Row)
+		}
+		hits[i].Distance = -float32(scores[i].value)
 	}
-	slices.SortFunc(fused, read.Compare)
-	return fused
+	slices.SortFunc(scores, func(a, b score) int {
+		if order := a.compare(&b); order != 0 {
+			return order
+		}
+		return read.Compare(hits[a.row], hits[b.row])
+	})
+	ranked := make([]read.Hit, len(hits))
+	for i, s := range scores {
+		ranked[i] = hits[s.row]
+	}
+	return ranked
 }
 
 // Regroup takes the fused hits of grouped searches, and returns the best size rows of each of the best few groups.
