@@ -215,6 +215,15 @@ class Reading(Case):
         [_, token] = client.run_analyzer("a Café", with_detail=True, collection_name=self.name, field_name="text").tokens
         self.assertEqual([token[key] for key in ("token", "start_offset", "end_offset", "position")], ["café", 2, 7, 1])
 
+    def test_asciifolding_folds_whatever_tantivy_does(self):  # See bug 1143.
+        theirs = tantivy.TextAnalyzerBuilder(tantivy.Tokenizer.raw()).filter(tantivy.Filter.ascii_fold()).build()
+        want = {c: ascii for c in map(chr, [*range(0xa1, 0xd800), *range(0xe000, 0x10000)]) if (ascii := theirs.analyze(c)[0]) != c}
+        want["\u1e9b"] = "s"  # a long s with a dot, which tantivy takes for an f
+        got = client.run_analyzer(" ".join(want), {"tokenizer": "whitespace", "filter": ["asciifolding"]}).tokens
+        self.assertGreater(len(want), 1200)
+        # tantivy gives eight rare letters the wrong case.
+        self.assertEqual({c: term.lower() for c, term in zip(want, got)}, {c: term.lower() for c, term in want.items()})
+
     def test_bad_input(self):
         for words, call in {
             "anns_field": lambda: self.search(None, PHOTOS[0]),

@@ -88,14 +88,14 @@ func TestPhrasesAgreeWithExhaustiveSearch(t *testing.T) {
 // A stemmer that panicked on some row would stop every region that holds it from loading.
 func TestStemmersTakeAnyWord(t *testing.T) {
 	random, letters := rand.New(rand.NewPCG(1, 2)), []rune("aeiouynstlrdgYIéüßıİğşãõţаеийностьاليةونهகமள்ைுா'-1北\u0301")
-	for language, stem := range stemmers {
+	for language := range stemmers {
 		for range 5000 {
 			word := make([]rune, 1+random.IntN(8))
 			around := random.IntN(len(letters))
 			for i := range word {
 				word[i] = letters[(around+random.IntN(14))%len(letters)]
 			}
-			if stemmed := stemFilter(stem)(string(word)); !utf8.ValidString(stemmed) {
+			if stemmed := stemFilter(language)(string(word)); !utf8.ValidString(stemmed) {
 				t.Fatalf("%s makes %q of %q", language, stemmed, string(word))
 			}
 		}

@@ -76,11 +76,11 @@ var configuredFilters = map[string]func(filterParams) (tokenFilter, error){
 		return stopFilter(p.StopWords)
 	},
 	"stemmer": func(p filterParams) (tokenFilter, error) {
-		stem := stemmers[strings.ToLower(p.Language)]
-		if stem == nil {
+		language := strings.ToLower(p.Language)
+		if stemmers[language] == nil {
 			return nil, invalid("a stemmer's language must be one of %v, not %.40q", slices.Sorted(maps.Keys(stemmers)), p.Language)
 		}
-		return stemFilter(stem), nil
+		return stemFilter(language), nil
 	},
 	"length": func(p filterParams) (tokenFilter, error) {
 		if p.Max < 1 {
@@ -125,29 +125,4 @@ func stopFilter(words []string) (tokenFilter, error) {
 		}
 	}
 	return keepIf(func(term string) bool { return !stopped[term] }), nil
-}
-
-// unaccented has the Latin letters that Unicode does not decompose.
-var unaccented = strings.NewReplacer("ß", "ss", "æ", "ae", "Æ", "AE", "œ", "oe", "Œ", "OE", "ø", "o", "Ø", "O",
-	"ł", "l", "Ł", "L", "đ", "d", "Đ", "D", "ð", "d", "Ð", "D", "þ", "th", "Þ", "TH", "ı", "i")
-
-// foldToASCII replaces each character that has an ASCII equivalent, and keeps the others.
-func foldToASCII(term string) string {
-	if isASCII(term) {
-		return term
-	}
-	var folded strings.Builder
-	for _, c := range norm.NFC.String(term) {
-		base := unaccented.Replace(strings.TrimRightFunc(norm.NFKD.String(string(c)), unicode.IsMark))
-		if base != "" && isASCII(base) {
-			folded.WriteString(base)
-		} else {
-			folded.WriteRune(c)
-		}
-	}
-	return folded.String()
-}
-
-func isASCII(text string) bool {
-	return !strings.ContainsFunc(text, func(c rune) bool { return c >= utf8.RuneSelf })
 }

@@ -94,7 +94,7 @@ func builtIn(name string, stopWords []string) (*Analyzer, error) {
 		a.filters = append(a.filters, stop)
 	}
 	if name == "english" {
-		a.filters = append(a.filters, stemFilter(stemmers[name]))
+		a.filters = append(a.filters, stemFilter(name))
 	}
 	return a, nil
 }
