@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
+	"strconv"
 
 	jsonv2 "github.com/go-json-experiment/json"
 )
@@ -119,12 +119,14 @@ func ParseSparse(text []byte) (Value, error) {
 
 // FormatSparse spells a sparse vector in the first form that ParseSparse reads.
 func FormatSparse(v Value) json.RawMessage {
-	text := []byte{'{'}
+	const usualElementText = len(`"12345":0.123456789,`)
+	text := append(make([]byte, 0, 2+usualElementText*v.SparseLen()), '{')
 	for e := range v.SparseElements() {
 		if len(text) > 1 {
 			text = append(text, ',')
 		}
-		text = fmt.Appendf(text, `"%d":%v`, e.Index, e.Weight)
+		text = strconv.AppendUint(append(text, '"'), uint64(e.Index), 10)
+		text = strconv.AppendFloat(append(text, `":`...), float64(e.Weight), 'g', -1, 32)
 	}
 	return append(text, '}')
 }
