@@ -19,6 +19,16 @@ It also suits searches that are stepped in batches, which have no goroutine or c
 
 The price is detail. A stage's turns are summed, and laid end to end in the trace, and there are no spans from query nodes, so a trace does not say which of them was slow.
 
+## Reads with several searches
+
+An entry first had the stages of a batch's slowest vector, and called the remainder "rest of the read". That was [bug 1180](../bugs/bug-1180-slow-log-blames-the-wrong-stage.md): 16.5 s of a 16.7 s batch had no stage.
+
+| Option | Verdict |
+|---|---|
+| Add up every search's stages | Eight run at once, so the stages would come to eight times the call's time, and could not be laid out as spans |
+| Follow the chain of searches that ended last | It is the true critical path, but needs a start and an end for each search, and a walk back through them |
+| **Add them up, and scale the sum down to the time that passed** | It adds two clock reads to a read that is not batched. A stage's share is its share of all the waiting, which says what to look at |
+
 ## Erasure
 
 Logs and collectors are beyond the reach of erasure. So an entry has the filter with a question mark for each value, and an error's kind without its text. It first had the shape that the recall metrics use, but nobody would recognise `title == "x"` in `in($meta["title"])`. The test searches every file of the cluster, and the spans, for a filter's value.

@@ -33,11 +33,15 @@ func (c *call) beginRead(of *collection, q *gateway.Query) {
 		note.began = time.Since(c.opened)
 	}
 	note.collection, note.level, note.vectors, note.filter, note.limit = of, q.Freshness.Level, len(q.Requests), first.Filter, first.Limit
+	for i := range q.Requests { // A read that is forwarded, or fails early, would not say so.
+		note.timing.Exact = note.timing.Exact || q.Requests[i].Exact
+	}
 }
 
 func (c *call) endRead(answer *gateway.Answer) {
 	if c != nil {
-		c.read.ended, c.read.timing = time.Since(c.opened), answer.Timing
+		c.read.ended = time.Since(c.opened)
+		c.read.timing.Add(answer.Timing)
 	}
 }
 
@@ -54,7 +58,7 @@ func (s *server) observe(c *call, method string, took time.Duration, err error) 
 			Rounds: note.timing.Rounds, Calls: note.timing.Calls, Stages: note.stages(took),
 		}
 		if method != "Query" {
-			q.Vectors = note.vectors
+			q.Vectors, q.Exact = note.vectors, note.timing.Exact
 		}
 		if err != nil && c.Err() != nil {
 			q.Error = "the caller left, or its deadline passed"
@@ -78,7 +82,8 @@ func (n *readNote) stages(took time.Duration) (stages []querylog.Stage) {
 	add("query nodes", t.Sealed)
 	add("snapshot", t.Snapshot)
 	add("read replica", t.Growing)
-	add("rest of the read", n.ended-n.began-t.Queued-t.Sealed-t.Snapshot-t.Growing)
+	add("forwarded", t.Forwarded)
+	add("rest of the read", n.ended-n.began-t.Total())
 	add("reply", took-n.ended)
 	return stages
 }

@@ -43,6 +43,7 @@ type Query struct {
 	Ms         float64   `json:"ms"`
 	Level      string    `json:"level"`
 	Vectors    int       `json:"vectors"`
+	Exact      bool      `json:"exact,omitempty"` // any of its searches was
 	Limit      int       `json:"limit"`
 	Filter     string    `json:"filter"` // without its values
 	// Rounds counts the times that query nodes were asked, and Calls the nodes that those questions went to.

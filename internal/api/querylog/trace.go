@@ -101,6 +101,7 @@ func (t *Tracer) export(ctx context.Context, q *Query) string {
 			attribute.String("tidewater.level", q.Level),
 			attribute.String("tidewater.filter", q.Filter),
 			attribute.Int("tidewater.vectors", q.Vectors),
+			attribute.Bool("tidewater.exact", q.Exact),
 			attribute.Int("tidewater.limit", q.Limit),
 			attribute.Int("tidewater.rounds", q.Rounds),
 			attribute.Int("tidewater.calls", q.Calls),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -40,28 +41,14 @@ type Answer struct {
 	// Epoch is the collection's, as of the snapshot or later. If the query was built from an
 	// older definition, the answer must be thrown away.
 	Epoch catalog.Epoch
-	// Timing is that of the slowest request.
+	// Timing covers all the requests. It is set even if the read has failed.
 	Timing Timing
 }
-
-// Timing says what a read waited for.
-type Timing struct {
-	Queued   time.Duration // a slot
-	Sealed   time.Duration // routing, and the query nodes
-	Snapshot time.Duration // a barrier, once the query nodes had answered
-	Growing  time.Duration // the read replica
-	// Rounds counts its questions to the query nodes, and Calls the nodes that those first went to.
-	Rounds, Calls int
-}
-
-func (t Timing) total() time.Duration { return t.Queued + t.Sealed + t.Snapshot + t.Growing }
 
 // include takes in what one of the answer's searches has learnt.
 func (a *Answer) include(s *search) {
 	a.Token, a.Epoch = max(a.Token, s.token), max(a.Epoch, s.epoch)
-	if s.timing.total() >= a.Timing.total() {
-		a.Timing = s.timing
-	}
+	a.Timing.Add(s.timing)
 }
 
 const (
@@ -94,13 +81,16 @@ func (r *Reader) Answer(ctx context.Context, v *Routes, at *Snapshot, q Query) (
 		answer.Results[i], err = s.answerAbove(ctx, target)
 		return s.account(&answer.Results[i], err)
 	}
-	if err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run); err != nil {
-		return Answer{}, err
-	}
-	answer.Snapshot = at.timeIn(v)
+	began := wait.Elapsed()
+	err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run)
 	for i := range searches {
 		answer.include(&searches[i])
 	}
+	answer.Timing.overlapSince(began)
+	if err != nil {
+		return Answer{Timing: answer.Timing}, err
+	}
+	answer.Snapshot = at.timeIn(v)
 	return answer, nil
 }
 

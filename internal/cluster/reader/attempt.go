@@ -31,7 +31,7 @@ func (a *Attempt) End(buf []read.Result) (Answer, error) {
 	defer a.Close()
 	s, m := &a.search, a.machine
 	if err := s.account(&m.result, m.err); err != nil {
-		return Answer{}, err
+		return Answer{Timing: s.timing}, err
 	}
 	answer := Answer{Results: append(buf, m.result), Snapshot: s.snapshot.timeIn(s.view)}
 	answer.include(s)

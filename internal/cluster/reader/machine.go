@@ -152,6 +152,7 @@ func (m *machine) admitRemote(t *task.Task) task.Status {
 		return status
 	}
 	if err != nil {
+		m.lap(&m.timing.Queued)
 		return m.fail(err)
 	}
 	return m.then((*machine).admit)
@@ -176,10 +177,10 @@ func (m *machine) admitAsBulky(t *task.Task) task.Status {
 		return task.Blocking
 	}
 	m.err = m.host.bulkyReads.Acquire(m.ctx, 0)
+	m.lap(&m.timing.Queued)
 	if m.err != nil {
 		return m.then(nil)
 	}
-	m.lap(&m.timing.Queued)
 	m.bulky = true
 	return m.askAfresh()
 }
@@ -203,6 +204,7 @@ func (m *machine) ask(t *task.Task) task.Status {
 		}
 		m.hidden = m.replica.Local().Exclude(m.mask())
 		m.token = max(m.token, m.hidden.Token)
+		m.lap(&m.timing.Growing)
 	}
 	m.asks++
 	m.prober = prober{search: m.search, asking: m.request}
@@ -246,6 +248,7 @@ func (m *machine) sendRound(t *task.Task) task.Status {
 	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
 	call.Prune = p.round.mayPrune && p.asking.Filter == nil
 	m.question.start(m.ctx, t, p.round.parts, m.approximate() && wantsCeiling(&p.asking))
+	m.timing.Exact = m.timing.Exact || m.request.Exact
 	m.timing.Rounds++
 	m.timing.Calls += len(call.Assigned)
 	return m.then((*machine).gather)
@@ -260,6 +263,7 @@ func (m *machine) gather(t *task.Task) task.Status {
 		return status
 	}
 	if q.err != nil {
+		m.lap(&m.timing.Sealed)
 		return m.fail(q.err)
 	}
 	if !m.checkGuess(q.results) {
@@ -286,10 +290,11 @@ func (m *machine) awaitSnapshot(t *task.Task) task.Status {
 	if !m.snapshot.ready(m.ctx, t) {
 		return task.Waiting
 	}
-	if m.snapshot.Await(m.ctx) != nil {
+	err := m.snapshot.Await(m.ctx)
+	m.lap(&m.timing.Snapshot)
+	if err != nil {
 		return m.fail(errNoSnapshot)
 	}
-	m.lap(&m.timing.Snapshot)
 	m.reads[0] = readreplica.Read{
 		Request: m.request, Sealed: m.sealed.results, Asked: m.collector, Through: m.hidden.Through, Slow: m.class() == fanout.Scan,
 		ByCell: m.sealed.cells != nil || m.approximate() && m.request.Filter != nil, Cells: m.sealed.cells,
@@ -335,7 +340,9 @@ func (m *machine) judge(*task.Task) task.Status {
 		m.finish(&m.sealed, merged.Hits)
 	}
 	if m.keysOnly { // It is a scan, so sendRound has given it a goroutine.
-		if err := m.fillRows(m.ctx, merged.Hits); err != nil {
+		err := m.fillRows(m.ctx, merged.Hits)
+		m.lap(&m.timing.Sealed)
+		if err != nil {
 			return m.fail(err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -20,19 +21,26 @@ func (r *Reader) answerPages(ctx context.Context, v *Routes, at *Snapshot, q Que
 		share := sizeShare{resultSize: size}
 		defer share.release()
 		one, err := r.Answer(ctx, v, at, Query{Requests: []read.Request{request}, Recall: recall, Reserve: share.grow, Timeout: q.Timeout})
+		mu.Lock()
+		defer mu.Unlock()
+		answer.Timing.Add(one.Timing)
 		if err != nil {
 			return read.Result{}, err
 		}
-		mu.Lock()
-		defer mu.Unlock()
 		answer.Snapshot, answer.Token, answer.Epoch = one.Snapshot, max(answer.Token, one.Token), max(answer.Epoch, one.Epoch)
 		return one.Results[0], nil
 	}
 	searcher := paging.Searcher{Read: plain, Schema: v.Schema, Recall: q.Recall, Small: v.Atlas.Table.Cells() <= smallCollection}
 	searcher.Weigh = func(ctx context.Context, text *read.FieldQuery, exact bool) (*read.FieldQuery, error) {
-		return (&search{Reader: r, view: v, snapshot: at, patience: q.Timeout}).weigh(ctx, text, exact)
+		s := &search{Reader: r, view: v, snapshot: at, patience: q.Timeout}
+		weighed, err := s.weigh(ctx, text, exact)
+		mu.Lock()
+		defer mu.Unlock()
+		answer.Timing.Add(s.timing)
+		return weighed, err
 	}
 	atOnce, _ := filterCopies(v.View, q.Requests)
+	began := wait.Elapsed()
 	err := admission.Each(ctx, len(q.Requests), atOnce, func(ctx context.Context, i int) (err error) {
 		answer.Results[i].Hits, err = searcher.Search(ctx, q.Requests[i])
 		if err != nil {
@@ -43,8 +51,9 @@ func (r *Reader) answerPages(ctx context.Context, v *Routes, at *Snapshot, q Que
 		}
 		return size.report()
 	})
+	answer.Timing.overlapSince(began)
 	if err != nil {
-		return Answer{}, err
+		return Answer{Timing: answer.Timing}, err
 	}
 	return answer, nil
 }

@@ -125,7 +125,8 @@ func (s *search) weigh(ctx context.Context, q *read.FieldQuery, exact bool) (*re
 // countTerms counts over every row of the snapshot. Unless exact is set, it also counts the sealed rows that have changed since the frontier.
 func (s *search) countTerms(ctx context.Context, q *read.FieldQuery, exact bool) (read.TermCounts, error) {
 	s.request = read.CountTerms(q)
-	request := s.request
+	request, began := s.request, time.Now()
+	defer func() { s.timing.Growing += time.Since(began) - s.timing.Sealed }()
 	if exact {
 		if s.replica.Local() == nil {
 			return nil, readreplica.ErrNeedsMirrors
@@ -134,7 +135,9 @@ func (s *search) countTerms(ctx context.Context, q *read.FieldQuery, exact bool)
 		defer hidden.Release()
 		request.Visibility = hidden.Visibility
 	}
+	asked := time.Now()
 	sealed, err := s.askSealed(ctx, request)
+	s.timing.Sealed = time.Since(asked)
 	if err != nil {
 		return nil, err
 	}

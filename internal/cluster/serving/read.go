@@ -95,8 +95,10 @@ func (c *Collection) readOrForward(ctx context.Context, q Query) (answer Answer,
 	return answer, err
 }
 
-func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
+func (c *Collection) read(ctx context.Context, q Query) (final Answer, err error) {
 	h, id := c.host, c.Def().ID
+	var timing reader.Timing // of all the attempts
+	defer func() { final.Timing = timing }()
 	defer c.RecoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
 	ctx, stop := fanout.WithStoreDeadline(ctx)
@@ -117,7 +119,9 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 		began = q.first.began
 	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		asked := time.Now()
 		at, err := c.beginSnapshot(ctx, &q)
+		timing.Snapshot += time.Since(asked)
 		if c.awaitNewLogs(ctx, err, pause) {
 			continue
 		}
@@ -125,6 +129,7 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 			return Answer{}, h.Explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
+		timing.Add(answer.Timing)
 		q.first = nil
 		if err := at.Await(ctx); c.awaitNewLogs(ctx, err, pause) {
 			continue

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -46,11 +47,13 @@ func (c *Collection) forward(ctx context.Context, replicas *replicaclient.Collec
 	if q.Page != nil {
 		m.Paged, m.Snapshot = true, q.Page.Snapshot
 	}
+	began := time.Now()
 	answer, err := replicas.Read(ctx, m, q.Reserve)
+	timing := reader.Timing{Forwarded: time.Since(began)}
 	if err != nil {
-		return Answer{}, c.host.Explain(c.Def().ID, err)
+		return Answer{Timing: timing}, c.host.Explain(c.Def().ID, err)
 	}
-	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: replicas.Epoch()}, nil
+	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: replicas.Epoch(), Timing: timing}, nil
 }
 
 // usableViews returns the views that a read should try, in order. It is empty if no remote replica holds any.

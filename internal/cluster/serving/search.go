@@ -141,7 +141,7 @@ func (s *search) stepFirstAttempt(t *task.Task) task.Status {
 		c.outage.note(nil)
 		s.answer, s.err = first.answer, c.accept(&first.answer, first.began)
 	case errors.Is(first.err, failure.Overloaded): // A refusal must stay cheap.
-		s.err = s.host.Explain(s.id, first.err)
+		s.answer, s.err = first.answer, s.host.Explain(s.id, first.err)
 	default:
 		s.query.first = first
 		return task.Blocking

@@ -18,8 +18,8 @@ export function slowQueriesPage(main, {nodes}) {
         el("p", {}, `These took over ${number(thresholdMs)} ms. Filters are shown without their values.`),
         table(["Time", "Call", "Collection", "Caller", "Took, ms", "Where the time went, ms", "Level", "Vectors", "Limit", "Filter", "Outcome", "Trace"],
           queries.map(q => [
-            moment(q.time), q.method, q.collection ?? "–", q.caller ?? "–", number(q.ms, 1), prose(stages(q)), q.level ?? "–", number(q.vectors), number(q.limit),
-            prose(q.filter ?? ""), judged(!q.error, q.error || "answered"), q.traceId ?? "",
+            moment(q.time), q.method + (q.exact ? ", exact" : ""), q.collection ?? "–", q.caller ?? "–", number(q.ms, 1), prose(stages(q)), q.level ?? "–",
+            number(q.vectors), number(q.limit), prose(q.filter ?? ""), judged(!q.error, q.error || "answered"), q.traceId ?? "",
           ])),
       ];
     })));

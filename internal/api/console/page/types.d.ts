@@ -63,6 +63,7 @@ export interface SlowQuery {
   caller?: string;
   level?: string;
   vectors?: number;
+  exact?: boolean;
   limit?: number;
   filter?: string;
   error?: string;
