@@ -25,4 +25,4 @@ Ignoring every unknown parameter would end this kind of fault. But a misspelt `e
 
 ## Cost
 
-A parameter that is not one of the search's own is compared with 35 short strings.
+A parameter that is not one of the search's own is compared with 36 short strings.

@@ -48,5 +48,5 @@ These are the words of Snowball's own test vocabularies whose stems differ from 
 | Norwegian | 20,628 | 3 | 3 | `-ers` |
 | Dutch | 45,669 | 20,897 | 20,897 | Snowball 3 has another algorithm by that name |
 
-Arabic, Hungarian, Italian, Portuguese and Tamil did not differ. The guess had been that only Russian was affected. The worst find was Finnish, in which a search for `2000` matched `200`.
+Arabic, Hungarian, Italian, Portuguese and Tamil did not differ. The report had named only Russian. The worst find was Finnish, in which a search for `2000` matched `200`.
 Which version of Snowball a Milvus server has was not checked. If a current library in pure Go appears, it replaces the respellings.
