@@ -9,7 +9,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pymilvus import MilvusException
-from pymilvus.bulk_writer import bulk_import
 
 from conftest import bug, create, eventually, ids, row
 from scenarios import SECRET, rest_call
@@ -121,8 +120,7 @@ def test_bulk_import_lists_again_only_the_keys_deleted_before_as_of(up):
         for wrong in (read + timedelta(hours=1)).isoformat(), read.replace(tzinfo=None).isoformat(), int(read.timestamp()), "":
             reply = rest_call(k, "jobs/import/create", collectionName="c", files=[[FILE]], options={"as_of": wrong})
             assert "as_of is" in reply.get("message", ""), f"the time {wrong} gave {reply}"
-        job = bulk_import(k.urls[0], "c", files=[[FILE]], options=options).json()["data"]["jobId"]
-        assert named(k, ended(k, job)) == deleted(*down), f"the wrong keys were named with {options}"
+        assert named(k, run(k, **options)) == deleted(*down), f"the wrong keys were named with {options}"
         live = {r["id"] for r in client.query("c", 'id != ""', consistency_level="Strong")}
         assert live == {"1", "2", "3", "02"} - set(down), f"the wrong rows were imported with {options}"
 

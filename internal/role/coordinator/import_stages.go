@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
@@ -53,7 +53,7 @@ func (b *importBuild) run(ctx context.Context) ([]view.Region, error) {
 		return nil, err
 	}
 	kept, err := b.stage(ctx, protocol.ImportDedupe, buckets, func(i int) protocol.ImportTask {
-		now := time.Now()
+		now := failpoint.Wall()
 		return protocol.ImportTask{
 			Collection: b.def, Inputs: chunks.Files, Part: view.RegionID(i), Parts: buckets,
 			Deletes: deletesSince(b.def, b.asOf), Expired: catalog.Remembered(hlc.At(now), b.node.State.Catalog().EffectiveHorizon(now)),

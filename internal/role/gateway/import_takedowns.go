@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -25,11 +26,11 @@ func (g *Gateway) dateImport(ctx context.Context, current *catalog.Catalog, id c
 	if err != nil {
 		return err
 	}
-	if job.AsOf != dataset.AsOfNow && job.AsOf > max(job.Began, hlc.At(time.Now())).Add(dataset.MaxAsOfLead) {
+	if job.AsOf != dataset.AsOfNow && job.AsOf > max(job.Began, hlc.At(failpoint.Wall())).Add(dataset.MaxAsOfLead) {
 		return failure.Invalid.Errorf("as_of is %s, but it is only %s in the cluster; check the time and its zone",
 			job.AsOf.Time().UTC().Format(time.RFC3339), job.Began.Time().UTC().Format(time.RFC3339))
 	}
-	job.Remembered = catalog.Remembered(job.Began, current.EffectiveHorizon(time.Now()))
+	job.Remembered = catalog.Remembered(job.Began, current.EffectiveHorizon(failpoint.Wall()))
 	if def.Schema.AutoID || job.AsOf == dataset.AsOfNow {
 		return nil
 	}
