@@ -35,6 +35,9 @@ func (g *Gateway) Edit(ctx context.Context, id catalog.ID, e Edit) (hlc.Timestam
 			return 0, nil, failure.Unavailable.Errorf("cannot record which field holds the copies' versions: %v", err)
 		}
 	}
+	if err := g.addStamps(ctx, original, def); err != nil {
+		return 0, nil, err
+	}
 	p, err := g.pairOf(original.ID, id)
 	if err != nil || !p.onlyCopies {
 		return g.edit(ctx, id, e)
@@ -226,7 +229,7 @@ func (c *copyCall) currentCopies(ctx context.Context, keys []schema.Key) (rows s
 			if err != nil {
 				return schema.Rows{}, 0, err
 			}
-			rows.Append(c.dated(whole, original))
+			rows.Append(c.vouched(c.dated(whole, original), original))
 		}
 	}
 	return rows, copies.at, nil
@@ -257,13 +260,15 @@ func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) (_ 
 			if len(values[i].Bytes) > schema.MaxJSON {
 				err = f.Check(values[i])
 			}
-		case f.IsStamp():
-			values[i] = schema.Value{Type: schema.Int64, Int: catalog.NewStamp()}
-		case f.Name == schema.WrittenField || slices.ContainsFunc(c.edit.Ops, func(op schema.FieldOp) bool { return op.Attr == i }):
+		case f.Name == schema.WrittenField || f.IsStamp() || c.edit.sets(i):
 		case f.Name == schema.PartitionField:
 			values[i] = schema.Value{Type: schema.Int64, Int: c.partitions[c.old.field(original, f.Name).Int]}
 		default:
 			values[i], err = c.leftOut(i, values[i], original, stored)
+		}
+		if errors.Is(err, errMayBeStale) {
+			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its row in %q has been written again, and has no value there",
+				schema.NameKeys([]schema.Key{patch.Key}), f.Name, c.old.Name)
 		}
 		if err != nil {
 			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its value in %q does not fit %q: %v",
@@ -274,44 +279,62 @@ func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) (_ 
 	return patch, nil
 }
 
-// leftOut returns the value of a field that a copy leaves out. If the original has none to give, a partial
-// update keeps that of the stored row. It also does if the application has made one fit for this version.
+// leftOut returns the value of a field that a copy leaves out. If the original has none to give, a partial update keeps that
+// of the stored row, unless the original may have lost it since. It also does if the application has made one fit for this original.
 func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *schema.Row) (schema.Value, error) {
 	f := &c.next.Schema.Attrs[attr]
+	was, from := c.old.named(original, f.Name)
+	var misfit error
+	if from != nil {
+		v, converts := f.Convert(was, from)
+		misfit = errOtherType
+		if converts {
+			misfit = f.CheckNew(v)
+		}
+		if misfit == nil {
+			return v, nil
+		}
+	}
 	if stored != nil {
 		fallback = schema.Attr(stored.Attrs, attr)
 	}
-	was, from := c.old.named(original, f.Name)
-	if from == nil {
+	switch {
+	case stored != nil && c.isCurrent(f.Name, original, stored):
 		return fallback, nil
+	case !was.Null():
+		return fallback, misfit
+	case stored != nil && c.hasStamps() && (from != nil || c.old.Schema.Dynamic) && !c.isUnset(f.Name, fallback):
+		return fallback, errMayBeStale
 	}
-	v, converts := f.Convert(was, from)
-	err := errOtherType
-	if converts {
-		err = f.CheckNew(v)
-	}
-	if err == nil {
-		return v, nil
-	}
-	if was.Null() || stored != nil && !c.next.mayPredate(stored, f.Name) && c.sameVersion(original, stored) {
-		return fallback, nil
-	}
-	return v, err
+	return fallback, nil
 }
 
-var errOtherType = errors.New("it has another type")
+// isCurrent reports whether a stored row's field was set by a copy of the original as that now is.
+func (c *copyCall) isCurrent(name string, original, stored *schema.Row) bool {
+	if c.hasStamps() {
+		return c.leewayByStamps(original, stored)(name) == anyValue
+	}
+	return !c.next.mayPredate(stored, name) && c.sameVersion(original, stored)
+}
 
-// replacing has an edit's patches replace whole rows, in any partition, unless its call is a partial update.
+var (
+	errOtherType  = errors.New("it has another type")
+	errMayBeStale = errors.New("the original may have lost the value")
+)
+
+// replacing has an edit's patches replace whole rows, unless its call is a partial update.
+// Each row goes to the partition that the call names, or else stays in its own.
 func (c *copyCall) replacing(e Edit) Edit {
 	if !e.Whole {
 		return e
 	}
+	namesPartition := e.sets(c.next.Schema.Attr(schema.PartitionField))
 	e.Ops = nil
 	for attr, f := range c.next.Schema.Attrs {
 		if f.Name == c.version {
 			e.Version.Op = len(e.Ops)
 		}
-		if !f.IsStamp() {
+		if !f.IsStamp() && (namesPartition || f.Name != schema.PartitionField) {
 			e.Ops = append(e.Ops, c.next.Schema.Op(attr, schema.Set))
 		}
 	}

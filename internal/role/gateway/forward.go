@@ -96,7 +96,15 @@ func (g *Gateway) forwardTo(ctx context.Context, def, target *catalog.Collection
 		before = epochAfter(target)
 	}
 	err := g.takeDownIn(ctx, target, before, keys, records, w)
-	if !errors.Is(err, shardclient.ErrRedefined) {
+	// The client's guard takes a copy for a later listing. But def has let the takedown through, and decides until the switch.
+	refused := errors.Is(err, shardclient.ErrSuperseded) && def.AwaitsSwitchTo(target)
+	if refused && w.Bans != nil {
+		unguarded := *w
+		unguarded.Retry = shardclient.Retry{}
+		unguarded.Retry.Cause = w.Retry.Cause
+		return g.takeDownIn(ctx, target, before, keys, records, &unguarded)
+	}
+	if !refused && !errors.Is(err, shardclient.ErrRedefined) {
 		return err
 	}
 	if err := g.Refresh(ctx); err != nil {

@@ -50,6 +50,9 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 	if from == nil || !g.State.Catalog().ChecksSwitch(from, to) {
 		return g.change(ctx, change)
 	}
+	if err := g.addStamps(ctx, from, to); err != nil {
+		return errNotCompared(err)
+	}
 	h, err := g.takeHandover(ctx, from.ID, to.ID)
 	if err != nil {
 		return errNotCompared(err)

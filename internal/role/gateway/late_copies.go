@@ -13,7 +13,7 @@ import (
 
 // This file keeps a plain copy that no switch will compare from undoing a takedown. See journal/api/late-copies.md.
 
-// checkLateCopies refuses a plain write to def's own name, after a switch, that would create a key whose original has ended.
+// checkLateCopies refuses a plain write to def's own name, after a switch, that would create a key which has ended in either collection.
 // The write carries def's epoch, so one that a switch overtakes is checked again.
 func (g *Gateway) checkLateCopies(ctx context.Context, def *catalog.Collection, name string, w *shardclient.Write) error {
 	if name != def.Name || len(def.Naming.Aliases) == 0 || w.BanMode != protocol.RefuseBanned || !hasRows(w) {
@@ -29,14 +29,14 @@ func (g *Gateway) checkLateCopies(ctx context.Context, def *catalog.Collection, 
 			return errNotRead(err)
 		}
 		if len(ended) > 0 {
-			return failure.Invalid.Errorf("a write to %q by that name is a copy from %q, where these keys were taken down or have expired; "+
+			return failure.Invalid.Errorf("a write to %q by that name is a copy from %q, and these keys were taken down or have expired; "+
 				"to list them again, write through an alias: %s", def.Name, old.Name, schema.NameKeys(ended))
 		}
 	}
 	return nil
 }
 
-// revivedBy returns those of some keys that the successor does not show, and whose originals have ended.
+// revivedBy returns those of some keys that the successor does not show, and that have ended.
 func (g *Gateway) revivedBy(ctx context.Context, old, next catalog.ID, keys []schema.Key) (revived []schema.Key, _ error) {
 	p, err := g.pairOf(old, next)
 	if err != nil {
@@ -52,9 +52,26 @@ func (g *Gateway) revivedBy(ctx context.Context, old, next catalog.ID, keys []sc
 		if err != nil {
 			return nil, err
 		}
-		revived = append(revived, ended...)
+		endedHere, err := p.endedSinceSwitch(ctx, some, originals)
+		if err != nil {
+			return nil, err
+		}
+		revived = slices.Concat(revived, ended, endedHere)
 	}
 	return revived, nil
+}
+
+// endedSinceSwitch takes keys that the successor does not show. It returns those that it has
+// taken down itself, and whose originals live but have not been listed again since the last switch.
+func (p *pair) endedSinceSwitch(ctx context.Context, keys []schema.Key, originals rowPage) ([]schema.Key, error) {
+	switched := p.g.State.Catalog().LastSwitch(p.old.Collection, p.next.Collection).Version
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool {
+		return !p.old.shows(originals.rows[key]) || p.old.ListedIn(originals.rows[key].Attrs) >= switched
+	})
+	if len(keys) == 0 || !p.hasStamps() {
+		return nil, nil
+	}
+	return p.takenDown(ctx, p.next, keys)
 }
 
 // ended returns those of some keys whose originals were taken down or have expired.
@@ -63,7 +80,7 @@ func (p *pair) ended(ctx context.Context, keys []schema.Key, originals rowPage) 
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	recorded, err := p.takenDown(ctx, keys)
+	recorded, err := p.takenDown(ctx, p.old, keys)
 	if err != nil {
 		return nil, err
 	}

@@ -149,8 +149,7 @@ func (p *pair) versionField() string {
 	return p.next.Naming.VersionField
 }
 
-// sameFields compares every value that both rows have under one name, except those that the copy may have changed on purpose.
-// That takes its original's version, and a field that the copy could set. It may never change its expiry.
+// sameFields compares two rows' partitions and versions, and every other value that nothing vouches for.
 func (p *pair) sameFields(original, copied *schema.Row) bool {
 	partition, mapped := p.partitions[p.old.field(original, schema.PartitionField).Int]
 	if len(p.partitions) > 0 && (!mapped || partition != p.next.field(copied, schema.PartitionField).Int) {
@@ -161,41 +160,75 @@ func (p *pair) sameFields(original, copied *schema.Row) bool {
 	if known && alsoKnown && !sameValue(version, copiedVersion) {
 		return false
 	}
-	versioned := known && alsoKnown && !p.switched
+	if p.hasStamps() {
+		return p.sameValues(original, copied, p.leewayByStamps(original, copied))
+	}
+	// Below compat.Stamped, only a version can vouch for a copy.
+	return p.sameValues(original, copied, func(name string) leeway {
+		if known && alsoKnown && !p.switched && !p.next.mayPredate(copied, name) {
+			return anyValue
+		}
+		return ownValue
+	})
+}
+
+// leeway is how far a copy's value in a field may differ from its original's.
+type leeway int
+
+const (
+	noLeeway leeway = iota // A missing dynamic field counts as null.
+	ownValue               // The application may have filled or left out a field that only one row has, or converted its value.
+	anyValue               // It may have changed the value on purpose.
+)
+
+// sameValues compares the values that two rows have under each name. The dynamic fields
+// that neither schema declares go by schema.DynamicField. A copy may never change its expiry.
+func (p *pair) sameValues(original, copied *schema.Row, leewayOf func(name string) leeway) bool {
 	for _, name := range p.fields {
-		isExpiry := name == p.old.Properties.TTL.Field && name == p.next.Properties.TTL.Field
-		if (!versioned || isExpiry || p.next.mayPredate(copied, name)) && !p.sameField(original, copied, name) {
+		allowed := leewayOf(name)
+		if name == p.old.Properties.TTL.Field && name == p.next.Properties.TTL.Field {
+			allowed = min(allowed, ownValue)
+		}
+		if allowed != anyValue && !p.sameField(original, copied, name, allowed) {
 			return false
 		}
 	}
 	a, b := p.old.field(original, schema.DynamicField), p.next.field(copied, schema.DynamicField)
-	if versioned || p.old.Schema.DynamicAttr() < 0 || p.next.Schema.DynamicAttr() < 0 || bytes.Equal(a.Bytes, b.Bytes) {
+	if leewayOf(schema.DynamicField) == anyValue || !p.old.Schema.Dynamic || !p.next.Schema.Dynamic || bytes.Equal(a.Bytes, b.Bytes) {
 		return true
 	}
 	// This leaves out each dynamic field that the other schema declares.
 	return sameValue(p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b))
 }
 
-// sameField also returns true if a row has no such field.
-// If only the application can convert the original's value, any copy will do that could set the field.
-func (p *pair) sameField(original, copied *schema.Row, name string) bool {
+// sameField also returns true if a collection can have no such field.
+func (p *pair) sameField(original, copied *schema.Row, name string, allowed leeway) bool {
 	was, from := p.old.named(original, name)
 	is, to := p.next.named(copied, name)
-	if from == nil || to == nil || was.Null() && !to.Nullable && from.Type != to.Type {
+	switch {
+	case from == nil:
+		return allowed == ownValue || !p.old.Schema.Dynamic || p.isUnset(name, is)
+	case to == nil:
+		return allowed == ownValue || !p.next.Schema.Dynamic || was.Null()
+	case was.Null() && !to.Nullable && from.Type != to.Type && allowed == ownValue:
 		return true
-	}
-	if was.Null() && name != p.next.Properties.TTL.Field && sameValue(is, p.defaults[name]) { // A default expiry would end a row that had none.
+	case was.Null() && name != p.next.Properties.TTL.Field && p.isUnset(name, is): // A default expiry would end a row that had none.
 		return true
 	}
 	forth, converts := to.Convert(was, from)
 	if !converts {
-		return !p.next.mayPredate(copied, name)
+		return allowed == ownValue && !p.next.mayPredate(copied, name)
 	}
 	if sameValue(to.Filled(forth), is) {
 		return true
 	}
 	back, convertsBack := from.Convert(is, to) // A client may have read a Float with more digits, or fewer.
 	return convertsBack && sameValue(was, back)
+}
+
+// isUnset reports whether a value is what the successor has in a field that a write leaves out.
+func (p *pair) isUnset(name string, v schema.Value) bool {
+	return v.Null() || sameValue(v, p.defaults[name])
 }
 
 // mayPredate reports whether a row may have been written before s declared a field.
@@ -278,9 +311,7 @@ func withNumbers(parsed any) any {
 // withField returns a row of s with another value in one field, if s has that field.
 func (s side) withField(row schema.Row, name string, v schema.Value) schema.Row {
 	if attr := s.Schema.Attr(name); attr >= 0 {
-		one := schema.Rows{Attrs: [][]byte{row.Attrs}}
-		one.SetAttr(attr, v)
-		row.Attrs = one.Attrs[0]
+		row.Attrs = schema.WithAttr(row.Attrs, attr, v)
 	}
 	return row
 }

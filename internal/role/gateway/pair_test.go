@@ -55,7 +55,7 @@ func TestANullIsCopiedOnlyAsItsFieldsDefault(t *testing.T) {
 		both := side{Collection: &catalog.Collection{Schema: schema.Schema{Attrs: []schema.Field{{Name: "f", Type: schema.Int64, Nullable: true}}}}}
 		both.Properties.TTL.Field = c.ttlField
 		p := pair{old: both, next: both, defaults: map[string]schema.Value{"f": integer(1)}}
-		if got := p.sameField(row(c.was), row(c.is), "f"); got != c.same {
+		if got := p.sameField(row(c.was), row(c.is), "f", ownValue); got != c.same {
 			t.Errorf("%s: sameField is %t", name, got)
 		}
 	}

@@ -141,7 +141,7 @@ func (p *pair) deleteSurplus(ctx context.Context, keys []schema.Key, originals r
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	recorded, err := p.takenDown(ctx, keys)
+	recorded, err := p.takenDown(ctx, p.old, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -180,25 +180,25 @@ func (p *pair) deleteTakenDown(ctx context.Context, which *filter.Expr) error {
 	}
 }
 
-// takenDown returns those of some keys with no original that are banned, or have a delete on record.
+// takenDown returns those of some keys with no row in s that are banned, or have a delete on record.
 // They are the keys that the dry run of an edit would not insert.
-func (p *pair) takenDown(ctx context.Context, keys []schema.Key) ([]schema.Key, error) {
-	c, err := p.g.Writable(ctx, p.old.ID)
+func (p *pair) takenDown(ctx context.Context, s side, keys []schema.Key) ([]schema.Key, error) {
+	c, err := p.g.Writable(ctx, s.ID)
 	if err != nil {
 		return nil, err
 	}
-	now, err := p.g.Now(ctx, p.old.ID)
+	now, err := p.g.Now(ctx, s.ID)
 	if err != nil {
 		return nil, err
 	}
 	insert := schema.Edit{Patches: schema.Rows{Keys: keys, Attrs: make([][]byte, len(keys))}, OnMissing: schema.InsertMissing}
-	w, err := shardclient.NewEdit(&insert, nil, nil, now, len(p.old.Shards))
+	w, err := shardclient.NewEdit(&insert, nil, nil, now, len(s.Shards))
 	if err != nil {
 		return nil, err
 	}
 	w.Retry.DryRun, w.BanMode = true, protocol.SkipBanned
 	_, skipped, err := c.Logs.Write(ctx, w)
-	return skipped, p.g.Explain(p.old.ID, err)
+	return skipped, p.g.Explain(s.ID, err)
 }
 
 // redate gives some copies their originals' times of writing, and returns the keys that changed before it could.

@@ -158,6 +158,21 @@ func (c *Catalog) OriginalOf(def *Collection) (original *Collection) {
 	return original
 }
 
+// SourceOfCopies returns the collection whose rows a write to def's own name copies, if a switch may yet compare the two.
+// Of two that forward to each other and may both be in use, that is the older.
+func (c *Catalog) SourceOfCopies(def *Collection) *Collection {
+	for _, old := range c.Collections {
+		if old.Naming.Successor != def.ID || !c.ChecksSwitch(old, def) || !old.AwaitsSwitchTo(def) && old.GaveNameTo(def) {
+			continue
+		}
+		mayBeInUse := def.Naming.Successor == old.ID && def.ID < old.ID && (def.AwaitsSwitchTo(old) || len(def.Naming.Aliases) > 0)
+		if !mayBeInUse || c.OriginalOf(def) == old {
+			return old
+		}
+	}
+	return nil
+}
+
 // HasLostSuccessor reports whether def's successor was dropped before its turn came. That leaves
 // out a collection that def took over from, and forwarded to only in order to be able to switch back.
 func (c *Catalog) HasLostSuccessor(def *Collection) bool {
