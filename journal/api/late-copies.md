@@ -24,16 +24,6 @@ Writes through an alias pay nothing. A program that relists by the successor's o
 
 ## What is left
 
-- A key that is taken down only in the successor, after the switch, still has a live original. A later plain copy lists it again. A ban holds.
+- After a canary, a key may be listed again in the old collection, copied, and taken down in the successor alone. A second plain copy then lists it again. A ban holds. [Stamps](row-stamps.md) stop the other late copies of keys that only the successor took down.
 - After a canary, a takedown in the old collection can fall between a copy's check and its write. The next switch of an alias names the key, but a rename does not once the old collection has no alias.
 - A delete is on record only within the horizon.
-
-## Not built: a stamp on each row
-
-Bugs 958 and 877 need a recorded fact. None of this design is in the product.
-
-- A hidden field `$stamp` is added, as `$written` is, when a collection gains a successor or is forced. It holds a random number that every write renews, and the catalog version of the row's last listing, which edits keep. A leader that patches a row again must renew the number.
-- A copy takes its original's stamp if it passes `compare` when it is written. Equal stamps vouch for a copy. Otherwise every field is compared, and a missing dynamic field counts as null (958).
-- A returning replica's delete removes a row unless it was listed after the force (877). That replaces `shard/returned.go` and `deleteLate`, but not for collections that were forced before they had the field.
-- Query nodes count rows and sum a hash of key and stamp in 16,384 buckets. The switch reads only the buckets that keep differing, and follows later changes as it does now.
-- Catalog versions mean nothing in another cluster, so a restore must reset that half of the stamp. A restore into an existing collection must allow for the field being in only one of the two schemas.

@@ -22,6 +22,7 @@ Those sellers and this bug's moderator send the same calls, and need opposite re
 ## Fix
 
 The upsert no longer moves the row: see [the design](../api/upserts-keep-partitions.md). An insert that names no partition still does, as it is told to.
+A conditional copy that was ahead of its original moved the row too, and no longer does (`test_copy_that_is_ahead_of_its_original_keeps_its_partition`).
 
 ## Tests
 

@@ -26,6 +26,7 @@ A first attempt told older rows by their number of stored values. That cannot wo
 
 `test_switch_keeps_the_values_of_a_field_that_was_added_meanwhile`. Also `TestWhichCopiesDiffer`.
 
-## Cost
+## Since cluster version 36
 
-A copy cannot turn a value into a null in a field that was added to the successor after its creation. Fields that 9c5d3a5 added have no record, and count as original.
+A copy's [stamp](../api/row-stamps.md) says how many fields it could set, and `test_copy_vouches_only_for_the_fields_that_it_could_set` checks that. It ends two costs of the first fix:
+a copy could not turn a value into a null in an added field, and fields that 9c5d3a5 added had no record.

@@ -26,4 +26,6 @@ That goes for dynamic fields that are too long together as well. The switch comp
 ## Cost
 
 A plain copy can no longer change a value along with its type, as from cents to dollars. That takes a `write_condition`.
-If the original loses a dynamic field that the successor declares, a copy with `partial_update` that leaves it out keeps the stored value. It looks like a field that only the successor has.
+
+The first fix kept a stored value that the original had lost, if a partial copy left it out. From cluster version 36 [that copy is refused](../api/row-stamps.md):
+see `test_partial_copy_keeps_no_value_that_its_original_has_lost`.

@@ -21,6 +21,8 @@ Once a name has been switched between the two collections, a matching version vo
 
 `test_last_switch_keeps_the_edits_that_were_copied`.
 
+From cluster version 36 only [a stamp](../api/row-stamps.md) vouches. `test_copies_that_fill_a_field_pass_a_canary_and_a_switch_back` checks that it still does after a canary.
+
 ## Cost
 
-A later switch is refused if a copy has changed a field on purpose. A removed dynamic field needs a plain upsert.
+A later switch is refused if a copy made since the first has changed a field on purpose. A removed dynamic field needs a plain upsert.
