@@ -7,7 +7,7 @@ Each rule was wrong somewhere (bugs 814, 815, 958, 993 and 1061). A value that t
 
 ## The design
 
-From cluster version 36, a collection gains two hidden fields when it gains a successor or becomes one. A pair from an older version gains them at its next copy or switch.
+From cluster version 36, a collection gains two hidden fields when it gains a successor or becomes one. A pair from an older version gains them when its property is set again, or at its next switch or conditional copy.
 
 - `$stamp` is a random number that every write renews. The rows that exist share one, which is the field's backfill, so nothing is rewritten.
 - `$listed` is the catalog version of the definition under which the row was last listed. Edits keep it. A restore resets it, since it may be another cluster's.

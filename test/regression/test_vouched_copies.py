@@ -1,9 +1,10 @@
 """A stamp vouches for a copy, and any other is compared in every field. See journal/api/row-stamps.md."""
 import time
-import uuid
 
+import grpc
 import pytest
 from pymilvus import DataType, MilvusException
+from pymilvus.grpc_gen import milvus_pb2, milvus_pb2_grpc
 
 from conftest import bug, ids, row
 from test_converted_copies_finds import begin_with_field
@@ -131,12 +132,19 @@ def test_late_plain_copy_undoes_no_takedown_in_the_successor(up, layout):
 @bug(1063)
 @pytest.mark.parametrize("properties", [{}, {"tidewater.deletes_are_bans": True}], ids=["delete", "ban"])
 def test_delete_that_a_copy_overtakes_is_forwarded(up, properties):
-    client = up(gateways=1).client()
+    """The delete's send time shows that it was held up since before the copy."""
+    k = up(gateways=1)
+    client = k.client()
     begin_change_of_model(client, **properties)
     client.upsert("c", [row(1, version=1)])
-    time.sleep(1)
-    made = int(time.time() * 1000)
-    time.sleep(0.5)
-    copy(client, [row(1, version=1)])
-    client.delete("c", ids=[1], client_request_id=f"tidewater-retry:{uuid.uuid4().hex}:{made + 60_000}:{made}")
+    now = lambda: ("client-request-unixmsec", str(int(time.time() * 1000)))
+    with grpc.insecure_channel(k.gateways[0]) as channel:
+        stub = milvus_pb2_grpc.MilvusServiceStub(channel)
+        identifier = "identifier", str(stub.Connect(milvus_pb2.ConnectRequest(), metadata=[now()]).identifier)
+        time.sleep(2)
+        metadata = [identifier, now(), ("tidewater-first-attempt", "true")]
+        time.sleep(0.5)
+        copy(client, [row(1, version=1)])
+        status = stub.Delete(milvus_pb2.DeleteRequest(collection_name="c", expr="id in [1]"), metadata=metadata).status
+    assert status.code == 0, f"the delete failed: {status.reason}"
     assert ids(client, "v1") == ids(client, "v2") == [], "the copy outlived its original"

@@ -112,9 +112,7 @@ func (g *Gateway) tryEdit(ctx context.Context, c *serving.Collection, e *Edit, s
 			return 0, nil, err
 		}
 	}
-	if err := g.vouchForEdit(ctx, def, e, found, w.Parts); err != nil {
-		return 0, nil, err
-	}
+	g.vouchForEdit(ctx, def, e, found, w.Parts)
 	newest := c.Newest()
 	for i := range w.Parts {
 		g.date(g.newestDefinition(c), &w.Parts[i].Rows)

@@ -72,17 +72,17 @@ func (p *pair) leewayByStamps(original, copied *schema.Row) func(name string) le
 }
 
 // readOriginals returns the pair in which a write to def is a copy, and the originals of its keys. The pair is nil if there is none.
-func (g *Gateway) readOriginals(ctx context.Context, def *catalog.Collection, keys []schema.Key) (*pair, map[schema.Key]*schema.Row, error) {
+func (g *Gateway) readOriginals(ctx context.Context, def *catalog.Collection, keys []schema.Key) (*pair, map[schema.Key]*schema.Row) {
+	if len(keys) == 0 || !def.HasStamps() {
+		return nil, nil
+	}
 	name := attemptOf(ctx).name // An import has none.
-	if len(keys) == 0 || name != "" && name != def.Name || !g.Allows(compat.Stamped) {
-		return nil, nil, nil
+	if name != "" && name != def.Name {
+		return nil, nil
 	}
 	old := g.State.Catalog().SourceOfCopies(def)
-	if old == nil {
-		return nil, nil, nil
-	}
-	if err := g.addStamps(ctx, old, def); err != nil {
-		return nil, nil, err
+	if old == nil || !old.HasStamps() {
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
@@ -93,19 +93,19 @@ func (g *Gateway) readOriginals(ctx context.Context, def *catalog.Collection, ke
 			originals, err = p.readKeys(ctx, p.old, sortedKeys(keys), false)
 		}
 		if err == nil {
-			return p, originals.rows, nil
+			return p, originals.rows
 		}
 		if !errors.Is(err, ErrDecodeAgain) {
-			return nil, nil, nil
+			return nil, nil
 		}
 	}
 }
 
 // vouchForRows stamps those of a plain write's rows that are true copies.
-func (g *Gateway) vouchForRows(ctx context.Context, def *catalog.Collection, rows *schema.Rows) error {
-	p, originals, err := g.readOriginals(ctx, def, rows.Keys)
+func (g *Gateway) vouchForRows(ctx context.Context, def *catalog.Collection, rows *schema.Rows) {
+	p, originals := g.readOriginals(ctx, def, rows.Keys)
 	if p == nil {
-		return err
+		return
 	}
 	rows.Attrs = slices.Clone(rows.Attrs)
 	for i, key := range rows.Keys {
@@ -114,15 +114,14 @@ func (g *Gateway) vouchForRows(ctx context.Context, def *catalog.Collection, row
 			rows.Attrs[i] = p.vouched(row, original).Attrs
 		}
 	}
-	return nil
 }
 
 // vouchForEdit stamps those results of an edit that are true copies, given the rows that it found.
 // A leader that patches a row again gives it the patch's stamp.
-func (g *Gateway) vouchForEdit(ctx context.Context, def *catalog.Collection, e *Edit, found map[schema.Key]schema.Row, results []schema.Write) error {
-	p, originals, err := g.readOriginals(ctx, def, e.Patches.Keys)
+func (g *Gateway) vouchForEdit(ctx context.Context, def *catalog.Collection, e *Edit, found map[schema.Key]schema.Row, results []schema.Write) {
+	p, originals := g.readOriginals(ctx, def, e.Patches.Keys)
 	if p == nil {
-		return err
+		return
 	}
 	patches := make(map[schema.Key]schema.Row, e.Patches.Len())
 	for _, i := range e.Applied(nil) {
@@ -140,7 +139,6 @@ func (g *Gateway) vouchForEdit(ctx context.Context, def *catalog.Collection, e *
 			}
 		}
 	}
-	return nil
 }
 
 // isTrueEdit reports whether a patch has made a true copy of a stored row, which may be nil. What it leaves out may be stale.

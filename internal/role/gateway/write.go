@@ -62,9 +62,7 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 	}
 	if !m.Restore && !m.dated {
 		g.fillHidden(g.newestDefinition(c), &m.Rows)
-		if err := g.vouchForRows(ctx, g.newestDefinition(c), &m.Rows); err != nil {
-			return 0, nil, err
-		}
+		g.vouchForRows(ctx, g.newestDefinition(c), &m.Rows)
 	}
 	// A delete that some shards took is never decoded again, and rows with auto IDs go to one shard.
 	if m.Rows.Len() > 0 && (condition.FromClient || !condition.Set()) {
