@@ -1,4 +1,5 @@
 """A stamp vouches for a copy, and any other is compared in every field. See journal/api/row-stamps.md."""
+import os
 import time
 
 import grpc
@@ -6,9 +7,11 @@ import pytest
 from pymilvus import DataType, MilvusException
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2_grpc
 
-from conftest import bug, ids, row
+import conftest
+from conftest import BINARY, bug, eventually, ids, row
 from test_converted_copies_finds import begin_with_field
 from test_market_finds import FORWARD, NEWER, begin_change_of_model, copy, create_listings, fields, switch_is_refused
+from test_operators_names_finds import run_with
 
 TEXT = {"datatype": DataType.VARCHAR, "max_length": 20}
 LAYOUTS = pytest.mark.parametrize("layout", [{}, {"read-replica": "remote"}], ids=["mirrored", "stateless"])
@@ -32,6 +35,29 @@ def test_copy_may_fill_a_field_until_its_original_is_written_again(up, layout, s
     send(client, [row(1, version=1, state=None)])
     client.alter_alias("v2", "c")
     assert [fields(client, key)["state"] for key in (1, 2)] == [None, "filled"], "the switch changed a copy"
+
+
+@bug(958)
+def test_copies_of_the_last_release_are_compared_in_every_field(up, monkeypatch):
+    released = os.path.abspath(os.path.join(os.path.dirname(__file__), "../../.tools/tidewater-ca3a802a"))
+    if not os.path.exists(released):
+        pytest.skip("`make regression` builds the last release's program, if the checkout has its commit")
+    with monkeypatch.context() as patch:
+        patch.setattr(conftest, "BINARY", released)
+        k = up(gateways=1, stream=1, query=1, index=1, meta=1)
+    begin_with_field(client := k.client(), "state", None, TEXT)
+    listings = [row(key, version=1, state="reserved") for key in (1, 2)]
+    client.upsert("c", [dict(each) for each in listings]), plain_copy(client, listings)
+    client.upsert("c", [row(1, version=1)])
+    run_with(k, BINARY, *k.nodes)
+    assert eventually(lambda: k.cli("cluster-version", "--raise")), "set-up: the version was not raised"
+    run_with(k, BINARY, "gateway-1")  # so that it has certainly read the new version
+    client = k.client()
+    assert eventually(lambda: ids(client) == ids(client, "v2") == [1, 2], 60), "set-up: the cluster does not answer"
+    assert switch_is_refused(client, 1), "the switch brought back a value that had been removed"
+    plain_copy(client, [row(1, version=1, state="filled")])
+    client.alter_alias("v2", "c")
+    assert [fields(client, key)["state"] for key in (1, 2)] == ["filled", "reserved"], "the switch changed a copy"
 
 
 @bug(815)
