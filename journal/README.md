@@ -236,6 +236,9 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 These were written before the fixes that led to ca3a802a, so their figures predate those.
 
 - [Bringing it back](cluster/bringing-back-e5c8c0f2.md), and what stayed in history
+- [The state of the merge](testing/merging-the-unlanded-work.md): what has been run, and what remains
+- Written since: [a bulk import never overrules a takedown](handoff/bulk-import-and-takedowns.md), [what the audit log proves](log/what-the-audit-log-proves.md), [the order of rows under a decay](search/order-under-a-decay.md),
+  [folding to ASCII, and old stemmers](search/folding-and-stemming.md), and [text, sparse and hybrid search through gRPC and REST](performance/text-through-grpc-and-rest.md)
 - [A stream node's fault in a busy cluster](log/saturation.md)
 - [The audit log](log/audit-log.md)
 - [Copies that are owed at a switch](api/copies-owed-at-a-switch.md)

@@ -809,7 +809,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 ## What remains
 
-The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
+The work that CI refused is e5c8c0f2, which c39cd7fc took out of the tree. [It is back](../cluster/bringing-back-e5c8c0f2.md), with its fuller fixes of 339 and 347.
 
 **Lost data and wrong answers with a fix left to try**
 

@@ -23,7 +23,7 @@ imported a banned key, revived bugs 829 and 891, and could not talk to ca3a802a.
 | A further vector | Replies are charged (475); a page's metric is its first page's (411) | They use the searched field's |
 | | A copy has the new model's vectors | A switch neither compares nor inherits one |
 | A bulk import | A lost file of bans (497), the one clock (450), successors | It loads the whole ledger, uses `StampTime`, and refuses any successor |
-| | A repeat must not undo a takedown (498) | It reads the record of takedowns since the first job |
+| | A repeat must not undo a takedown (498) | It read the record of takedowns since the first job, and now [follows the rule of every import](../handoff/bulk-import-and-takedowns.md) |
 
 To find the fixes that a conflict had hidden, we listed every line of code that was added between 9c5d3a5 and ca3a802a and is no longer in its package. Each was a rename, or was replaced by the fuller version in e5c8c0f2.
 
@@ -38,7 +38,7 @@ So the catalog's ledger refuses such a definition, whoever brings it. The cost i
 **The audit log begins at version 37.** ca3a802a would ignore its files, so they could have been written at once. But its stream nodes would seal deletes without recording them, and a log with holes that it cannot name is worse than none.
 A stream node records a delete that carries a cause even before it has read the raised version, since a gateway may read that first.
 
-**A repeated bulk import applies the earlier deletes, and is not refused.** A refusal would send its user to a new collection, which knows of none of them. Each task reads the record since the first job. If that has gaps, the job fails and says why.
+**A repeated bulk import applies the earlier deletes, and is not refused.** A refusal would send its user to a new collection, which knows of none of them. Each task read the record since the first job, until [a wider rule](../handoff/bulk-import-and-takedowns.md) replaced that.
 
 ## What stayed in history
 

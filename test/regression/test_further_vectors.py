@@ -1,8 +1,9 @@
 """Text and further vector fields meet a change of model, a backup and a restore."""
 import pytest
-from pymilvus import DataType
+from pymilvus import DataType, Function, FunctionType, MilvusException
 
 from conftest import ids, row
+from test_bulk_import_takedowns import path, run
 from test_every_read import create_listings, expect, listing
 from test_market_finds import FORWARD
 
@@ -38,3 +39,55 @@ def test_restore_keeps_text_and_further_vectors_and_leaves_out_takedowns(up, by)
     k.cli("restore", name, k.dir / "backups", "--as", "copy", check=False)
     assert ids(client, "copy") == [0, 3] and photos(client, "copy") == photos(client, "c"), "the copy differs from its original"
     expect(k, client, "copy", [0, 3], "after a restore")
+
+
+def create_titles(client, name, *vectors):
+    """It has keywords and no dense vector but those named."""
+    schema = client.create_schema(enable_dynamic_field=True).add_field("id", DataType.INT64, is_primary=True).add_field("version", DataType.INT64)
+    schema.add_field("title", DataType.VARCHAR, max_length=40, enable_analyzer=True)
+    schema.add_field("words", DataType.SPARSE_FLOAT_VECTOR).add_function(Function("bm25", FunctionType.BM25, "title", "words"))
+    for vector in vectors:
+        schema.add_field(vector, DataType.SPARSE_FLOAT_VECTOR, nullable=True)
+    client.create_collection(name, schema=schema, consistency_level="Strong")
+
+
+def bikes(client, name):
+    return {hit["id"]: sorted(hit["entity"]) for hit in client.search(name, ["bike"], anns_field="words", output_fields=["*"])[0]}
+
+
+def test_copy_without_a_stamp_is_compared_in_every_field_but_its_vectors(up):
+    """The copies precede the pairing, so nothing vouches for them. Each collection has a vector field that the other lacks."""
+    client = up(gateways=1).client()
+    create_titles(client, "v1", "tags", "old"), create_titles(client, "v2", "tags", "new")
+    client.create_alias("v1", "c")
+    client.insert("c", [{"id": key, "version": 1, "title": "red bike", "tags": {1: 1.0}, "old": {1: 1.0}} for key in range(2)])
+    copies = [{"id": key, "version": 1, "title": title, "tags": {2: 1.0}, "new": {2: 1.0}} for key, title in enumerate(["red bike", "stale"])]
+    client.insert("v2", copies)
+    client.alter_collection_properties("v1", {FORWARD: "v2"})
+    with pytest.raises(MilvusException, match="1 differ: 1"):
+        client.alter_alias("v2", "c")
+    client.upsert("c", [{"id": 1, "version": 2, "tags": None}], partial_update=True)
+    client.upsert("v2", [{"id": 1, "version": 2}], partial_update=True, on_missing="insert", write_condition={"field": "version", "op": "gt"})
+    client.alter_alias("v2", "c")
+    assert [(r["title"], r["tags"], r["new"]) for r in client.query("c", "id >= 0", ["*"])] == [("red bike", {2: 1.0}, {2: 1.0})] * 2, "a copy lost its own vectors"
+    assert sorted(bikes(client, "c")) == [0, 1], "the keywords are not those of the inherited title"
+
+
+def test_stamped_rows_with_text_go_through_an_export_a_bulk_import_and_a_restore(up):
+    """The field "late" follows the stamps, which an export leaves out. The bulk import's target has stamps too."""
+    client = (k := up(gateways=1)).client()
+    for name in "v1", "v2", "v3":
+        create_titles(client, name, "tags")
+    client.alter_collection_properties("v1", {FORWARD: "v2"})
+    client.alter_collection_properties("v3", {FORWARD: "v1"}), client.drop_collection_properties("v3", [FORWARD])
+    for name in "v1", "v3":
+        client.add_collection_field(name, "late", DataType.INT64, nullable=True)
+    client.insert("v1", [{"id": key, "version": 1, "title": "red bike", "tags": {key: 1.0}, "late": key} for key in range(3)])
+    k.cli("export", "v1", path(k))
+    assert run(k, "v3")["importedRows"] == 3
+    k.cli("import", "imported", path(k))
+    k.cli("backup", "v3", k.dir / "backups"), k.cli("restore", "v3", k.dir / "backups", "--as", "restored")
+    rows, hits = (list(client.query("v1", "id >= 0", ["*"])), bikes(client, "v1"))
+    assert len(hits) == 3 and not any(field.startswith("$") for fields in hits.values() for field in fields), f"the hits are {hits}"
+    for name in "v3", "imported", "restored":
+        assert (list(client.query(name, "id >= 0", ["*"], consistency_level="Strong")), bikes(client, name)) == (rows, hits), f"{name} differs"
