@@ -160,6 +160,7 @@ func TestABulkImportAppliesWholeOrNotAtAll(t *testing.T) {
 	}
 	want = rows{}
 	s.upload("alike.parquet", list, want)
+	delete(want, 2) // The name's earlier holder took it down.
 	s.awaitImport(s.startImport("imports/alike.parquet"), "Completed", "")
 	s.expect("listings", want)
 	s.until(patience, s.temporaryImportFiles)

@@ -67,10 +67,10 @@ def test_copy_without_a_stamp_is_compared_in_every_field_but_its_vectors(up):
     with pytest.raises(MilvusException, match="1 differ: 1"):
         client.alter_alias("v2", "c")
     client.upsert("c", [{"id": 1, "version": 2, "tags": None}], partial_update=True)
-    client.upsert("v2", [{"id": 1, "version": 2}], partial_update=True, on_missing="insert", write_condition={"field": "version", "op": "gt"})
+    client.upsert("v2", [{"id": 1, "version": 2, "title": "red bike"}], partial_update=True, write_condition={"field": "version", "op": "gt"})
     client.alter_alias("v2", "c")
     assert [(r["title"], r["tags"], r["new"]) for r in client.query("c", "id >= 0", ["*"])] == [("red bike", {2: 1.0}, {2: 1.0})] * 2, "a copy lost its own vectors"
-    assert sorted(bikes(client, "c")) == [0, 1], "the keywords are not those of the inherited title"
+    assert sorted(bikes(client, "c")) == [0, 1], "the keywords are not those of the new title"
 
 
 def test_stamped_rows_with_text_go_through_an_export_a_bulk_import_and_a_restore(up):
