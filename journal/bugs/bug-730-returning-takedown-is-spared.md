@@ -19,7 +19,7 @@ Log entries and the record of last writes now tell an edit from a listing. The l
 An edit would have skipped a key that was taken down, so the delete removes its row. The same goes for an edit in a successor. If the record cannot be read, the replica keeps its file and tries again.
 
 An earlier fix sent the skipped keys as a late call, and halved them until it found the relisted ones. That could not see edits, and gave up after 15 s.
-A key is still spared if the record has a gap, which is [bug 877](bug-877-returning-takedown-beyond-the-record.md).
+A key was still spared if the record had a gap, which was [bug 877](bug-877-returning-takedown-beyond-the-record.md).
 
 ## Tests
 

@@ -18,7 +18,7 @@ The gateway [forwards](../../internal/role/gateway/superseded.go) each write onc
 
 ## Limits
 
-A delete reaches only the direct successor, and only while the old collection exists. After a switch, a key that the successor cannot check is spared, as in bug 877.
+A delete reaches only the direct successor, and only while the old collection exists. After a switch that preceded the recovery, a key that the successor cannot check is [spared and logged](../log/returned-deletes.md).
 
 ## Tests
 

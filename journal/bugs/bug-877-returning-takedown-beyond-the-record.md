@@ -1,6 +1,6 @@
 # Bug 877: A returning replica's takedown is dropped if the record of written keys does not reach back to it
 
-State: open
+State: fixed
 
 Found by: the work on [bug 730](bug-730-returning-takedown-is-spared.md), of which it is the rest.
 
@@ -14,8 +14,9 @@ The shard cannot tell whether the key was listed again. The record also drops mo
 
 ## Fix
 
-None was built. Deleting in doubt would lose relisted rows. Keeping written keys for longer after a forced recovery would narrow the gap, but P51 lists how long their digests stay.
+A forced recovery gives the rows stamps, and notes its catalog version. A key that the record cannot vouch for is deleted unless its row was listed under that version or a later one.
+[The design](../log/returned-deletes.md) has the races, and what is left for recoveries below cluster version 36.
 
 ## Tests
 
-The case `record_lost` of `test_takedown_of_a_returning_replica_whose_key_was_not_listed_again` is expected to fail.
+`test_returned_deletes.py` and `forces_test.go`. The older case `record_lost` could pass by luck, since a restarted replica replays the lost writes from its disk.

@@ -17,7 +17,7 @@ The fix of bug 880 compresses a catalog of 128 KiB or more, under the same forma
 
 Cluster version 35, `compat.Attributed`, now has the formats and messages that were added after 0f898bb2. Its comment lists them.
 Three had waited for no version at all: `Drop.LapsedSuccessor`, a guard's `Returned`, and asking nodes other than stream nodes for the time.
-Below 35, a returned replica's deletes are judged by `deleteLate` again, as in 0f898bb2.
+Below 35, a returned replica's deletes were judged by `deleteLate` again, as in 0f898bb2. They [now wait](../log/returned-deletes.md) for the raise.
 
 A compressed record also has format 3, so an older program would refuse it even under a version that it supports.
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -104,12 +105,12 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 		return err
 	}
 	var jobs []*shardRecovery
-	nodes := &liveness{Node: s.Node}
+	nodes, forces := &liveness{Node: s.Node}, &forceRecorder{state: s.State}
 	for _, collection := range s.State.Catalog().Collections {
 		for i, placed := range collection.Shards {
 			if name := collection.ShardName(i); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
 				id := catalog.ShardID{Collection: collection.ID, Index: i}
-				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes,
+				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes, forces: forces,
 					acceptLoss: request.AcceptLoss, destroyed: request.Destroyed})
 			}
 		}
@@ -144,6 +145,7 @@ type shardRecovery struct {
 	placed     []transport.Addr // the catalog's members
 	holders    []transport.Addr // every member that the catalog or the record has named meanwhile
 	nodes      *liveness
+	forces     *forceRecorder
 	acceptLoss bool
 	destroyed  []string
 }
@@ -154,6 +156,7 @@ type assessment struct {
 	replicas []transport.Addr // those that answered
 	reports  []raftlog.Report // theirs
 	force    protocol.Force   // the order to send, if the plan is to force
+	kept     hlc.Timestamp    // see catalog.Force
 	summary  Recovery
 }
 
@@ -274,6 +277,12 @@ func (j *shardRecovery) force(ctx context.Context, a assessment) error {
 		// A lost write that stayed on record would make a restore take its own row for a client's, and spare it a takedown.
 		if err := takedown.NewWriteRecord(j.Store, uint64(j.id.Collection)).DiscardAfter(ctx, j.id.Index, loss.Certain); err != nil {
 			return fmt.Errorf("cannot remove the lost writes from the record in the object store: %w", err)
+		}
+	}
+	if a.summary.Loss != nil && j.State.Catalog().Allows(compat.Stamped) {
+		a.force.Epoch, err = j.forces.record(ctx, j.id, a.kept)
+		if err != nil {
+			return fmt.Errorf("cannot record the recovery in the catalog: %w", err)
 		}
 	}
 	_, err = protocol.ForceMethod.Call(ctx, j.Net, a.Best.Addr, a.force)
@@ -487,7 +496,7 @@ func (a *assessment) weighLoss(best protocol.Inspection, sealed hlc.Timestamp, m
 		}
 	}
 	loss.KeptDeletes = len(a.force.Deletes)
-	a.summary.Loss = loss
+	a.summary.Loss, a.kept = loss, max(loss.Seen, best.Newest)
 }
 
 func withRole(members []meta.Member, role string) (nodes []transport.Addr) {

@@ -57,6 +57,7 @@ const (
 	//   - A write's guard has AsOf.
 	//   - A write's guard and its log entry have Sending, and a reply may have the verdict Copied.
 	//   - A schema may have the hidden fields $stamp and $listed.
+	//   - The catalog has Shard.Forces, and the order to force a log has an Epoch.
 	Stamped
 
 	// Add new versions above this line.

@@ -48,6 +48,8 @@ type Force struct {
 	Deletes []schema.Key
 	// Bans are the bans and lifts of those writes. They too are applied again.
 	Bans []ban.Record
+	// Epoch, unless zero, is the collection's since it has had this catalog.Force. The new log begins with it.
+	Epoch catalog.Epoch `json:",omitempty"`
 }
 
 // AskMirror asks a gateway what it has seen of a shard's writes after some time.

@@ -8,7 +8,7 @@ import (
 // KindSuperseded is the kind of SupersededMethod.
 const KindSuperseded transport.Kind = 86
 
-// SupersededMethod has a gateway apply the takedowns that a forced recovery gave up. It is safe to repeat. It needs compat.Fenced.
+// SupersededMethod has a gateway apply the takedowns that a forced recovery gave up. It is safe to repeat. It needs compat.Attributed.
 var SupersededMethod = Control[SupersededWrites, struct{}](KindSuperseded)
 
 // SupersededWrites is some writes of a log that a forced recovery has replaced. Lifts come first, and then the oldest.

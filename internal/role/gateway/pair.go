@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -33,8 +32,6 @@ type pair struct {
 	shorterLife *filter.Expr
 	// partitions maps the IDs of old's partitions to those of the same names in next.
 	partitions map[int64]int64
-	// repeatGuard goes with the writes of repeatDeletes.
-	repeatGuard shardclient.Retry
 }
 
 // side is one collection of a pair.

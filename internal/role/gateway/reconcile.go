@@ -264,7 +264,7 @@ func (p *pair) repeatDeletes(ctx context.Context, keys []schema.Key, since hlc.T
 			return err
 		}
 		gone := slices.DeleteFunc(some, func(key schema.Key) bool { return originals.rows[key] != nil })
-		_, _, err = p.g.WriteIf(p.ownWrites(ctx), p.next.ID, Mutation{Deletes: gone, Retry: p.repeatGuard}, protocol.Condition{UnchangedSince: since, FromClient: true})
+		_, _, err = p.g.WriteIf(p.ownWrites(ctx), p.next.ID, Mutation{Deletes: gone}, protocol.Condition{UnchangedSince: since, FromClient: true})
 		if err != nil {
 			return err
 		}

@@ -2,15 +2,12 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
@@ -22,30 +19,31 @@ const (
 	maxSupersededCalls = 16
 	// maxLoggedKeys bounds the keys in one line of the log.
 	maxLoggedKeys = 100
-	// maxRelistedSearch bounds the time that one call spends on telling relisted keys from others, so that it ends before its deadline.
-	maxRelistedSearch = 15 * time.Second
-)
 
-func (g *Gateway) returnedDelete() shardclient.Retry {
-	return shardclient.Retry{GuardFlags: protocol.GuardFlags{Returned: g.Allows(compat.Attributed)}}
-}
+	sparedMessage = "a returned replica's deletes spare these keys; take down again those that you have not relisted"
+)
 
 // applySuperseded serves protocol.SupersededMethod. It ignores the writes that the recovery knew of, and logs what it cannot apply.
 func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWrites) (none struct{}, err error) {
-	id := old.Shard.Collection
-	lost, err := takedown.NewRecord(g.Store, uint64(id)).Lost(ctx, 0)
+	lost, err := takedown.NewRecord(g.Store, uint64(old.Shard.Collection)).Lost(ctx, 0)
 	if err != nil || len(lost) == 0 {
 		return none, err
 	}
-	def := g.State.Catalog().Get(id)
-	if def == nil {
-		return none, failure.NotFound.Errorf("there is no collection %d", id)
+	current, err := g.CurrentCatalog(ctx)
+	if err != nil {
+		return none, err
+	}
+	if !current.Allows(compat.Attributed) {
+		return none, failure.Unavailable.Errorf("the upgrade of the cluster has not been finished")
+	}
+	def := current.Get(old.Shard.Collection)
+	if def == nil || old.Shard.Index < 0 || old.Shard.Index >= len(def.Shards) {
+		return none, failure.NotFound.Errorf("there is no shard %s", old.Shard.LogName())
 	}
 	ctx = Decoded(ctx, "", def)
 	heirs := g.banHeirsSince(def, lost[0].After)
 	var deletes int
 	var spared, unbanned, written []schema.Key
-	shardsSearch, searchEnds := g.Allows(compat.Attributed), time.Now().Add(maxRelistedSearch)
 	for _, w := range old.Writes {
 		if w.Time <= lost[0].After {
 			continue
@@ -55,14 +53,12 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 			return none, err
 		}
 		w.Bans = append(lifts, w.Bans...)
-		skipped, err := g.deleteAgain(ctx, id, w)
-		if err == nil && !shardsSearch {
-			skipped, err = g.deleteLate(ctx, id, skipped, w.Time, searchEnds)
-		}
+		force := def.Shards[old.Shard.Index].ForceBefore(w.Time)
+		skipped, err := g.deleteAgain(ctx, def, w, force)
 		if err == nil && len(w.Bans) > 0 {
 			err = g.banInHeirs(ctx, heirs, w)
 		} else if err == nil {
-			err = g.forwardSuperseded(ctx, def, w)
+			err = g.forwardSuperseded(ctx, def, w, force)
 		}
 		if err != nil {
 			return none, err
@@ -74,7 +70,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		g.Log.Warn("a replica has returned with writes that a forced recovery gave up; its deletes are applied, except to keys that may have been listed since",
 			"collection", def.Name, "deletes", deletes, "rows_not_applied", len(written), "spared", len(spared))
 	}
-	g.logKeys("a returned replica's deletes spare these keys; take down again those that you have not relisted", def, spared)
+	g.logKeys(sparedMessage, def, spared)
 	g.logKeys("a returned replica's bans of these keys count as lifted, since they have been repeated and lifted", def, unbanned)
 	g.logKeys("a returned replica's writes of these keys are not applied; send again those that you still want", def, written)
 	return none, nil
@@ -164,7 +160,7 @@ func (g *Gateway) banInHeirs(ctx context.Context, heirs []*catalog.Collection, w
 
 // forwardSuperseded passes on a delete that def has judged, as sendAndForward does a client's.
 // A successor that has taken over keeps the keys that have been listed there since.
-func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite) error {
+func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite, force catalog.Force) error {
 	p, err := g.pairOf(def.ID, def.Naming.Successor)
 	if err != nil || len(w.Deletes) == 0 || p.next.Schema.Key.Type != def.Schema.Key.Type {
 		return nil
@@ -173,62 +169,39 @@ func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection
 	if p.old.AwaitsSwitchTo(p.next.Collection) {
 		return p.deleteTakenDown(ctx, (*filter.Expr)(nil).Among(&p.next.Schema, sortedKeys(keys)))
 	}
-	since := w.Time
+	since, version := w.Time, uint64(0)
 	moves := g.State.Catalog().Moves
 	if i := slices.IndexFunc(moves, func(m catalog.Move) bool { return m.From == def.ID && p.next.HasName(m.Name) }); i >= 0 {
 		since = max(since, moves[i].At)
+		if force.Version != 0 && moves[i].Version > force.Version { // Only then is it sure that the successor had stamps by the switch.
+			version = moves[i].Version
+		}
 	}
-	p.repeatGuard = g.returnedDelete()
-	return p.repeatDeletes(ctx, keys, since)
+	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
+		originals, err := p.readKeys(ctx, p.old, some, false)
+		if err != nil {
+			return err
+		}
+		gone := slices.DeleteFunc(some, func(key schema.Key) bool { return originals.rows[key] != nil })
+		spared, err := g.deleteReturned(p.ownWrites(ctx), p.next.Collection, gone, since, version)
+		if err != nil {
+			return err
+		}
+		g.logKeys(sparedMessage, p.next.Collection, spared)
+	}
+	return nil
 }
 
 // deleteAgain applies the bans and deletes of a write as of its own time, so that a key which has been listed again stays unless it is banned.
-func (g *Gateway) deleteAgain(ctx context.Context, id catalog.ID, w protocol.MirroredWrite) (spared []schema.Key, err error) {
+func (g *Gateway) deleteAgain(ctx context.Context, def *catalog.Collection, w protocol.MirroredWrite, force catalog.Force) (spared []schema.Key, err error) {
 	if len(w.Bans) > 0 {
-		if err := g.AddBans(ctx, id, w.Bans); err != nil {
+		if err := g.AddBans(ctx, def.ID, w.Bans); err != nil {
 			return nil, err
 		}
 	}
-	for keys := w.Deletes; len(keys) > 0; {
-		n := banBatch(keys)
-		_, skipped, err := g.WriteIf(ctx, id, Mutation{Deletes: keys[:n], Retry: g.returnedDelete()}, protocol.Condition{UnchangedSince: w.Time, FromClient: true})
-		if err == nil && len(w.Bans) > 0 && len(skipped) > 0 {
-			_, err = g.DeleteIfBanned(ctx, id, skipped)
-		}
-		if err != nil {
-			return nil, err
-		}
-		keys, spared = keys[n:], append(spared, skipped...)
+	spared, err = g.deleteReturned(ctx, def, w.Deletes, w.Time, force.Version)
+	if err == nil && len(w.Bans) > 0 && len(spared) > 0 {
+		_, err = g.DeleteIfBanned(ctx, def.ID, spared)
 	}
-	return spared, nil
-}
-
-// deleteLate deletes keys as a late call from some time does. Unlike a condition, its guard looks up the writes that
-// the shard has forgotten. It refuses all the keys if one has been written since, so they are then halved, until a deadline.
-// It stands in for returnedDelete before compat.Attributed.
-func (g *Gateway) deleteLate(ctx context.Context, id catalog.ID, keys []schema.Key, at hlc.Timestamp, until time.Time) (spared []schema.Key, err error) {
-	asked := time.Now()
-	if len(keys) == 0 || asked.After(until) {
-		return keys, nil
-	}
-	now, err := g.Now(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	late := shardclient.Retry{Earliest: asked.Add(at.Time().Sub(now.Time())), GuardFlags: protocol.GuardFlags{Late: true, Strict: true}}
-	_, _, err = g.WriteIf(ctx, id, Mutation{Deletes: keys, Retry: late}, protocol.Condition{})
-	if !errors.Is(err, shardclient.ErrSuperseded) {
-		return nil, err
-	}
-	if len(keys) == 1 {
-		return keys, nil
-	}
-	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
-		left, err := g.deleteLate(ctx, id, half, at, until)
-		if err != nil {
-			return nil, err
-		}
-		spared = append(spared, left...)
-	}
-	return spared, nil
+	return spared, err
 }

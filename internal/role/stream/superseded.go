@@ -132,7 +132,7 @@ func liftsFirst(writes []protocol.MirroredWrite) []protocol.MirroredWrite {
 }
 
 func (s *Server) tellAGateway(ctx context.Context, writes protocol.SupersededWrites) error {
-	if !s.State.Catalog().Allows(compat.Fenced) {
+	if !s.State.Catalog().Allows(compat.Attributed) {
 		return errors.New("the upgrade of the cluster has not been finished")
 	}
 	err := errors.New("no gateway is running")

@@ -232,6 +232,8 @@ type Shard struct {
 	Founders []transport.Addr `json:"Founders"`
 	// Members are the replicas that it should have now.
 	Members []transport.Addr `json:"Members"`
+	// Forces is in the order of both their fields.
+	Forces []Force `json:"Forces,omitempty"`
 }
 
 // ShardID identifies one shard of one collection.

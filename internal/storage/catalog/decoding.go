@@ -1,12 +1,18 @@
 package catalog
 
-import "reflect"
+import (
+	"reflect"
+	"slices"
+)
 
 // DecodesLike reports whether every write means the same under two definitions of one collection.
 // It lists what cannot matter, so a field that is added to Collection counts until it is listed.
 func (c *Collection) DecodesLike(other *Collection) bool {
 	if c.Epoch == other.Epoch {
 		return true
+	}
+	if !slices.EqualFunc(c.Shards, other.Shards, sameForces) { // Its rows must say that they were listed after the force.
+		return false
 	}
 	like := *c
 	like.Epoch, like.ChangedIn, like.LastRemovals = other.Epoch, other.ChangedIn, other.LastRemovals

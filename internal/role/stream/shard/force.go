@@ -62,7 +62,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 	if in.Log.Leading || !in.Log.SameLog(order.Inspected) {
 		return failure.Unavailable.Errorf("the log on %s has changed since it was inspected", r.Self)
 	}
-	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed}
+	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed, epoch: order.Epoch}
 	if len(order.Deletes) > 0 {
 		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}})
 	}
@@ -70,6 +70,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 		e.time++
 		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Bans: order.Bans}})
 	}
+	r.RaiseEpoch(order.Epoch) // A leader may admit writes before it has applied the entry.
 	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
 	return err
 }
