@@ -36,6 +36,7 @@ Backups keep the stamps, so a restored collection is still vouched for. Exports 
 
 - We took the guide's `copy()` for a whole row. pymilvus makes a partial update of every call with a `write_condition`, so the refusal of a partial copy reaches it too. Only REST sends a whole row with a condition.
 - `$listed` was first set when the call was decoded. A write that waits out a switch applies under a later definition, so it is now set each time the write is sent.
+- The fault scenario `aliases` relied on the inference: a version that was null in both rows excused their differences. With stamps its switches were refused, so it now makes real conditional copies.
 
 ## Cost
 

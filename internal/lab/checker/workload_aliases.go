@@ -34,6 +34,7 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 	})
 	defer m.callers.Wait()
 	doubtful := []int64{neverListed}
+	switched := true
 	for target := int64(2); sleep(ctx, pace); {
 		keys := e.stock.fresh(4 * len(m.gateways))
 		inBoth := true
@@ -45,7 +46,7 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 			doubtful = append(doubtful, keys...)
 		}
 		m.insist(ctx, alias, deleteKeys(doubtful)) // A switch is refused while only one collection has a row.
-		m.insist(ctx, names[target], copyByRevision)
+		m.insist(ctx, names[target], copyByRevision(keys, target))
 		for g := range m.gateways {
 			level, other := readLevel(m.rand), m.anyGateway()
 			m.callers.Go(func() {
@@ -56,7 +57,11 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 				}
 			})
 		}
-		if e.switchAlias(ctx, m.anyGateway(), names[target], target).Outcome == OK {
+		if !switched { // The target may have had the alias already, so that these were no copies. They would stop the switch back.
+			doubtful = append(doubtful, keys...)
+		}
+		switched = e.switchAlias(ctx, m.anyGateway(), names[target], target).Outcome == OK
+		if switched {
 			target = 3 - target
 		}
 	}
@@ -65,31 +70,36 @@ func (r *Recorder) switchAliases(ctx context.Context) {
 // green ends the name of the second collection, which is also read by that name.
 const green = "_green"
 
-// neverListed is a key that is deleted in both collections, so that no copy of it applies.
+// neverListed is a key for a delete that has no other.
 const neverListed = -1
 
-// addRevision adds a field that stays null in every row.
+// addRevision adds a field that is 1 in every row.
 func addRevision(g *gateway, ctx context.Context) (*commonpb.Status, error) {
 	described, err := g.api.DescribeCollection(ctx, &milvuspb.DescribeCollectionRequest{CollectionName: g.collection})
 	if err != nil || slices.ContainsFunc(described.GetSchema().GetFields(), func(f *schemapb.FieldSchema) bool { return f.Name == "revision" }) {
 		return described.GetStatus(), err
 	}
-	field, err := proto.Marshal(&schemapb.FieldSchema{Name: "revision", DataType: schemapb.DataType_Int64, Nullable: true})
+	one := &schemapb.ValueField{Data: &schemapb.ValueField_LongData{LongData: 1}}
+	field, err := proto.Marshal(&schemapb.FieldSchema{Name: "revision", DataType: schemapb.DataType_Int64, Nullable: true, DefaultValue: one})
 	if err != nil {
 		return nil, err
 	}
 	return g.api.AddCollectionField(ctx, &milvuspb.AddCollectionFieldRequest{CollectionName: g.collection, Schema: field})
 }
 
-// copyByRevision has a switch compare that field, and not the versions, which differ on purpose.
-func copyByRevision(g *gateway, ctx context.Context) (*commonpb.Status, error) {
-	api := g.rest
-	api.collection = g.collection
-	reply, err := api.postBody(ctx, "entities/upsert", map[string]any{
-		"data":           []any{map[string]any{"id": neverListed, "version": 0, "revision": 0, "vector": make([]float32, dim)}},
-		"writeCondition": map[string]any{"field": "revision", "op": "gt"},
-	})
-	return &commonpb.Status{Code: int32(reply.Code)}, err
+// copyByRevision writes some rows again as conditional copies, so that a switch lets their versions differ from their originals'.
+func copyByRevision(keys []int64, version int64) catalogCall {
+	return func(g *gateway, ctx context.Context) (*commonpb.Status, error) {
+		api := g.rest
+		api.collection = g.collection
+		_, body := (&Call{Kind: Insert, Keys: keys, Version: version}).request()
+		for _, row := range body["data"].([]object) {
+			row["revision"] = 1
+		}
+		body["writeCondition"] = object{"field": "revision", "op": "gte"}
+		reply, err := api.postBody(ctx, "entities/upsert", body)
+		return &commonpb.Status{Code: int32(reply.Code)}, err
+	}
 }
 
 func deleteKeys(keys []int64) catalogCall {
