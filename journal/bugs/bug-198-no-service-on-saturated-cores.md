@@ -44,7 +44,7 @@ These runs all had the same seed and three cores. Apart from the first two, they
 | b67bba4, with cuts of up to 4 MiB | 25, 24 | Level |
 | b67bba4, with the default size and age of seals | 6 | Not compared |
 
-So 624ed7e has the same limit and stays just within it, and the fixes made since have taken the scenario past it. We found no single fix that did so. Together they [cost processor time](../../docs/performance.md#what-the-correctness-fixes-cost).
+So 624ed7e has the same limit and stays just within it, and the fixes made since have taken the scenario past it. We found no single fix that did so. Together they [cost processor time](../performance/earlier-builds.md#what-the-correctness-fixes-cost).
 
 Only tests set the size of seals. By default a cut of this collection may hold 30 MB, so polls as slow as these would still allow about 100 MB a second.
 

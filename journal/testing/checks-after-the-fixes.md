@@ -9,7 +9,7 @@ The machine has 32 cores, and other work was running on the cores that a run did
 | aa893e9 | The simulator | 10,000, from 28156000 | Passed: 346,089 faults, 6,174,434 acknowledged writes and 6,765,177 answers |
 | aa893e9 | The API fuzzer, on two cores | From 12452904 | **Failed** after 8 minutes, on seed 12452907: [bug 169](../bugs/bug-169-write-during-a-drop.md) |
 | d0e37a9 | The API fuzzer, for an hour on two cores | 30, from 211415866 | Passed. For its last 12 minutes it shared eight cores with other tests |
-| 48ea508 | The standard workload against 624ed7e | | [The cost](../../docs/performance.md#what-the-correctness-fixes-cost) |
+| 48ea508 | The standard workload against 624ed7e | | [The cost](../performance/earlier-builds.md#what-the-correctness-fixes-cost) |
 | 48ea508 | `make lint`, `make test`, `make race`, the quick fault suite and a minute of the fuzzer, from a clean clone on eight cores | 2907108812953436522 and 6 | Passed |
 | 48ea508 | `make regression`, on 14 cores | | **Three of 328 cases failed.** The set-up of [bug 146](../bugs/bug-146-delete-by-filter-outlives-its-retry.md) was mended, and the memory of [bug 55](../bugs/bug-055-flood-of-large-deletes.md) reduced. The bucket of [bug 112](../bugs/bug-112-full-store.md) stayed full, because cancelled seals' files arrived after their deletion. That was fixed later |
 | 88d3907 | 47 of those cases again, beside that run | | Passed |
@@ -29,12 +29,12 @@ The machine has 32 cores, and other work was running on the cores that a run did
 | c40d27d | The API fuzzer, six times for ten minutes, on two cores each | 30, from 115072387, 232506305, 531248929, 751100349, 823873263 and 862690120 | Passed |
 | c40d27d | The review's original tests, on three to six cores each | | All 204 cases and the five package tests passed. Bug 115's, which asks for six cores, was first given four by mistake, and **failed there** with 3 of 480 inserts refused as overloaded |
 | c40d27d | The demo, from a fresh clone, and an upgrade from 624ed7e after every node was killed | | Passed. All 51,842 rows had their values, and the old backup was restored in that cluster and, with consent, in a new one |
-| c40d27d | The standard workload against 624ed7e | | [The cost](../../docs/performance.md#what-the-correctness-fixes-cost) |
+| c40d27d | The standard workload against 624ed7e | | [The cost](../performance/earlier-builds.md#what-the-correctness-fixes-cost) |
 | b67bba4 | CI, from a clean clone on 32 cores | | All before `make regression` passed. The machine was shut down during that |
 | a477143 | CI, from a clean clone on 12 cores | 6 and 172454212 for the fuzzer | Lint, the tests, the race detector, the quick fault suite and the fuzzer passed. We stopped it there, to run the regression tests on newer code |
 | 4c02c62 | `make regression`, on 15 cores | | 394 cases passed, and 33 are open bugs'. **One failed in its set-up**: see [bug 214](../bugs/bug-214-delete-by-filter-held-before-its-scan.md) |
 | An independent tester's build of the fixes up to bug 252 | Upgrades of a loaded cluster from 624ed7e and aa893e9, after every node was killed, and restores of their backups | | Every row was right |
 | bb60693 | The API fuzzer | 6 | **Failed**, and failed in another way after the first correction: [bug 263](../bugs/bug-263-escaped-cursor-was-refused.md). With both, it passed a minute each on seeds 6, 684622321, 356005932 and 359893440 |
-| bb60693 | The standard workload against 624ed7e | | [The cost](../../docs/performance.md#what-the-correctness-fixes-cost) |
+| bb60693 | The standard workload against 624ed7e | | [The cost](../performance/earlier-builds.md#what-the-correctness-fixes-cost) |
 | 8646de7 | `backups`, `catalog-changes`, `drains`, `gateway-readiness`, `proxy-retries`, `rolling-restart`, `sdk-retries` and `spare-replica`, on four cores each | Fresh for each | All eight passed. The rest of the fault suite has not run since c40d27d, apart from CI's part |
 | 8646de7 | The review's original tests of bugs 71 to 84 | | Passed. Its others have not run since c40d27d, though the regression tests have ports of them |
