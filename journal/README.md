@@ -13,6 +13,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [Large inserts, and capacity for deletes](log/large-inserts.md)
 - [Recovering a shard whose replicas will not return](log/force-recover.md)
 - [Forced recovery needs proof](log/force-needs-proof.md)
+- [A returning replica's deletes](log/returned-deletes.md)
 - [A log disk that has failed](log/failed-disks.md)
 - [Snapshots and ticks](log/snapshots-and-ticks.md)
 - [A leader that no gateway can reach](log/hidden-leader.md)
@@ -30,6 +31,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 - [A change of model: the old collection decides](api/change-of-model.md)
 - [A name keeps its takedowns](api/a-name-keeps-its-takedowns.md)
 - [Late copies: the name that a write uses says what it is](api/late-copies.md)
+- [Stamps: a copy records which write it was made from](api/row-stamps.md)
 - [The edit record](log/edit-record.md): partial updates
 
 ## From growing to sealed
