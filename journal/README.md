@@ -5,6 +5,40 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 [The list of known bugs](bugs/README.md) has a file for each, and its state.
 
+## The state of the work
+
+**The brief's full load has never passed under steady compaction.** No work on the tail or on the cost of a query has begun since ca3a802a. The known losses came first.
+
+### The known losses
+
+Four rules and some small cures are on main, behind cluster version 36: [names](api/a-name-keeps-its-takedowns.md), [imports](handoff/imports-and-takedowns.md), [forced recovery](log/force-needs-proof.md) and [stamps](api/row-stamps.md).
+An independent review tried each, and [a seeded model](testing/a-model-of-takedowns.md) mixes them. [Their cost](performance/cost-of-the-cures.md) is measured.
+These can still lose a takedown or give a wrong answer, and a server could perhaps prevent them. Each is in the [known issues](../docs/known-issues.md).
+
+| What remains | Why, or what would cure it |
+|---|---|
+| A name passes to plain copies of rows that were read, and taken down, before the new collection was created | The check counts from the creation, or from an import's `--as-of`. Counting the whole horizon would close it, but would refuse every rebuild that lists an old key again. We kept the narrower rule |
+| A plain copy lands after its original is dropped, or is repeated after a canary, or is stale only by a removed dynamic field | It sends what a new listing does. See [stamps](api/row-stamps.md) and [late copies](api/late-copies.md) |
+| A returning replica's takedown, where the record has a gap | [Three cases](log/returned-deletes.md) in which the stamps cannot decide |
+| A move misses a second of takedowns if a gateway's and a stream node's clocks are both fast | [Bug 1221](bugs/bug-1221-fast-clock-at-creation-hides-takedowns.md) |
+| Bans synced under a dropped collection's name hide a lost file | [Repairing bans](log/repairing-bans.md) |
+| A grown file with auto IDs adds its former last batch again | Batches are named by their contents |
+| An import can undo a move between partitions of the last milliseconds | It lacks the leader's correction that [an upsert has](api/upserts-keep-partitions.md) |
+| Long rows under IP lower recall | [Measured, not cured](search/long-rows-under-ip.md). The cure changes the view's format |
+
+A switch still compares both collections on one gateway. The comparison by buckets is [designed](api/late-copies.md), and not built.
+The model has no concurrent steps, lifts, expiry, partitions, string keys or auto IDs.
+
+### Numbers in use
+
+| What | Taken |
+|---|---|
+| Cluster versions | 36 on main. 37 by the unmerged work |
+| Tags of a write in a log entry | Up to 11. The unmerged work has 6 and 7 |
+| Bits of a guard | Up to 17, and 30 and 31. The unmerged work has 11 and 30 |
+| Kinds of message | 172, 198, and 200 to 229, besides those in `protocol` |
+| Bugs | Up to 1279 |
+
 ## The log, and what a query may see
 
 - [The log](log/log.md)
@@ -153,6 +187,7 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 ## How fast it is
 
 - [What the fixes after 9c5d3a5 cost](performance/cost-of-the-fixes-after-9c5d3a5.md)
+- [What the cures after ca3a802a cost](performance/cost-of-the-cures.md)
 - [Figures of earlier builds](performance/earlier-builds.md)
 - [A search with many vectors](performance/many-vectors.md)
 - [The benchmark](performance/benchmark.md)

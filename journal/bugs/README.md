@@ -820,7 +820,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - A switch back from a collection with a shorter TTL may delete rows that are live in the old one (813).
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
 - Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
-- [A benchmark's queries have twice timed out](../performance/cost-of-the-fixes-after-9c5d3a5.md) near saturation, where 9c5d3a5's did not. On a quiet host they did not.
+- [A benchmark's queries have failed](../performance/cost-of-the-cures.md) near saturation on a busy host. We had read those as timeouts, but the benchmark ranks every failure as 5 s however soon it came.
 - `test_inserts_go_on_while_one_index_node_is_slow[slow_store]` failed once: sealing fell 23 s behind, and no insert was taken for 9 s. Java's `describeIndex` throws on a nested index parameter, which 0f898bb2 answered.
 
 **Tests**
