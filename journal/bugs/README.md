@@ -803,6 +803,20 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1101](bug-1101-name-forgets-a-dropped-holder.md) | A name forgets a dropped holder's takedowns once it has moved again | fixed |
 | [1102](bug-1102-import-into-a-former-holder.md) | An import into a name's former holder, and a switch back, undo a takedown | fixed |
 | [1103](bug-1103-switch-between-copies-of-one-original.md) | A switch between two restored copies of one collection undoes a takedown | fixed |
+| [1140](bug-1140-default-parameters-of-frameworks.md) | The default search parameters of frameworks were refused | fixed |
+| [1141](bug-1141-decay-raises-a-negative-score.md) | A decay raised a negative score | fixed |
+| [1142](bug-1142-decay-flattens-the-order.md) | Far from a decay's origin, rows came in the order of their keys | fixed |
+| [1143](bug-1143-asciifolding-folds-too-little.md) | `asciifolding` folded less than Milvus's | fixed |
+| [1144](bug-1144-stemmers-know-one-spelling.md) | The stemmers knew only one spelling of a word | fixed |
+| [1145](bug-1145-overdue-keys-of-a-role.md) | A role's overdue keys were fetched again and again | fixed |
+| [1146](bug-1146-bulk-import-undoes-earlier-takedowns.md) | A bulk import undoes the takedowns from before its first job | fixed |
+| [1147](bug-1147-switch-to-a-bulk-import-of-older-files.md) | A switch to a collection that a bulk import filled from older files undoes takedowns | fixed |
+| [1160](bug-1160-audit-says-erased-of-a-readable-row.md) | The audit says "erased" of a row that another collection returns | fixed |
+| [1161](bug-1161-reason-beside-a-retry-id-is-dropped.md) | A takedown's reason is dropped beside a retry ID | fixed |
+| [1162](bug-1162-deletes-recorded-under-the-wrong-call.md) | Some deletes are on record under the wrong caller or reason | fixed |
+| [1163](bug-1163-takedown-of-a-key-that-never-existed.md) | The audit shows a takedown of a key that never existed | fixed |
+| [1164](bug-1164-switch-to-a-bulk-import-undoes-a-takedown.md) | A switch to a bulk import undoes a takedown | fixed |
+| [1180](bug-1180-slow-log-blames-the-wrong-stage.md) | The log of slow queries blamed the wrong stage | fixed |
 | [1200](bug-1200-iterator-refused-after-a-drop-on-a-slow-store.md) | After a partition's drop, a slow store stopped every new iterator | fixed |
 | [1201](bug-1201-console-filter-during-an-upgrade.md) | During an upgrade, the console's filter had two meanings | fixed |
 | [1202](bug-1202-refusal-after-the-fence-reads-like-one-before.md) | A forced recovery that failed after its fence did not say so | fixed |
