@@ -156,3 +156,5 @@ Six threads met that in 118 of 1,000 rounds, and in none once each was given its
 
 No node logged anything meanwhile, and the planner has not changed since 0f898bb2. The failure is not explained, and the test is unchanged.
 One guess is that `hedgeStraggler` found the healthy node busy, since it passes over a node whose own job is a quarter as old.
+
+It later failed again, 20 s behind. That guess was wrong: see [bug 1120](../bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md).

@@ -21,8 +21,8 @@ const (
 	usualIntervals, maxIntervals = 2, 3 * maxBatch
 	// intervalsAtOnce may be being written. One alone moves little more than 100 MB/s.
 	intervalsAtOnce = 4
-	// renewLimitEvery is how often the shards hear of a limit on inserts.
-	renewLimitEvery = 500 * time.Millisecond
+	// checkEvery is how often the shards hear of a limit on inserts, and are asked whether their logs are filling.
+	checkEvery = 500 * time.Millisecond
 	// quietPollEvery is the longest pause between polls of a collection that has quiesced.
 	quietPollEvery = 15 * time.Second
 	// replicaHedgeDelay is how long a replica may take over a trivial request
@@ -144,7 +144,11 @@ func (s *sealer) poll() {
 				}
 				answers++
 				s.polling = answers < shards
-				if planning && len(backlogs) == shards && after == s.lastEnd() {
+				if len(backlogs) < shards {
+					return
+				}
+				s.ingest.crowded = slices.ContainsFunc(backlogs, func(b protocol.Backlog) bool { return b.Crowded })
+				if planning && after == s.lastEnd() {
 					s.consider(backlogs, wanted)
 				}
 			},
@@ -152,12 +156,15 @@ func (s *sealer) poll() {
 	}
 }
 
-// pollIsDue reports whether to ask the shards, either to plan an interval or to renew the limit on inserts.
+// pollIsDue reports whether to ask the shards: to plan an interval, to renew the limit on inserts,
+// or to learn that the logs are filling behind a slow seal, which is hedged only then.
 func (s *sealer) pollIsDue() bool {
 	if !s.reachedOrWake(s.retryAt) {
 		return false
 	}
-	return s.roomForInterval() && s.reachedOrWake(s.nextPoll) || s.throttle.limit > 0 && s.reachedOrWake(s.lastPoll.Add(renewLimitEvery))
+	room := s.roomForInterval()
+	checking := s.throttle.limit > 0 || !room && !s.ingest.crowded && s.reachedOrWake(s.ingest.oldestSeal.Add(stragglerAfter))
+	return room && s.reachedOrWake(s.nextPoll) || checking && s.reachedOrWake(s.lastPoll.Add(checkEvery))
 }
 
 func (s *sealer) roomForInterval() bool {
@@ -194,11 +201,9 @@ func (s *sealer) heardLeader(shard int, leader transport.Addr) {
 func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 	after := s.lastEnd()
 	changes, bytes, newest := 0, 0, after
-	s.ingest.crowded = false
 	net := 0
 	for _, b := range backlogs {
 		net += b.NetBytes
-		s.ingest.crowded = s.ingest.crowded || b.Crowded
 		changes, bytes, newest = changes+b.Changes, bytes+b.Bytes, max(newest, b.Newest)
 	}
 	s.unplanned, s.changeBytes = changes, max(1, float64(bytes)/float64(max(changes, 1)))
