@@ -803,6 +803,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1101](bug-1101-name-forgets-a-dropped-holder.md) | A name forgets a dropped holder's takedowns once it has moved again | fixed |
 | [1102](bug-1102-import-into-a-former-holder.md) | An import into a name's former holder, and a switch back, undo a takedown | fixed |
 | [1103](bug-1103-switch-between-copies-of-one-original.md) | A switch between two restored copies of one collection undoes a takedown | fixed |
+| [1120](bug-1120-slow-seal-not-hedged-while-logs-fill.md) | A slow seal was not hedged if the logs began to fill after it was planned | fixed |
 | [1140](bug-1140-default-parameters-of-frameworks.md) | The default search parameters of frameworks were refused | fixed |
 | [1141](bug-1141-decay-raises-a-negative-score.md) | A decay raised a negative score | fixed |
 | [1142](bug-1142-decay-flattens-the-order.md) | Far from a decay's origin, rows came in the order of their keys | fixed |
