@@ -39,7 +39,7 @@ All of it ran on a shared machine, at load averages of up to 150. Nothing was ti
 |---|---|---|
 | The last commit | `go vet ./...` | Passed |
 | The merge with bug 877's fix, 85cb0110. Later merges changed the planner's seals (bug 1120), the checker's aliases, and documents | The 25 new cases of bulk import's takedowns and of stamps with vectors | Passed 8 of 8 times |
-| | 124 cases: those of every kind of read, the audit log, text, further vectors, bulk import, `test_imports.py`, `test_restarted_imports.py`, the upgrade to 37, and bugs 417 and 877 | Passed once |
+| | 99 more cases: those of every kind of read, the audit log, text, further vectors, bulk import, `test_imports.py`, `test_restarted_imports.py`, the upgrade to 37, and bugs 417 and 877 | Passed once |
 | | `staticcheck` on `internal`, `cmd` and `client`; the scripts' lint | Passed |
 | The next merge, dd08e40d, with its golden file updated | The model of takedowns, four seeds; the Node SDK's tests, hybrid search among them | Passed |
 | | Short tests of `gateway`, `indexer`, `coordinator`, `catalog`, `lastwrite`, `audit`, `parquetio`, `schema`, `admin`, `backup`, the command, `mutants` and `houserules` | Passed |
