@@ -93,8 +93,11 @@ func (c *Collection[K]) write(ctx context.Context, method string, effect effect,
 }
 
 // dated gives a call its send time, which lets a gateway tell a delayed call from a new one.
+// Its nonce tells an identical call of the same millisecond from a proxy's copy.
 func (c *Client) dated(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "client-request-unixmsec", strconv.FormatInt(c.now(ctx).UnixMilli(), 10))
+	return metadata.AppendToOutgoingContext(ctx,
+		"client-request-unixmsec", strconv.FormatInt(c.now(ctx).UnixMilli(), 10),
+		"tidewater-call-nonce", rand.Text())
 }
 
 // identified gives all attempts at one write the same ID, so that a late one

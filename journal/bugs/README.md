@@ -790,6 +790,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1101](bug-1101-name-forgets-a-dropped-holder.md) | A name forgets a dropped holder's takedowns once it has moved again | fixed |
 | [1102](bug-1102-import-into-a-former-holder.md) | An import into a name's former holder, and a switch back, undo a takedown | fixed |
 | [1103](bug-1103-switch-between-copies-of-one-original.md) | A switch between two restored copies of one collection undoes a takedown | fixed |
+| [1120](bug-1120-slow-seal-not-hedged-while-logs-fill.md) | A slow seal was not hedged if the logs began to fill after it was planned | fixed |
 | [1200](bug-1200-iterator-refused-after-a-drop-on-a-slow-store.md) | After a partition's drop, a slow store stopped every new iterator | fixed |
 | [1201](bug-1201-console-filter-during-an-upgrade.md) | During an upgrade, the console's filter had two meanings | fixed |
 | [1202](bug-1202-refusal-after-the-fence-reads-like-one-before.md) | A forced recovery that failed after its fence did not say so | fixed |

@@ -32,6 +32,9 @@ Our first version let two copies through:
 - A delete by filter that looks late was challenged before any shard was asked. It now asks first.
 - Of several shards' refusals, the first or last was reported, and an ordinary one leads to a challenge. This one now outranks it. That was found by reading.
 
+It also refused our own Go client, which on a quiet machine made two identical inserts with auto IDs within one millisecond, in three runs of six. A busy machine had hidden that.
+That client now sends a nonce with each call, which goes into the hash. Eight concurrent callers of that client were not refused even without it, which we have not explained.
+
 We did not put the hashes in the table of calls. It would have halved how far back that reaches, and so sent more retries to the durable record.
 They have a table of their own, which no snapshot holds. It has at least a shard's last 56,000 such writes, less those that were sealed before the replica started. An older copy is judged by its age, as before.
 
@@ -51,4 +54,4 @@ A client with a coarse clock that repeats a write within one tick, where the rep
 
 ## Tests
 
-`test_proxy_resends_an_insert_by_itself`, `test_a_proxys_copy_of_a_write_undoes_nothing` and `TestACopyOfAnAttemptIsRefusedOnlyIfItWouldDoHarm`.
+`test_proxy_resends_an_insert_by_itself`, `test_a_proxys_copy_of_a_write_undoes_nothing`, `TestTheGoClientWritesRowsWithAutoIDs` and `TestACopyOfAnAttemptIsRefusedOnlyIfItWouldDoHarm`.

@@ -68,6 +68,7 @@ type Age struct {
 	Request   uint64 // a hash that is the same for every attempt at the call
 	OfCatalog bool   // the call changes the catalog, and no row
 	Takedown  bool   // the call is a delete
+	nonce     uint64 // a hash of the value, if any, that its client makes anew for each call
 }
 
 // Date reads what a call's metadata and connection say about when it was sent. It must be called as the call arrives.
@@ -88,6 +89,7 @@ func (t *Tracker) Date(ctx context.Context, serverTimeout time.Duration) (call A
 	if client.PossibleDelay > 0 {
 		call.lateSince = call.Arrived.Add(-client.PossibleDelay)
 	}
+	call.nonce = xxhash.Sum64String(header(ctx, "tidewater-call-nonce"))
 	call.Marked = header(ctx, firstattempt.Header) == "true"
 	t.allowForPause(ctx, &call)
 	deadline, hasDeadline := ctx.Deadline()
