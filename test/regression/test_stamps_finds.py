@@ -1,0 +1,39 @@
+"""Finds of journal/reviews/review-of-stamps-and-the-model.md."""
+from pymilvus import DataType
+
+from conftest import attempt, bug, eventually, ids, row
+from test_converted_copies_finds import begin_with_field
+from test_market_finds import after, begin_change_of_model, copy, fields
+from test_returned_deletes import force_and_delete, settles_at, with_rows
+
+
+@bug(1260)
+def test_late_plain_copy_revives_no_row_that_expired_in_the_successor(up):
+    client = up(gateways=1).client()
+    begin_change_of_model(client, ttl_field="ends")
+    client.upsert("c", [row(1, version=1)]), copy(client, [row(1, version=1)])
+    client.alter_alias("v2", "c")
+    client.upsert("c", [{"id": 1, "ends": after(1)}], partial_update=True)
+    assert eventually(lambda: ids(client) == []), "set-up: the row did not expire"
+    attempt(client.upsert, "v2", [row(1, version=1)])
+    assert ids(client) == [], "a late copy revived the row"
+
+
+@bug(1261)
+def test_switch_keeps_the_default_of_a_field_that_the_original_gained(up):
+    client = up(gateways=1).client()
+    begin_with_field(client, "stock", None, {"datatype": DataType.INT64})
+    client.upsert("c", [row(1, version=1)]), copy(client, [row(1, version=1)])
+    client.add_collection_field("v1", field_name="stock", data_type=DataType.INT64, nullable=True, default_value=5)
+    attempt(client.alter_alias, "v2", "c")
+    assert fields(client, 1)["stock"] == 5, "the switch lost the value"
+
+
+@bug(1262)
+def test_old_export_overrules_no_returned_delete(up):
+    k = with_rows(up(stream=6))
+    k.cli("export", "c", k.dir / "c.parquet")
+    old, heal = force_and_delete(k)
+    assert eventually(lambda: k.cli("import", "c", k.dir / "c.parquet", node="gateway-1"), 90), "set-up: no import"
+    heal()
+    settles_at(k, old, [5])
