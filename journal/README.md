@@ -17,6 +17,7 @@ These can still lose a takedown or give a wrong answer, and a server could perha
 
 | What remains | Why, or what would cure it |
 |---|---|
+| Bugs [1260](bugs/bug-1260-late-copy-revives-an-expired-row.md), [1261](bugs/bug-1261-switch-loses-an-added-default.md) and [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found them. Each has a failing case, and comes before any speed work |
 | A name passes to plain copies of rows that were read, and taken down, before the new collection was created | The check counts from the creation, or from an import's `--as-of`. Counting the whole horizon would close it, but would refuse every rebuild that lists an old key again. We kept the narrower rule |
 | A plain copy lands after its original is dropped, or is repeated after a canary, or is stale only by a removed dynamic field | It sends what a new listing does. See [stamps](api/row-stamps.md) and [late copies](api/late-copies.md) |
 | A returning replica's takedown, where the record has a gap | [Three cases](log/returned-deletes.md) in which the stamps cannot decide |
@@ -265,5 +266,6 @@ The model has no concurrent steps, lifts, expiry, partitions, string keys or aut
 - [Review of the fixes of bugs 136 and 140 to 144](reviews/review-of-the-gaps-in-restores.md)
 - [Review of the small cures and forced recovery](reviews/review-of-the-small-cures-and-forced-recovery.md)
 - [Review of a name's takedowns, and of imports](reviews/review-of-names-and-imports.md)
+- [Review of the stamps and the model](reviews/review-of-stamps-and-the-model.md)
 - [Review of CI's scheduler](reviews/review-of-the-scheduler.md)
 - [The stages of CI, and the data of earlier releases](testing/ci-stages.md)
