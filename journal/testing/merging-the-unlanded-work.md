@@ -17,6 +17,7 @@ Conflicts were few and small. The faults lay where git saw none: one side had ad
 | Our first repair of bulk import applied only the deletes since its first job, and did not note its files' age | Reading; four new cases fail on that build | Bugs 1146 and 1147: [it follows the rule for imports](../handoff/bulk-import-and-takedowns.md) |
 | The comparison by stamps counts a field that only one side has as a difference. That would have included a vector, before the merge's own exemption was reached | Resolving that conflict | Vectors are left out of the list of compared fields |
 | Bulk imported rows would all have shared their collection's first stamp | Reading | They get new ones, a batch at a time |
+| We first counted them as listed by their job, which would have repeated [bug 1262](../bugs/bug-1262-old-export-overrules-returned-deletes.md) | Reading that bug | They count as listed before any forced recovery, so a returning replica's takedown removes them. **This line was changed after the last test run** |
 
 We twice took a refused switch in a new case for a fault of the merge. The case was wrong: a partial update that cannot make a whole row is an ordinary edit, and inherits nothing.
 
@@ -38,7 +39,7 @@ All of it ran on a shared machine, at load averages of up to 150. Nothing was ti
 | On | What | Result |
 |---|---|---|
 | The last commit | `go vet ./...` | Passed |
-| The merge with bug 877's fix, 85cb0110. Later merges changed the planner's seals (bug 1120), the checker's aliases, and documents | The 25 new cases of bulk import's takedowns and of stamps with vectors | Passed 8 of 8 times |
+| The merge with bug 877's fix, 85cb0110. Later merges changed the planner's seals (bug 1120), the checker's aliases, the Go client's nonce, and documents | The 25 new cases of bulk import's takedowns and of stamps with vectors | Passed 8 of 8 times |
 | | 99 more cases: those of every kind of read, the audit log, text, further vectors, bulk import, `test_imports.py`, `test_restarted_imports.py`, the upgrade to 37, and bugs 417 and 877 | Passed once |
 | | `staticcheck` on `internal`, `cmd` and `client`; the scripts' lint | Passed |
 | The next merge, dd08e40d, with its golden file updated | The model of takedowns, four seeds; the Node SDK's tests, hybrid search among them | Passed |

@@ -128,7 +128,7 @@ func completeRows(def *catalog.Collection, rows *schema.Rows, firstAutoID int64)
 	}
 	if def.HasStamps() {
 		rows.SetAttr(s.Attr(schema.StampField), schema.Value{Type: schema.Int64, Int: catalog.NewStamp()})
-		rows.SetAttr(s.Attr(schema.ListedField), schema.Value{Type: schema.Int64, Int: job.ID})
+		rows.SetAttr(s.Attr(schema.ListedField), schema.Value{Type: schema.Int64}) // The files may predate any forced recovery.
 	}
 	s.Place(rows)
 	return def.CheckPartitions(rows)
