@@ -1,6 +1,6 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
 # The tests of the Java SDK are skipped without a JDK and Maven, and the chart's without Helm, which CI=1 builds.
-# Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
+# Whatever else a target needs, it installs under .tools/ or a node_modules folder.
 
 TOOLS := $(CURDIR)/.tools
 PACKAGES ?= ./...
@@ -74,15 +74,17 @@ vet:
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
 
-lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
+lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed tools/lint/node_modules/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
+	tools/lint/node_modules/.bin/oxlint --deny-warnings internal/api/console/page
+	tools/lint/node_modules/.bin/tsc --noEmit --strict --checkJs --allowJs --target es2024 --module preserve internal/api/console/page/console.js
 	python3 -B -m unittest discover -s tools/ci
 	GOOS=linux GOARCH=arm64 go build ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
-tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
@@ -92,7 +94,7 @@ clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.c
 	TIDEWATER=unused test/regression/python test/regression/prebuild.py
 
 clean:
-	rm -rf bin dist $(TOOLS) test/sdk/node_modules
+	rm -rf bin dist $(TOOLS) test/sdk/node_modules tools/lint/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
@@ -128,13 +130,15 @@ $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
 	javac -proc:none -cp '$(@D)/lib/*' -d $(@D) $<
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
+# LlamaIndex needs an older pymilvus than LangChain does.
+$(TOOLS)/llamaindex/installed: test/sdk/llamaindex-requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
 $(TOOLS)/lint/installed: tools/lint/requirements.txt
-$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
+$(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@
 
-test/sdk/node_modules/installed: test/sdk/package.json
-	cd test/sdk && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
+%/node_modules/installed: %/package.json
+	cd $* && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
 	@touch $@

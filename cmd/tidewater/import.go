@@ -139,6 +139,9 @@ func adviseResuming(err error, done backup.ResumePoint, asOf *backup.AsOf) error
 func describeFields(def *catalog.Collection) string {
 	s := &def.Schema
 	fields := []string{fmt.Sprintf("%s (%v key)", s.Key.Name, s.Key.Type), fmt.Sprintf("%s (%d dimensions, %v)", s.Vector, s.Dim, def.Metric)}
+	if s.PlacedByKey() {
+		fields = fields[:1]
+	}
 	for _, f := range s.Attrs {
 		switch {
 		case f.Name == schema.DynamicField:

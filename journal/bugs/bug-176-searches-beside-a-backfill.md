@@ -15,7 +15,7 @@ At aa893e9, two runs of three missed a limit, which breaks P102 of [the promises
 | 752975 | 32 to 43 | **111 to 132** | 125 |
 | 257813 | not measured | 45 to 50 | 52 |
 
-[The measurements](../../docs/performance.md#loads-and-backfills) already had a larger case in which searches were refused.
+[The measurements](../performance/earlier-results.md#loads-and-backfills) already had a larger case in which searches were refused.
 
 ## Cause
 

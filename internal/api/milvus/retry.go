@@ -81,7 +81,7 @@ func decodesAgain(err error) bool {
 
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
-	age, err := s.callers.Date(ctx, maxCallTime)
+	age, err := s.date(ctx)
 	if s.gateway.Allows(compat.Stamped) {
 		age.Sending = age.HashSending()
 	}

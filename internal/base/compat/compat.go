@@ -50,7 +50,7 @@ const (
 	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod, and ask nodes of any role for the time.
 	Attributed
 
-	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
+	// Stamped follows ca3a802a. An operator raises a cluster to it.
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
 	//   - The catalog has Naming.Takers, Move.Left, Drop.KeyType and the note of a collection's oldest data.
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
@@ -59,6 +59,16 @@ const (
 	//   - A schema may have the hidden fields $stamp and $listed.
 	//   - The catalog has Shard.Forces, and the order to force a log has an Epoch.
 	Stamped
+
+	// Audited follows Stamped. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log,
+	//     and backups have excerpts of it. A returning replica's writes have MirroredWrite.Audit.
+	//   - A schema may have analyzers, BM25 functions, sparse vectors and further vector fields, or no dense one.
+	//   - Filters may match text, and a read may search a field or count its terms.
+	//   - The catalog has Collection.Imports, Collection.DropCauses, AuditRetention and AuditFloor, and a guard has Imported.
+	//   - Index nodes run the tasks of bulk imports, by protocol.ImportTaskMethod, and serve views and centroids to gateways.
+	//   - A node may have the text role. Until then it holds nothing, since no collection has a field for it.
+	Audited
 
 	// Add new versions above this line.
 

@@ -285,7 +285,7 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 	f := &c.next.Schema.Attrs[attr]
 	was, from := c.old.named(original, f.Name)
 	var misfit error
-	if from != nil {
+	if from != nil && !f.Type.IsVector() { // The original's vector is the old model's.
 		v, converts := f.Convert(was, from)
 		misfit = errOtherType
 		if converts {
@@ -299,7 +299,7 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 		fallback = schema.Attr(stored.Attrs, attr)
 	}
 	switch {
-	case stored != nil && c.isCurrent(f.Name, original, stored):
+	case f.Type.IsVector(), stored != nil && c.isCurrent(f.Name, original, stored):
 		return fallback, nil
 	case !was.Null():
 		return fallback, misfit

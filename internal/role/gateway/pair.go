@@ -24,7 +24,7 @@ type pair struct {
 	onlyCopies bool
 	// switched says that next has taken a name from old. Copies are since partial updates, so a version vouches for no other field.
 	switched bool
-	// fields names those that either collection declares.
+	// fields names those that either collection declares, except for vectors, of which each model has its own.
 	fields []string
 	// defaults has what next stores in place of a null, by field.
 	defaults map[string]schema.Value
@@ -69,6 +69,7 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 			p.fields = append(p.fields, f.Name)
 		}
 	}
+	p.fields = slices.DeleteFunc(p.fields, func(name string) bool { return p.old.hasVector(name) || p.next.hasVector(name) })
 	if p.sharesAge() && p.old.Properties.TTL.Relaxes(p.next.Properties.TTL) {
 		p.shorterLife = p.next.WithinTTL(g.ExpiryTime(p.next.Collection))
 	}
@@ -80,6 +81,12 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 		}
 	}
 	return p, nil
+}
+
+// hasVector reports whether a name is that of a further vector field, or of a BM25 function's output.
+func (s side) hasVector(name string) bool {
+	attr := s.Schema.Attr(name)
+	return attr >= 0 && s.Schema.Attrs[attr].Type.IsVector()
 }
 
 // shows reports whether there is a row, and clients can see it.

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -48,6 +49,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		if w.Time <= lost[0].After {
 			continue
 		}
+		ctx := audit.WithCause(ctx, w.Audit.As(audit.Returned))
 		lifts, lifted, err := g.liftsSince(ctx, append(heirs, def), w)
 		if err != nil {
 			return none, err
