@@ -1,9 +1,10 @@
 """Finds of journal/reviews/review-of-stamps-and-the-model.md."""
+import pytest
 from pymilvus import DataType
 
 from conftest import attempt, bug, eventually, ids, row
 from test_converted_copies_finds import begin_with_field
-from test_market_finds import after, begin_change_of_model, copy, fields
+from test_market_finds import after, begin_change_of_model, copy, fields, switch_is_refused
 from test_returned_deletes import force_and_delete, settles_at, with_rows
 
 
@@ -27,6 +28,37 @@ def test_switch_keeps_the_default_of_a_field_that_the_original_gained(up):
     client.add_collection_field("v1", field_name="stock", data_type=DataType.INT64, nullable=True, default_value=5)
     attempt(client.alter_alias, "v2", "c")
     assert fields(client, 1)["stock"] == 5, "the switch lost the value"
+
+
+@bug(1261)
+@pytest.mark.parametrize("first", ["conditional", "plain", "filled"])
+def test_gained_default_is_owed_until_the_row_is_copied_again(up, first):
+    client = up(gateways=1).client()
+    begin_with_field(client, "stock", None, {"datatype": DataType.INT64})
+    client.upsert("c", [row(1, version=1)])
+    if first == "plain":
+        client.upsert("v2", [row(1, version=1)])
+    else:
+        copy(client, [row(1, version=1, stock=7 if first == "filled" else None)])
+    client.add_collection_field("v1", field_name="stock", data_type=DataType.INT64, nullable=True, default_value=5)
+    assert switch_is_refused(client, 1), "the switch lost the value"
+    copy(client, [row(1, version=1)])
+    client.alter_alias("v2", "c")
+    assert fields(client, 1)["stock"] == 5
+
+
+@bug(1261)
+@pytest.mark.parametrize("case", ["no_default", "copied_later"])
+def test_gained_field_leaves_a_deliberate_value_alone(up, case):
+    client = up(gateways=1).client()
+    begin_with_field(client, "stock", None, {"datatype": DataType.INT64})
+    client.upsert("c", [row(1, version=1)]), copy(client, [row(1, version=1, stock=7)])
+    default = {} if case == "no_default" else {"default_value": 5}
+    client.add_collection_field("v1", field_name="stock", data_type=DataType.INT64, nullable=True, **default)
+    if case == "copied_later":
+        copy(client, [row(1, version=1, stock=None)])
+    client.alter_alias("v2", "c")
+    assert fields(client, 1)["stock"] == (7 if case == "no_default" else None)
 
 
 @bug(1262)
