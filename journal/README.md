@@ -17,7 +17,7 @@ These can still lose a takedown or give a wrong answer, and a server could perha
 
 | What remains | Why, or what would cure it |
 |---|---|
-| Bugs [1260](bugs/bug-1260-late-copy-revives-an-expired-row.md) and [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found them. Each has a failing case, and comes before any speed work |
+| Bug [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found it. It has a failing case, and comes before any speed work |
 | A name passes to plain copies of rows that were read, and taken down, before the new collection was created | The check counts from the creation, or from an import's `--as-of`. Counting the whole horizon would close it, but would refuse every rebuild that lists an old key again. We kept the narrower rule |
 | A plain copy lands after its original is dropped, or is repeated after a canary, or is stale only by a removed dynamic field | It sends what a new listing does. See [stamps](api/row-stamps.md) and [late copies](api/late-copies.md) |
 | A returning replica's takedown, where the record has a gap | [Three cases](log/returned-deletes.md) in which the stamps cannot decide |

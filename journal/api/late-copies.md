@@ -24,6 +24,6 @@ Writes through an alias pay nothing. A program that relists by the successor's o
 
 ## What is left
 
-- After a canary, a key may be listed again in the old collection, copied, and taken down in the successor alone. A second plain copy then lists it again. A ban holds. [Stamps](row-stamps.md) stop the other late copies of keys that only the successor took down.
+- After a canary, a key may be listed again in the old collection, copied, and taken down in the successor alone. A second plain copy then lists it again. A ban holds. [Stamps](row-stamps.md) stop the other late copies of keys that only the successor took down or let expire.
 - After a canary, a takedown in the old collection can fall between a copy's check and its write. The next switch of an alias names the key, but a rename does not once the old collection has no alias.
 - A delete is on record only within the horizon.

@@ -797,7 +797,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1220](bug-1220-copied-bans-miss-keys-of-another-type.md) | Copied bans silently miss keys of another type | fixed |
 | [1221](bug-1221-fast-clock-at-creation-hides-takedowns.md) | A fast clock at a collection's creation hides the takedowns that follow it | fixed |
 | [1222](bug-1222-restore-ignores-a-restored-holders-takedowns.md) | A restore under a name ignores the takedowns of a holder that was itself restored | fixed |
-| [1260](bug-1260-late-copy-revives-an-expired-row.md) | A late plain copy revives a row that expired only in the successor | open |
+| [1260](bug-1260-late-copy-revives-an-expired-row.md) | A late plain copy revives a row that expired only in the successor | fixed |
 | [1261](bug-1261-switch-loses-an-added-default.md) | A switch loses the default of a field that the original gained after the copy | fixed |
 | [1262](bug-1262-old-export-overrules-returned-deletes.md) | An old export overrules a returning replica's deletes | open |
 
@@ -805,7 +805,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
 
-**Lost data and wrong answers.** 1260 and 1262 have had no attempt. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
+**Lost data and wrong answers.** 1262 has had no attempt. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
 The cures have limits without numbers, which [the state of the work](../README.md#the-state-of-the-work) lists.
 
 **Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. The late refusals of a saturated gateway (975) have no case or file, since the shared machine was not ruled out. 309 is a shortage of processor time.

@@ -1,6 +1,8 @@
 """Finds of journal/reviews/review-of-stamps-and-the-model.md."""
+import time
+
 import pytest
-from pymilvus import DataType
+from pymilvus import DataType, MilvusException
 
 from conftest import attempt, bug, eventually, ids, row
 from test_converted_copies_finds import begin_with_field
@@ -18,6 +20,38 @@ def test_late_plain_copy_revives_no_row_that_expired_in_the_successor(up):
     assert eventually(lambda: ids(client) == []), "set-up: the row did not expire"
     attempt(client.upsert, "v2", [row(1, version=1)])
     assert ids(client) == [], "a late copy revived the row"
+
+
+@bug(1260)
+@pytest.mark.parametrize("end", ["stored", "purged", "collection_ttl", "dropped_partition"])
+def test_row_that_ended_in_the_successor_returns_only_by_a_listing(up, end):
+    k = up(gateways=1)
+    client = k.client()
+    k.failpoint(["gateway-1"], "gateway/purge", "fail")
+    begin_change_of_model(client, **({} if end == "collection_ttl" else {"ttl_field": "ends"}))
+    client.create_partition("v1", "uk"), client.create_partition("v2", "uk")
+    rows = [row(1, version=1), row(2, version=1)]
+    client.upsert("c", [dict(each) for each in rows], partition_name="uk"), copy(client, rows)
+    client.alter_alias("v2", "c")
+    if end == "collection_ttl":
+        client.alter_collection_properties("v2", {"collection.ttl.seconds": 1})
+    elif end == "dropped_partition":
+        client.release_partitions("v2", ["uk"]), attempt(client.drop_partition, "v2", "uk")  # It hides the rows, and cannot purge them.
+    else:
+        client.upsert("c", [{"id": key, "ends": after(1)} for key in (1, 2)], partial_update=True)
+    assert eventually(lambda: ids(client) == []), "set-up: the rows did not end"
+    if end == "collection_ttl":
+        client.alter_collection_properties("v2", {"collection.ttl.seconds": 3600})
+    if end == "purged":
+        k.failpoint(["gateway-1"], "gateway/purge", "")
+        time.sleep(12)  # Two looks for expired rows. The outcome must be the same before and after the purge.
+    for write in client.upsert, client.insert:
+        with pytest.raises(MilvusException, match="write through an alias: 1"):
+            write("v2", [row(1, version=1), row(3, version=1)])
+    assert ids(client) == [], "a refused copy was applied"
+    client.upsert("c", [row(1, version=2)])
+    client.upsert("v1", [row(2, version=2)]), client.upsert("v2", [row(2, version=2)])
+    assert ids(client) == [1, 2], "a listing through the alias, or the copy of a new listing, was lost"
 
 
 @bug(1261)

@@ -52,7 +52,7 @@ func (g *Gateway) revivedBy(ctx context.Context, old, next catalog.ID, keys []sc
 		if err != nil {
 			return nil, err
 		}
-		endedHere, err := p.endedSinceSwitch(ctx, some, originals)
+		endedHere, err := p.endedSinceSwitch(ctx, some, originals, copies)
 		if err != nil {
 			return nil, err
 		}
@@ -61,9 +61,9 @@ func (g *Gateway) revivedBy(ctx context.Context, old, next catalog.ID, keys []sc
 	return revived, nil
 }
 
-// endedSinceSwitch takes keys that the successor does not show. It returns those that it has
-// taken down itself, and whose originals live but have not been listed again since the last switch.
-func (p *pair) endedSinceSwitch(ctx context.Context, keys []schema.Key, originals rowPage) ([]schema.Key, error) {
+// endedSinceSwitch takes keys that the successor does not show. It returns those that it has taken
+// down or let expire itself, and whose originals live but have not been listed again since the last switch.
+func (p *pair) endedSinceSwitch(ctx context.Context, keys []schema.Key, originals, copies rowPage) ([]schema.Key, error) {
 	switched := p.g.State.Catalog().LastSwitch(p.old.Collection, p.next.Collection).Version
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key schema.Key) bool {
 		return !p.old.shows(originals.rows[key]) || p.old.ListedIn(originals.rows[key].Attrs) >= switched
@@ -71,7 +71,12 @@ func (p *pair) endedSinceSwitch(ctx context.Context, keys []schema.Key, original
 	if len(keys) == 0 || !p.hasStamps() {
 		return nil, nil
 	}
-	return p.takenDown(ctx, p.next, keys)
+	recorded, err := p.takenDown(ctx, p.next, keys)
+	if err != nil {
+		return nil, err
+	}
+	deleted := keySet(recorded)
+	return slices.DeleteFunc(keys, func(key schema.Key) bool { return !deleted[key] && copies.rows[key] == nil }), nil
 }
 
 // ended returns those of some keys whose originals were taken down or have expired.
