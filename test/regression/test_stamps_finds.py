@@ -1,12 +1,13 @@
 """Finds of journal/reviews/review-of-stamps-and-the-model.md."""
 import time
+from pathlib import Path
 
 import pytest
-from pymilvus import DataType, MilvusException
+from pymilvus import CollectionSchema, DataType, MilvusException
 
 from conftest import attempt, bug, eventually, ids, row
 from test_converted_copies_finds import begin_with_field
-from test_market_finds import after, begin_change_of_model, copy, fields, switch_is_refused
+from test_market_finds import after, begin_change_of_model, copy, create_listings, fields, switch_is_refused
 from test_returned_deletes import force_and_delete, settles_at, with_rows
 
 
@@ -103,3 +104,19 @@ def test_old_export_overrules_no_returned_delete(up):
     assert eventually(lambda: k.cli("import", "c", k.dir / "c.parquet", node="gateway-1"), 90), "set-up: no import"
     heal()
     settles_at(k, old, [5])
+
+
+@bug(815)
+def test_copy_in_the_guide_gives_a_null_for_a_lost_dynamic_field(up):
+    client = up(gateways=1).client()
+    create_listings(client, "listings_v1")
+    client.create_alias("listings_v1", "listings")
+    client.insert("listings", [row(key, version=1, state="reserved") for key in (1, 2)])
+    schema = CollectionSchema.construct_from_dict(client.describe_collection("listings"))
+    schema.add_field("state", DataType.VARCHAR, max_length=20, nullable=True)
+    guide = (Path(__file__).parents[2] / "docs/guide/aliases.md").read_text()
+    names = {"client": client, "new_schema": schema, "properties": {}, "embed": lambda _: [1, 2, 3, 4]}
+    exec(guide.split("```python")[1].split("client.alter_alias")[0], names)  # noqa: S102
+    client.upsert("listings", [row(1, version=2)]), names["copy"]([row(1, version=2)])
+    client.alter_alias("listings_v2", "listings")
+    assert [fields(client, key, "listings")["state"] for key in (1, 2)] == [None, "reserved"]
