@@ -805,7 +805,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
 
-**Lost data and wrong answers.** 1262 has had no attempt. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
+**Lost data and wrong answers.** 1262 has no cure yet; its file compares the options. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
 The cures have limits without numbers, which [the state of the work](../README.md#the-state-of-the-work) lists.
 
 **Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. The late refusals of a saturated gateway (975) have no case or file, since the shared machine was not ruled out. 309 is a shortage of processor time.
