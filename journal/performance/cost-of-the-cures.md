@@ -1,7 +1,8 @@
 # What the cures after ca3a802a cost
 
-At 10M rows under steady compaction, the cures passed every condition in two runs of three, and so did ca3a802a. Both missed in the round in which the host was busiest.
-By the medians a query took 8% more processor time, and the passing runs had a strong p99 of 76 ms against 42 to 48. The ranges overlap, and reading the code found no cure that explains it.
+We compared the cures with ca3a802a twice at 10M rows under steady compaction, with three runs of each build each time.
+In the first comparison, which lacked the stamps, each build missed in the round in which the host was busiest. By the medians a query took 8% more processor time with the cures, and the passing runs had a strong p99 of 76 ms against 42 to 48.
+In [the second](#at-10m-rows-again-with-the-stamps), on a quiet host, all six runs passed, and a query took 2% less. The ranges overlap in both, and neither can tell chance from a cost of a few percent.
 At 1M rows, with writes sent as pymilvus sends them, the difference was 1%.
 
 ## At 10M rows
@@ -48,6 +49,53 @@ The passing runs differ by 3% and 8%, or 68 µs on average. Query nodes have 52 
 
 Three runs cannot tell chance from a cost of a few percent. The next comparison should record the probes, and fix `nprobe` in one pair of runs.
 At this rate the cluster has little to spare: the p99 rises steeply above 6.5 busy cores, and a busy host overloads either build.
+
+## At 10M rows again, with the stamps
+
+The first comparison was noisy, and e39b1917 lacked the stamps. So we alternated ca3a802a and d24f5c54, on a fresh machine of that kind and with a fresh seed.
+
+    scripts/tidewater-run.sh 8 --rows 10000000 --skip-compaction --max-wait 30s --seed 58260931 --rate 5500 --warm-up 10s --duration 80s --json
+
+We had planned four runs of each with the first comparison's flags, but had half an hour. So there are three of each, and `--max-wait` is 30 s instead of 60.
+In all six runs that wait ended while the load was still being indexed. Compare the builds within a table, and not one table with the other.
+
+| | ca3a802a | d24f5c54 |
+|---|---|---|
+| Every condition met | yes, yes, yes | yes, yes, yes |
+| Waited for the host, in s | 1.03, 0.57, 0.67 | 0.69, 0.66, 1.07 |
+| The whole run, in s | 311, 261, 271 | 271, 271, 281 |
+| Processor time a query, in µs | 1,188, 1,091, 1,128 | 1,104, 1,097, 1,229 |
+| Of that, query nodes | 608, 549, 554 | 553, 527, 627 |
+| Gateways | 429, 394, 417 | 400, 405, 446 |
+| Stream nodes | 86, 88, 89 | 84, 100, 90 |
+| Index nodes | 55, 50, 57 | 57, 54, 53 |
+| Meta nodes | 11, 10, 11 | 10, 11, 11 |
+| Cores busy, of 8 | 6.5, 6.0, 6.2 | 6.1, 6.0, 6.8 |
+| Strong p99, in ms | 47.1, 35.8, 43.1 | 38.2, 32.5, 55.8 |
+| Session p99 | 44.3, 32.2, 38.8 | 32.9, 27.7, 54.0 |
+| Bounded p99 | 44.9, 32.3, 39.3 | 33.1, 27.8, 53.0 |
+| Insert p99 | 36.0, 30.1, 42.8 | 43.9, 28.4, 42.3 |
+| Delete p99 | 45.4, 36.4, 52.6 | 50.6, 35.3, 52.3 |
+| Recall | 0.982, 0.983, 0.978 | 0.980, 0.981, 0.981 |
+| Query nodes visited | 1.68, 1.58, 1.58 | 1.59, 1.56, 1.71 |
+| Cells probed a query | 274, 237, 233 | 245, 227, 259 |
+| The first reading of that, and the last | 306 to 248, 308 to 220, 262 to 231 | 351 to 230, 294 to 214, 318 to 243 |
+| Failed calls in the window | 0, 0, 0 | 0, 0, 0 |
+| Rows rewritten for each inserted | 1.12, 1.13, 1.11 | 1.16, 1.11, 1.16 |
+
+The cells are the gateways' mean `tidewater_search_nprobe`, read every 10 s. Each run gave nine readings, and the table has the mean of the last eight, which roughly cover the window.
+No run gave a wrong answer. Compaction was uneven again: 0.4 to 0.5 in the first third, and 1.4 to 1.6 in the others.
+
+**The third run of d24f5c54 reported at least one failed call outside the window.** We kept neither the count nor the error, so its cause is unknown. No other run reported one.
+
+### What the probes show
+
+- The 8% did not come back. With the cures the median is 2% lower and the mean 1% higher, while one build's runs differ by 9% and the other's by 12%. The costliest run was one with the cures.
+- The query nodes' time mostly follows the probes. The two runs that probed most, one of each build, cost most, and the one that probed least cost least.
+  Divided by the cells, it is 2.22, 2.32 and 2.38 µs for ca3a802a, and 2.25, 2.33 and 2.42 with the cures.
+- Calibration had not settled when the windows began: the probes fell by 12 to 34% during a run.
+- So calibration varies enough to explain a difference like the first comparison's. That does not prove that it did, since those runs have no count of probes. Nor have we run a pair with a fixed `nprobe`.
+- We had taken higher recall as a sign of more probes. These runs do not bear that out: the highest recall came with 237 cells, and the lowest with 233.
 
 ## At 1M rows, as pymilvus
 
