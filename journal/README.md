@@ -17,7 +17,7 @@ These can still lose a takedown or give a wrong answer, and a server could perha
 
 | What remains | Why, or what would cure it |
 |---|---|
-| Bugs [1260](bugs/bug-1260-late-copy-revives-an-expired-row.md), [1261](bugs/bug-1261-switch-loses-an-added-default.md) and [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found them. Each has a failing case, and comes before any speed work |
+| Bugs [1260](bugs/bug-1260-late-copy-revives-an-expired-row.md), [1261](bugs/bug-1261-switch-loses-an-added-default.md) and [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found them. Each has a failing case, and comes before any speed work. The first two have [cures in history](#work-that-is-in-history-and-not-in-the-tree). 1262 needs an import's read time in the log |
 | A name passes to plain copies of rows that were read, and taken down, before the new collection was created | The check counts from the creation, or from an import's `--as-of`. Counting the whole horizon would close it, but would refuse every rebuild that lists an old key again. We kept the narrower rule |
 | A plain copy lands after its original is dropped, or is repeated after a canary, or is stale only by a removed dynamic field | It sends what a new listing does. See [stamps](api/row-stamps.md) and [late copies](api/late-copies.md) |
 | A returning replica's takedown, where the record has a gap | [Three cases](log/returned-deletes.md) in which the stamps cannot decide |
@@ -29,6 +29,22 @@ These can still lose a takedown or give a wrong answer, and a server could perha
 
 A switch still compares both collections on one gateway. The comparison by buckets is [designed](api/late-copies.md), and not built.
 The model has no concurrent steps, lifts, expiry, partitions, string keys or auto IDs.
+
+### Work that is in history, and not in the tree
+
+CI has run on neither. Apply them in this order.
+
+| Work | Apply it with | What it still needs |
+|---|---|---|
+| The cures of 1260 and 1261, a mended `copy()` in the guide, and the options for 1262 | `git cherry-pick e3e2c401..570702c8` | 20 runs of its cases, which have had three; the other cases of switches; the model; the fault scenario `aliases`; a line in the changelog |
+| Text and hybrid search, further vectors, the audit log, bulk import, batched searches and the slow-query log, as cluster version 37 | `git cherry-pick -m 1 2d2939cc` | All of CI, an independent test and benchmarks. Its `journal/testing/merging-the-unlanded-work.md` has the exact list. It already follows the four rules |
+
+### CI and the tests
+
+- [One scheduler](testing/ci-stages.md#whole-runs) runs every stage. It has not reached the goal of 20 minutes, since timed cases keep cores that they hardly use.
+- Not yet shown with it: `make check` in two minutes, `make test` on two cores, and `make mutants`. The whole fault suite has not run on the cures.
+- The slow index node's test failed once more, beside other work. [Bug 1120](bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md) is the likely cause and is fixed, but that test's margin is thin. 184 and 196 are still unexplained.
+- These failed on a starved machine, and their causes are not proved: `test_every_write_after_every_change[remote-paused]` and `[remote-cut-off]`, 893's control, and promise 9 in the fault scenario `aliases`, whose set-up has changed.
 
 ### Numbers in use
 

@@ -805,7 +805,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
 
-**Lost data and wrong answers.** 1260, 1261 and 1262 have had no attempt. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
+**Lost data and wrong answers.** 1260 and 1261 have [cures in history](../README.md#work-that-is-in-history-and-not-in-the-tree), and 1262 has none. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
 The cures have limits without numbers, which [the state of the work](../README.md#the-state-of-the-work) lists.
 
 **Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. The late refusals of a saturated gateway (975) have no case or file, since the shared machine was not ruled out. 309 is a shortage of processor time.
@@ -825,7 +825,7 @@ K15, K24's restarts, K28's floods of connections and K30 have no case.
 - Node's `searchIterator` counts before it takes its snapshot. The fix of 550 tells a client's calls with auto IDs apart only by their sizes. Java's search returns 0 for the empty key.
 - Memory rose from 615 to 713 MiB in ten minutes of churn. A paused gateway stalled two deletes, where P242 allows one. The `retries` profile's cluster once did not start.
 - [A benchmark's queries have failed](../performance/cost-of-the-cures.md) near saturation on a busy host. We had read those as timeouts, but the benchmark ranks every failure as 5 s however soon it came.
-- `test_inserts_go_on_while_one_index_node_is_slow[slow_store]` failed once: sealing fell 23 s behind, and no insert was taken for 9 s. Java's `describeIndex` throws on a nested index parameter, which 0f898bb2 answered.
+- Java's `describeIndex` throws on a nested index parameter, which 0f898bb2 answered.
 
 **Tests**
 
