@@ -42,6 +42,7 @@ CI has run on neither. Apply them in this order.
 ### CI and the tests
 
 - [One scheduler](testing/ci-stages.md#whole-runs) runs every stage. It has not reached the goal of 20 minutes, since timed cases keep cores that they hardly use.
+- Its one whole run failed one case of 1,904 jobs, on shared cores. Cores are now shared less, and no whole run has followed that change.
 - Not yet shown with it: `make check` in two minutes, `make test` on two cores, and `make mutants`. The whole fault suite has not run on the cures.
 - The slow index node's test failed once more, beside other work. [Bug 1120](bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md) is the likely cause and is fixed, but that test's margin is thin. 184 and 196 are still unexplained.
 - These failed on a starved machine, and their causes are not proved: `test_every_write_after_every_change[remote-paused]` and `[remote-cut-off]`, 893's control, and promise 9 in the fault scenario `aliases`, whose set-up has changed.

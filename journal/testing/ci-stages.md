@@ -58,6 +58,27 @@ The promise checker chose its ports at random from the regression cases' range. 
 - We first expected 15 minutes from sharing alone. A simulation of the placement on those durations, with guesses for the unmeasured, gave about 27, without the builds.
   Half of that is timed cases: about 12,000 core-seconds on three cores, and as much on six. The six come from marks on whole files, and giving a case fewer would change a fault test's conditions.
 
+### Whole runs
+
+One whole run, of e3e2c401 in a fresh clone with a warm Go cache, took **1,969 s on 32 cores**, against 3,085 s before. Other work used two of those cores for its first twelve minutes.
+
+| Stage | Jobs | From and to, s | Job seconds | Processor seconds |
+|---|--:|---|--:|--:|
+| Builds and lint | 6 | 46 to 226 | 528 | 4,050 |
+| Faults | 1 | 226 to 282 | 56 | 957 |
+| Fuzz and promises | 4 | 282 to 366 | 314 | 824 |
+| Test | 205 | 282 to 1,783 | 2,812 | 3,064 |
+| Race | 205 | 366 to 1,783 | 4,023 | 4,802 |
+| Regression | 1,532 | 282 to 1,969 | 20,792 | 12,391 |
+
+The machine was about 40% busy. Timed regression cases reserve some 27,000 core-seconds, over half of them on six cores, so 20 minutes needs those cases read one by one.
+
+One job failed: `test_clients_change_different_fields_or_partitions[make_and_drop_partition-together]`, on shared cores that were up to 94% busy. An honest change was refused as a late call.
+That rule's code is as in ca3a802a, and it refuses a call that has stalled. Twelve repeats beside six busy loops passed on each build, so a stall is the likely cause, and not a proved one.
+Those cases now have their own cores, as all did before. Since any case can meet that rule, shared cores are now filled to 65% and not 80%. A simulation says that this costs about two minutes.
+
+An earlier run on 20 cores, beside other work, was stopped part of the way. It failed the slow index node's test, which led to [bug 1120](../bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md).
+
 ## Earlier releases
 
 | Option | Verdict |

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from job import Disk, Job
 
 # The recorded loads of a set's jobs add up to at most this part of its cores, which leaves room for bursts.
-MAX_UTILIZATION = 0.8
-# A job that mostly sleeps still counts as this many busy cores, so a set of three cores holds five jobs at most.
+MAX_UTILIZATION = 0.65
+# A job that mostly sleeps still counts as this many busy cores, so a set of three cores holds four jobs at most.
 MIN_LOAD = 0.45
 # A job on two cores can share a set with the usual regression cases, which have three.
 MIN_SHARED_CORES = 3

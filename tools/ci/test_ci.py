@@ -38,7 +38,7 @@ class PlacementTest(unittest.TestCase):
 
     def test_light_jobs_share_and_the_longest_starts_first(self) -> None:
         jobs = [Job("test", str(n), [], cores=3, seconds=n, cpu=0) for n in range(10)]
-        self.assertEqual([job.name for job, _ in Placement(jobs, [0, 1, 2]).start()], ["9", "8", "7", "6", "5"])
+        self.assertEqual([job.name for job, _ in Placement(jobs, [0, 1, 2]).start()], ["9", "8", "7", "6"])
 
 
 class RunnerTest(unittest.TestCase):
