@@ -1,6 +1,6 @@
 # Needs Go, Python 3, npm and curl; the race detector needs a C compiler too.
 # The tests of the Java SDK are skipped without a JDK and Maven, and the chart's without Helm, which CI=1 builds.
-# Whatever else a target needs, it installs under .tools/ or test/sdk/node_modules/.
+# Whatever else a target needs, it installs under .tools/ or a node_modules folder.
 
 TOOLS := $(CURDIR)/.tools
 PACKAGES ?= ./...
@@ -12,7 +12,7 @@ ONLY ?=
 REPEAT ?= 1
 SCHEDULE = --packages $(PACKAGES) --repeat $(REPEAT) --only $(ONLY)
 
-.PHONY: build release check short test race regression repeat durations faults fuzz promises mutants vectordbbench vet lint tools promises-tools regression-tools clients clean
+.PHONY: build release check short test race regression repeat durations faults fuzz promises mutants rig vectordbbench tutorial vet lint tools promises-tools regression-tools clients clean
 .DELETE_ON_ERROR:
 
 build: ## the one binary, in bin/
@@ -51,8 +51,9 @@ durations: ## record the last run's durations, by which the scheduler orders and
 	tools/ci/run all --record $(RESULTS)
 
 SUITE ?= full
-faults: build $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races
-	cd test/faults && $(if $(filter race,$(SUITE)),CGO_ENABLED=1,) go test -timeout 120m -suite $(SUITE) $(if $(filter race,$(SUITE)),,-binary $(CURDIR)/bin/tidewater)
+CLUSTERS ?= 1
+faults: build $(if $(filter full,$(SUITE)),$(TOOLS)/weed) ## break real clusters under load, and check every promise; SUITE=quick is CI's part, SUITE=race looks for data races, CLUSTERS runs several side by side
+	cd test/faults && $(if $(filter race,$(SUITE)),CGO_ENABLED=1,) go test -timeout 240m -suite $(SUITE) -clusters $(CLUSTERS) $(if $(filter race,$(SUITE)),,-binary $(CURDIR)/bin/tidewater)
 
 DURATION ?= 10m
 SEED ?= 0
@@ -60,29 +61,39 @@ fuzz: build ## send random valid calls to a real cluster for DURATION, and check
 	cd test/fuzz && go test -v -timeout 0 -duration $(DURATION) -seed $(SEED) -binary $(CURDIR)/bin/tidewater
 
 SECONDS ?= 90
-promises: build promises-tools ## check docs/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
+promises: build promises-tools ## check test/promises/promises.md from outside, under faults; PROFILE, SEED and SECONDS choose the runs
 	TIDEWATER=bin/tidewater WEED=$(TOOLS)/weed test/promises/run suite $(SEED) $(SECONDS) $(PROFILE)
 
 mutants: ## plant bugs one at a time, and see the checks name the promise that each breaks
 	cd test/mutants && go test -v -timeout 0 -parallel $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4 )) -run Caught -plant
 
+SCENARIO ?= stolen
+rig: build ## the large run's shape on nine cores, with a slow store and stolen time; SCENARIO is a name, flags and events (docs/rig.md)
+	go build -o bin/rig ./tools/rig
+	bin/rig $(SCENARIO)
+
 vectordbbench: $(TOOLS)/vectordbbench/installed ## run VectorDBBench on a small data set; it installs 1.3 GB
 	cd test/sdk && go test -v -timeout 20m -run VectorDBBench -vectordbbench $(<D)/bin/python
+
+tutorial: build $(TOOLS)/tutorial/installed ## run docs/tutorial.md with its real model, which it downloads; CI uses recorded vectors instead
+	TUTORIAL_MODEL=1 TIDEWATER=$(CURDIR)/bin/tidewater $(TOOLS)/tutorial/bin/python -B -m pytest test/regression/test_guides.py::test_tutorial
 
 vet:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' $(PACKAGES))); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet $(PACKAGES)
 
-lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
+lint: vet $(TOOLS)/staticcheck $(TOOLS)/lint/installed tools/lint/node_modules/installed ## formatting, static checks, the scheduler's tests, and builds for other machines
 	$(TOOLS)/staticcheck $(PACKAGES)
 	tools/lint/scripts.sh $(TOOLS)/lint/bin
+	tools/lint/node_modules/.bin/oxlint --deny-warnings internal/api/console/page
+	tools/lint/node_modules/.bin/tsc --noEmit --strict --checkJs --allowJs --target es2024 --module preserve internal/api/console/page/console.js
 	python3 -B -m unittest discover -s tools/ci
 	GOOS=linux GOARCH=arm64 go build ./...
 	GOOS=darwin GOARCH=arm64 go build ./...
 
 HAS_JAVA := $(shell javac -version >/dev/null 2>&1 && command -v mvn)
-tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
+tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/oldgo $(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
@@ -92,7 +103,7 @@ clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.c
 	TIDEWATER=unused test/regression/python test/regression/prebuild.py
 
 clean:
-	rm -rf bin dist $(TOOLS) test/sdk/node_modules
+	rm -rf bin dist $(TOOLS) test/sdk/node_modules tools/lint/node_modules
 
 # Each Go tool has a module of its own, which keeps its requirements out of ours.
 $(TOOLS)/weed: tools/seaweedfs/go.mod
@@ -128,13 +139,16 @@ $(TOOLS)/java/Driver.class: test/sdk/java/Driver.java test/sdk/java/pom.xml
 	javac -proc:none -cp '$(@D)/lib/*' -d $(@D) $<
 
 $(TOOLS)/venv/installed: test/sdk/requirements.txt
+# LlamaIndex needs an older pymilvus than LangChain does.
+$(TOOLS)/llamaindex/installed: test/sdk/llamaindex-requirements.txt
 $(TOOLS)/vectordbbench/installed: test/sdk/vectordbbench-requirements.txt
+$(TOOLS)/tutorial/installed: test/regression/tutorial-requirements.txt
 $(TOOLS)/lint/installed: tools/lint/requirements.txt
-$(TOOLS)/venv/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/lint/installed:
+$(TOOLS)/venv/installed $(TOOLS)/llamaindex/installed $(TOOLS)/vectordbbench/installed $(TOOLS)/tutorial/installed $(TOOLS)/lint/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check -r $<
 	@touch $@
 
-test/sdk/node_modules/installed: test/sdk/package.json
-	cd test/sdk && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
+%/node_modules/installed: %/package.json
+	cd $* && npm install --no-audit --no-fund --no-package-lock --ignore-scripts --loglevel=error
 	@touch $@

@@ -103,23 +103,30 @@ func (c *Collection[K]) AllBans(ctx context.Context) iter.Seq2[Ban[K], error] {
 
 // callJSON makes one of the RPCs that Milvus lacks. Their bodies are those of the REST API.
 func (c *Collection[K]) callJSON(ctx context.Context, method string, effect effect, request map[string]any, reply any) error {
+	text, err := c.callForJSON(ctx, method, effect, request)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, reply)
+}
+
+// callForJSON is callJSON for a caller that decodes the reply itself.
+func (c *Collection[K]) callForJSON(ctx context.Context, method string, effect effect, request map[string]any) ([]byte, error) {
 	for name, value := range request {
 		texts, _ := value.([]string)
 		if text, isText := value.(string); isText {
 			texts = []string{text}
 		}
 		if slices.ContainsFunc(texts, func(text string) bool { return !utf8.ValidString(text) }) {
-			return refuse("the %s is not UTF-8", name) // The encoder would change it without a word.
+			return nil, refuse("the %s is not UTF-8", name) // The encoder would change it without a word.
 		}
 	}
 	request["collectionName"] = c.name
 	body, err := json.Marshal(request)
 	if err != nil {
-		return refuse("%v", err)
+		return nil, refuse("%v", err)
 	}
 	var response milvuspb.StringResponse
-	if err := c.client.call(ctx, method, effect, wrapperspb.Bytes(body), &response); err != nil {
-		return err
-	}
-	return json.Unmarshal([]byte(response.Value), reply)
+	err = c.client.call(ctx, method, effect, wrapperspb.Bytes(body), &response)
+	return []byte(response.Value), err
 }

@@ -28,6 +28,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/net/balance"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
 )
 
@@ -72,7 +73,7 @@ type Client struct {
 
 type gateway struct {
 	*grpc.ClientConn
-	flying   atomic.Int32 // calls
+	load     balance.Load
 	failedAt atomic.Pointer[time.Time]
 }
 
@@ -152,21 +153,22 @@ func (c *Client) call(ctx context.Context, method string, effect effect, request
 	}
 }
 
-// choose returns the current gateway, unless one drawn at random has fewer calls
-// in flight. So concurrent calls spread out, and a slow gateway gets few.
+// choose returns the current gateway, unless one drawn at random has a lower
+// load score. So concurrent calls spread out, and a slow gateway gets few.
 func (c *Client) choose() uint32 {
 	current, other := c.current.Load(), rand.Uint32N(uint32(len(c.gateways)))
-	g := c.gateways[other]
-	if failed := g.failedAt.Load(); g.flying.Load() >= c.gateways[current].flying.Load() || failed != nil && time.Since(*failed) < shunFor {
+	g, now := c.gateways[other], time.Duration(wait.Elapsed())
+	if failed := g.failedAt.Load(); g.load.Score(now) >= c.gateways[current].load.Score(now) || failed != nil && time.Since(*failed) < shunFor {
 		return current
 	}
 	c.current.CompareAndSwap(current, other)
 	return other
 }
 
-func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Duration, method string, request, reply proto.Message) *callError {
-	gateway.flying.Add(1)
-	defer gateway.flying.Add(-1)
+func (c *Client) attempt(ctx context.Context, gateway *gateway, patience time.Duration, method string, request, reply proto.Message) (failed *callError) {
+	began := time.Duration(wait.Elapsed())
+	gateway.load.Begin(began)
+	defer func() { gateway.load.End(began, time.Duration(wait.Elapsed()), failed != nil && failed.passing) }()
 	if method == "DescribeCollection" {
 		ctx = c.dated(ctx) // The gateway measures this clock by it, so that a slow one does not make writes look late.
 	}
@@ -235,7 +237,8 @@ func (e *callError) Error() string {
 
 func (e *callError) Is(target error) bool {
 	return target == e.outcome() || target == ErrNotFound && e.code == codeNotFound ||
-		target == ErrBanned && e.info[infoBannedKeys] != "" || target == ErrChanged && e.info[infoChangedKeys] != ""
+		target == ErrBanned && e.info[infoBannedKeys] != "" || target == ErrChanged && e.info[infoChangedKeys] != "" ||
+		target == ErrCursorExpired && e.info[infoCursorExpired] != ""
 }
 
 func (e *callError) Unwrap() error { return e.cancelled }

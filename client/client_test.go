@@ -151,7 +151,7 @@ func TestColumnsRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	columns[len(columns)-1].IsDynamic = true // as a gateway marks it
-	hits, err := hitsOf(c.key.Name, []string{"empty", "full"}, columns)
+	hits, err := hitsOf(c.key.Name, c.vector.GetName(), []string{"empty", "full"}, columns)
 	if want := []Hit[string]{{Row: rows[0]}, {Row: rows[1]}}; err != nil || !reflect.DeepEqual(hits, want) {
 		t.Errorf("got %v, %v; want %v", hits, err, want)
 	}

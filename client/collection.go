@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -25,18 +26,21 @@ type Timestamp uint64
 // Metric is a way to compare vectors.
 type Metric string
 
-// The metrics. L2 scores are squared distances, and the others similarities.
+// The metrics. IP and Cosine give similarities, and the others distances, which under L2 are squared.
 const (
 	L2     Metric = "L2"
 	IP     Metric = "IP"
 	Cosine Metric = "COSINE"
+
+	Hamming Metric = "HAMMING" // for a BinaryVector, as is Jaccard
+	Jaccard Metric = "JACCARD"
 )
 
 // Spec describes a collection whose rows have a key "id", a vector "vector",
 // and whatever other fields they are written with.
 type Spec struct {
 	Name   string
-	Dim    int
+	Dim    int    // 0 for no "vector", if Fields has some other vector field
 	Metric Metric // L2 if empty
 	Shards int    // the cluster's default if zero
 
@@ -49,9 +53,10 @@ type Spec struct {
 type Collection[K Key] struct {
 	client *Client
 	name   string
-	// key, vector and scalars are the fields that the schema declares.
+	// key, vector and scalars are the fields that rows give. The vector is nil if every dense one is nullable.
 	key, vector *schemapb.FieldSchema
-	scalars     []*schemapb.FieldSchema
+	scalars     []*schemapb.FieldSchema // with the further vectors
+	annsField   string                  // the name of vector, if a search must give it
 	dynamic     bool
 	autoID      bool // the cluster chooses the keys of new rows
 
@@ -68,11 +73,18 @@ func Create[K Key](ctx context.Context, c *Client, spec Spec) (*Collection[K], e
 	if key.DataType == schemapb.DataType_VarChar {
 		key.TypeParams = pairs("max_length", "512")
 	}
-	declared := &schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{
-		key, {Name: "vector", DataType: cmp.Or(spec.VectorType, FloatVector).number(), TypeParams: pairs("dim", strconv.Itoa(spec.Dim))},
-	}}
-	for _, f := range spec.Fields {
+	declared := &schemapb.CollectionSchema{EnableDynamicField: true, Fields: []*schemapb.FieldSchema{key}}
+	fields := spec.Fields
+	if spec.Dim != 0 {
+		fields = append([]Field{{Name: "vector", Type: cmp.Or(spec.VectorType, FloatVector), Dim: spec.Dim, Metric: cmp.Or(spec.Metric, L2)}}, fields...)
+	}
+	for _, f := range fields {
 		declared.Fields = append(declared.Fields, f.declared())
+		if f.BM25Of != "" {
+			declared.Functions = append(declared.Functions, &schemapb.FunctionSchema{
+				Name: f.Name, Type: schemapb.FunctionType_BM25, InputFieldNames: []string{f.BM25Of}, OutputFieldNames: []string{f.Name},
+			})
+		}
 	}
 	if spec.TTL != 0 {
 		declared.Properties = pairs("collection.ttl.seconds", strconv.FormatFloat(spec.TTL.Seconds(), 'f', -1, 64))
@@ -83,10 +95,8 @@ func Create[K Key](ctx context.Context, c *Client, spec Spec) (*Collection[K], e
 			CollectionName: spec.Name, Schema: schema, ShardsNum: int32(spec.Shards), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
 		}, &commonpb.Status{})
 	}
-	if err == nil {
-		err = c.call(ctx, "CreateIndex", repeatable, &milvuspb.CreateIndexRequest{
-			CollectionName: spec.Name, FieldName: "vector", ExtraParams: pairs("metric_type", string(cmp.Or(spec.Metric, L2))),
-		}, &commonpb.Status{})
+	for i := 0; i < len(fields) && err == nil; i++ {
+		err = c.setMetric(ctx, spec.Name, fields[i])
 	}
 	if err != nil {
 		return nil, err
@@ -105,11 +115,15 @@ func Open[K Key](ctx context.Context, c *Client, name string) (*Collection[K], e
 		switch {
 		case f.IsPrimaryKey:
 			collection.key, collection.autoID = f, f.AutoID
-		case isVector(f.DataType):
+		case f.IsFunctionOutput:
+		case isDense(f.DataType) && !f.Nullable && collection.vector == nil:
 			collection.vector = f
 		default:
 			collection.scalars = append(collection.scalars, f)
 		}
+	}
+	if slices.ContainsFunc(reply.Schema.GetFields(), func(f *schemapb.FieldSchema) bool { return isVector(f.DataType) && f != collection.vector }) {
+		collection.annsField = collection.vector.GetName()
 	}
 	if have := collection.key.GetDataType(); have != keyType[K]() {
 		return nil, refuse("collection %q has keys of type %v, not %v", name, have, keyType[K]())

@@ -34,12 +34,16 @@ func (c *Collection[K]) columns(rows []Row[K]) ([]*schemapb.FieldData, error) {
 			}
 		}
 	}
-	vectors, err := vectorColumn(c.vector.DataType, floats, len(floats)/max(len(rows), 1))
-	if err != nil {
-		return nil, err
+	var columns []*schemapb.FieldData
+	if c.vector != nil {
+		vectors, err := vectorColumn(c.vector.DataType, floats, len(floats)/max(len(rows), 1))
+		if err != nil {
+			return nil, err
+		}
+		columns = append(columns, &schemapb.FieldData{FieldName: c.vector.Name, Type: c.vector.DataType, Field: &schemapb.FieldData_Vectors{Vectors: vectors}})
+	} else if len(floats) > 0 {
+		return nil, refuse("collection %q has no field for Row.Vector", c.name)
 	}
-	columns := []*schemapb.FieldData{{FieldName: c.vector.Name, Type: c.vector.DataType, Field: &schemapb.FieldData_Vectors{Vectors: vectors}}}
-
 	var failed error
 	add := func(f *schemapb.FieldSchema, values []any) {
 		column, err := fieldColumn(f, values)
@@ -187,30 +191,41 @@ func keysIn[K Key](ints *schemapb.LongArray, strings *schemapb.StringArray) []K 
 }
 
 // hitsOf is the reverse of columns. Numbers inside JSON come back as json.Number.
-func hitsOf[K Key](keyName string, keys []K, columns []*schemapb.FieldData) ([]Hit[K], error) {
+func hitsOf[K Key](keyName, vectorName string, keys []K, columns []*schemapb.FieldData) ([]Hit[K], error) {
 	hits := make([]Hit[K], len(keys))
 	for i := range hits {
 		hits[i].Key = keys[i]
-		for _, column := range columns {
-			if column.FieldName == keyName || len(column.ValidData) > 0 && !column.ValidData[i] {
+	}
+	for _, column := range columns {
+		valid := 0 // A null takes no place in a column of vectors.
+		for i := range hits {
+			switch vectors := column.GetVectors(); {
+			case column.FieldName == keyName || len(column.ValidData) > 0 && !column.ValidData[i]:
 				continue
+			case vectors == nil:
+				if err := hits[i].set(column, i); err != nil {
+					return nil, err
+				}
+			case column.FieldName == vectorName:
+				hits[i].Vector = vectorAt(vectors, i)
+			default:
+				hits[i].makeFields()[column.FieldName] = furtherAt(vectors, valid)
 			}
-			if err := hits[i].set(column, i); err != nil {
-				return nil, err
-			}
+			valid++
 		}
 	}
 	return hits, nil
 }
 
-func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
-	if vectors := column.GetVectors(); vectors != nil {
-		r.Vector = vectorAt(vectors, i)
-		return nil
-	}
+func (r *Row[K]) makeFields() map[string]any {
 	if r.Fields == nil {
 		r.Fields = make(map[string]any)
 	}
+	return r.Fields
+}
+
+func (r *Row[K]) set(column *schemapb.FieldData, i int) error {
+	r.makeFields()
 	var value any
 	switch data := column.GetScalars().GetData().(type) {
 	case *schemapb.ScalarField_BoolData:

@@ -22,7 +22,7 @@ func throughColumns(kind schemapb.DataType, value any) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	hits, err := hitsOf(c.key.Name, []int64{1}, columns)
+	hits, err := hitsOf(c.key.Name, c.vector.GetName(), []int64{1}, columns)
 	if err != nil {
 		return nil, err
 	}

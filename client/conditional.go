@@ -24,7 +24,7 @@ func ChangedKeys[K Key](err error) []K { return keysOfError[K](err, infoChangedK
 
 func keysOfError[K Key](err error, entry string) (keys []K) {
 	if failed, ok := errors.AsType[*callError](err); ok {
-		// The only possible mismatch is the empty string key, which is listed as 0 and so is left empty.
+		// The only possible mismatch is the empty string key, which older servers list as 0, and so is left empty.
 		_ = json.Unmarshal([]byte(failed.info[entry]), &keys)
 	}
 	return keys
@@ -53,4 +53,23 @@ func (c *Collection[K]) observePartial(at Timestamp, err error) (Timestamp, erro
 		c.Observe(at)
 	}
 	return at, err
+}
+
+// Version is the version of a delete, as an event stream gives it.
+type Version struct {
+	Field string // an integer field of the schema, which the rows' edits name as EditOptions.Version
+	Value int64
+	// OrEqual deletes a row of the same version too.
+	OrEqual bool
+}
+
+// DeleteVersioned deletes the rows whose versions are lower, and spares the others. Within the cluster's horizon, an Edit
+// with InsertMissing then lists one of the keys again only with a higher version. It is safe to repeat at any time.
+// It needs cluster version 38. A gateway of an earlier release takes it for a Delete.
+func (c *Collection[K]) DeleteVersioned(ctx context.Context, version Version, keys ...K) (Timestamp, error) {
+	op := "gt"
+	if version.OrEqual {
+		op = "gte"
+	}
+	return c.Delete(metadata.AppendToOutgoingContext(ctx, "write_condition", version.Field+":"+op+":"+strconv.FormatInt(version.Value, 10)), keys...)
 }

@@ -71,7 +71,7 @@ func (c *Collection[K]) givenColumns(rows []Row[K]) ([]*schemapb.FieldData, erro
 	if err != nil || len(rows) == 0 {
 		return columns, err
 	}
-	absent := map[string]bool{c.vector.Name: len(rows[0].Vector) == 0}
+	absent := map[string]bool{c.vector.GetName(): len(rows[0].Vector) == 0}
 	for _, f := range c.scalars {
 		_, given := rows[0].Fields[f.Name]
 		absent[f.Name] = !given

@@ -30,7 +30,7 @@ func (c *Collection[K]) SearchLike(ctx context.Context, key K, k int, o Options)
 	}
 	request := c.searchRequest(k, o)
 	request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: ids}
-	return c.search(ctx, request)
+	return c.search(ctx, "Search", request)
 }
 
 // SearchPage returns the next k rows nearest a vector. The cursor is empty for the first page, and then is the last page's
@@ -72,7 +72,7 @@ func (c *Collection[K]) Facets(ctx context.Context, by []string, limit int, o Op
 	keys := make([]K, scalarCount(reply.FieldsData[0].GetScalars()))
 	column := scalarsNamed(c.key.Name, reply.FieldsData)
 	copy(keys, keysIn[K](column.GetLongData(), column.GetStringData()))
-	hits, err := hitsOf(c.key.Name, keys, reply.FieldsData)
+	hits, err := hitsOf(c.key.Name, c.vector.GetName(), keys, reply.FieldsData)
 	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
 }
 

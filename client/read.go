@@ -10,8 +10,6 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/parcelbright/tidewater/internal/base/codec"
 )
 
 // Level is how fresh a read must be.
@@ -80,19 +78,12 @@ func (c *Collection[K]) searchRequest(k int, o Options, params ...string) *milvu
 }
 
 func (c *Collection[K]) searchNear(ctx context.Context, vector []float32, request *milvuspb.SearchRequest) (Result[K], error) {
-	vectors, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
-		{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: [][]byte{codec.FloatBytes(vector)}},
-	}})
-	if err != nil {
-		return Result[K]{}, err
-	}
-	request.SearchInput = &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: vectors}
-	return c.search(ctx, request)
+	return c.searchFor(ctx, ByVector(c.annsField, vector), request)
 }
 
-func (c *Collection[K]) search(ctx context.Context, request *milvuspb.SearchRequest) (Result[K], error) {
+func (c *Collection[K]) search(ctx context.Context, method string, request proto.Message) (Result[K], error) {
 	var reply milvuspb.SearchResults
-	if err := c.read(ctx, "Search", request, &reply); err != nil {
+	if err := c.read(ctx, method, request, &reply); err != nil {
 		return Result[K]{}, err
 	}
 	found := reply.GetResults()
@@ -100,7 +91,7 @@ func (c *Collection[K]) search(ctx context.Context, request *milvuspb.SearchRequ
 	if len(keys) != len(found.GetScores()) {
 		return Result[K]{}, c.errKeyType()
 	}
-	hits, err := hitsOf(found.GetPrimaryFieldName(), keys, found.GetFieldsData())
+	hits, err := hitsOf(found.GetPrimaryFieldName(), c.vector.GetName(), keys, found.GetFieldsData())
 	for i := range hits {
 		hits[i].Score = found.Scores[i]
 	}
@@ -153,7 +144,7 @@ func (c *Collection[K]) query(ctx context.Context, request *milvuspb.QueryReques
 	if column == nil && len(reply.FieldsData) > 0 {
 		return Result[K]{}, refuse("the reply has no keys; use Count or Facets for aggregates")
 	}
-	hits, err := hitsOf(reply.PrimaryFieldName, keys, reply.FieldsData)
+	hits, err := hitsOf(reply.PrimaryFieldName, c.vector.GetName(), keys, reply.FieldsData)
 	return Result[K]{Hits: hits, Snapshot: Timestamp(reply.SessionTs)}, err
 }
 

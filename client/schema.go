@@ -17,7 +17,7 @@ import (
 type Type string
 
 // The types. A Timestamptz is written and read as a time.Time, a Geometry as well-known text, and an Array
-// as a slice. Every vector is a []float32, which is rounded to its field's type as it is written.
+// as a slice. A dense vector is a []float32, which is rounded to its field's type as it is written.
 const (
 	Bool        Type = "Bool"
 	Int8        Type = "Int8"
@@ -36,13 +36,16 @@ const (
 	Float16Vector  Type = "Float16Vector"
 	BFloat16Vector Type = "BFloat16Vector"
 	Int8Vector     Type = "Int8Vector"
+
+	BinaryVector      Type = "BinaryVector"      // a []byte, of 8 dimensions each
+	SparseFloatVector Type = "SparseFloatVector" // a Sparse
 )
 
 func (t Type) number() schemapb.DataType {
 	return schemapb.DataType(schemapb.DataType_value[string(t)])
 }
 
-// Field declares a scalar field.
+// Field declares a field whose values are in Row.Fields: a scalar, or a further vector.
 type Field struct {
 	Name         string
 	Type         Type
@@ -51,6 +54,14 @@ type Field struct {
 	MaxLength    int  // of a VarChar, or of each in an Array, in bytes
 	Nullable     bool
 	PartitionKey bool
+
+	Dim    int    // of a dense or a binary vector
+	Metric Metric // of a dense or a binary vector; L2 or Hamming if empty
+
+	// Analyzer has the analyzer_params of a VarChar, such as {"type": "english"}. Filters can then use text_match and phrase_match on it.
+	Analyzer string
+	// BM25Of names a field that has an Analyzer. This field, a SparseFloatVector, then has no values, and is searched ByText.
+	BM25Of string
 }
 
 func (f Field) declared() *schemapb.FieldSchema {
@@ -63,7 +74,22 @@ func (f Field) declared() *schemapb.FieldSchema {
 	if f.MaxLength != 0 {
 		declared.TypeParams = append(declared.TypeParams, pairs("max_length", strconv.Itoa(f.MaxLength))...)
 	}
+	if f.Dim != 0 {
+		declared.TypeParams = append(declared.TypeParams, pairs("dim", strconv.Itoa(f.Dim))...)
+	}
+	if f.Analyzer != "" {
+		declared.TypeParams = append(declared.TypeParams, pairs("enable_analyzer", "true", "enable_match", "true", "analyzer_params", f.Analyzer)...)
+	}
 	return declared
+}
+
+// setMetric indexes a vector field by its Metric, if it has one.
+func (c *Client) setMetric(ctx context.Context, collection string, f Field) error {
+	if f.Metric == "" {
+		return nil
+	}
+	request := &milvuspb.CreateIndexRequest{CollectionName: collection, FieldName: f.Name, ExtraParams: pairs("metric_type", string(f.Metric))}
+	return c.call(ctx, "CreateIndex", repeatable, request, &commonpb.Status{})
 }
 
 // AddField adds a nullable field to a collection. Open the collection again to write it.
@@ -72,7 +98,11 @@ func (c *Client) AddField(ctx context.Context, collection string, f Field) error
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, "AddCollectionField", repeatable, &milvuspb.AddCollectionFieldRequest{CollectionName: collection, Schema: field}, &commonpb.Status{})
+	err = c.call(ctx, "AddCollectionField", repeatable, &milvuspb.AddCollectionFieldRequest{CollectionName: collection, Schema: field}, &commonpb.Status{})
+	if err != nil {
+		return err
+	}
+	return c.setMetric(ctx, collection, f)
 }
 
 // SetProperties sets properties of the collection, such as "collection.ttl.seconds".
@@ -109,7 +139,7 @@ func (c *Collection[K]) Partitions(ctx context.Context) ([]string, error) {
 // Partition returns the same session, with its writes, deletes and reads limited to one partition. Bans are by key alone.
 func (c *Collection[K]) Partition(name string) *Collection[K] {
 	return &Collection[K]{
-		client: c.client, name: c.name, key: c.key, vector: c.vector, scalars: c.scalars, dynamic: c.dynamic, autoID: c.autoID,
+		client: c.client, name: c.name, key: c.key, vector: c.vector, scalars: c.scalars, annsField: c.annsField, dynamic: c.dynamic, autoID: c.autoID,
 		partition: name, whole: cmp.Or(c.whole, c),
 	}
 }

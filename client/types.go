@@ -18,7 +18,7 @@ var precisions = map[schemapb.DataType]schema.Precision{
 	schemapb.DataType_BFloat16Vector: schema.BFloat16Vector, schemapb.DataType_Int8Vector: schema.Int8Vector,
 }
 
-func isVector(t schemapb.DataType) bool {
+func isDense(t schemapb.DataType) bool {
 	_, ok := precisions[t]
 	return ok
 }
@@ -64,6 +64,9 @@ func vectorAt(column *schemapb.VectorField, i int) []float32 {
 
 // fieldColumn is scalarColumn for a field of any type. An Array takes raw JSON or any slice, of which a nil one is null if the field is nullable.
 func fieldColumn(f *schemapb.FieldSchema, values []any) (*schemapb.FieldData, error) {
+	if isVector(f.DataType) {
+		return furtherColumn(f, values)
+	}
 	if f.DataType != schemapb.DataType_Array {
 		return scalarColumn(f.Name, f.DataType, values)
 	}

@@ -1,5 +1,5 @@
 # Prometheus rules for Tidewater. Scrape every node's /metrics as job "tidewater".
-# The promise label is a number in the list of promises; operations.md says what to do.
+# The promise label is a number in the list of promises; operate/alerts.md says what to do.
 groups:
   - name: tidewater
     rules:
@@ -203,6 +203,11 @@ groups:
         expr: increase(tidewater_read_evicted_views_total[10m]) > 0 or increase(tidewater_query_evicted_views_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has taken snapshots from long reads or iterators"}
+
+      - alert: CertificateExpiring
+        expr: tidewater_certificate_remaining_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires within two weeks"}
 
       - alert: ErasureLate # rewriting begins at half the limit
         expr: tidewater_view_unerased_age_seconds > on (instance) group_left 0.75 * tidewater_coordinator_erase_within_seconds

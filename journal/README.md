@@ -7,55 +7,104 @@ failed, and why we chose as we did. Figures are from the commit and machine that
 
 ## The state of the work
 
-**The brief's full load has never passed under steady compaction.** No work on the tail or on the cost of a query has begun since ca3a802a. The known losses came first.
+**The brief's rates have held their p99 under steady compaction once:** [for 510 s on 256 cores](performance/full-load-on-a-small-budget.md), with 260M rows and seven faults, at a strong p99 of 62 ms.
+**The goal of 300M rows for 30 minutes on 128 cores is not met,** and a query costs about what it did in ca3a802a, where it should cost half. Wide rows and 600 machines have not run on separate machines, whose budget is spent.
+
+### The full load
+
+For the next run:
+
+1. **Repeat that layout for 30 minutes from 300M rows, with all eight faults aimed at leaders.** It needs about 400 core-hours. [A run at 430M rows](performance/full-load-on-stolen-hosts.md) missed, with twice the cells probed, so find out why those grew.
+2. Give the logs disks of 25 GB. Replace any stream machine whose host steals half of its time during the load. Never pause the writes before a window.
+3. Ask for 2.3 rows rewritten for each inserted. [1.45 was not the long-run rate](handoff/waves-of-compaction.md), and only a window of over 35 minutes can show that the waves have gone.
+4. 100 cores were busy, so 128 is out of reach until a query costs half as much. [Gateways](performance/gateway-at-full-load.md) and query nodes both mostly wait for memory, and packets are a third of the cost.
+
+The runs of [wide rows](performance/plan-for-wide-rows.md) and of 600 machines are planned and rehearsed. They would take about 290 core-hours, and 770 or more. The wide rows are not expected to pass on 96 cores.
+
+### The cost of a query
+
+[This release](performance/this-release.md) passes 1.05 times ca3a802a's rate at 10M × 128, which is within the noise, and 1.1 times at 5M × 768. It passes 3.7 times the first version's. 26 cores miss the full rates.
+**In that last trial, with deletes equal to inserts, the cost of a query rose by 31 to 49% and the disk by 36% within four minutes, and we do not know why.** A long soak should come next. Faiss and Milvus were not measured again.
+
+### The tail
+
+On the rig, in three alternated runs with shortened phases, [the strong p99](log/strong-reads.md) is 24 to 39 ms with no fault and 13 to 52 while nodes stop. A kill or a pause costs 50 to 75 ms, and moving a lead 16 to 31. All are within their limits.
+
+| Not shown, or worse | |
+|---|---|
+| The rig's `steady` and `calm`, failover at 70% of the highest rate, and the loss of a zone | Never run |
+| An overload of the gateways | On real machines calls waited for up to 20 s. Bug 1720's cure also refuses a real overload after 1 to 2 s, where it took 0.5 |
+| Repair and drains under load | Four or five times slower, so regions have one copy for longer |
+| A starved gateway | It adopts no view until it has filed its growing rows, which has no bound in time. Seen only under the race detector |
+| Each change by itself | The real machines took them in batches. Several have only a model or no timing, as their entries say |
+| The price of the tail | The shorter waits cost a tenth more on gateways below saturation, and quicker rounds three stream cores |
+| The slow corners (exact search, `like`, facets, many collections) | Untouched |
 
 ### The known losses
 
-Four rules and some small cures are on main, behind cluster version 36: [names](api/a-name-keeps-its-takedowns.md), [imports](handoff/imports-and-takedowns.md), [forced recovery](log/force-needs-proof.md) and [stamps](api/row-stamps.md).
-An independent review tried each, and [a seeded model](testing/a-model-of-takedowns.md) mixes them. [Their cost](performance/cost-of-the-cures.md) is measured.
-These can still lose a takedown or give a wrong answer, and a server could perhaps prevent them. Each is in the [known issues](../docs/known-issues.md).
+Every numbered loss or wrong answer that is still open is of the kind that [no server can fix](../docs/sdk-faults.md). These narrow cases remain, and have no test of their own:
 
-| What remains | Why, or what would cure it |
+| What remains | Why |
 |---|---|
-| Bugs [1260](bugs/bug-1260-late-copy-revives-an-expired-row.md), [1261](bugs/bug-1261-switch-loses-an-added-default.md) and [1262](bugs/bug-1262-old-export-overrules-returned-deletes.md) | The review of the stamps found them. Each has a failing case, and comes before any speed work. The first two have [cures in history](#work-that-is-in-history-and-not-in-the-tree). 1262 needs an import's read time in the log |
-| A name passes to plain copies of rows that were read, and taken down, before the new collection was created | The check counts from the creation, or from an import's `--as-of`. Counting the whole horizon would close it, but would refuse every rebuild that lists an old key again. We kept the narrower rule |
-| A plain copy lands after its original is dropped, or is repeated after a canary, or is stale only by a removed dynamic field | It sends what a new listing does. See [stamps](api/row-stamps.md) and [late copies](api/late-copies.md) |
-| A returning replica's takedown, where the record has a gap | [Three cases](log/returned-deletes.md) in which the stamps cannot decide |
-| A move misses a second of takedowns if a gateway's and a stream node's clocks are both fast | [Bug 1221](bugs/bug-1221-fast-clock-at-creation-hides-takedowns.md) |
-| Bans synced under a dropped collection's name hide a lost file | [Repairing bans](log/repairing-bans.md) |
-| A grown file with auto IDs adds its former last batch again | Batches are named by their contents |
-| An import can undo a move between partitions of the last milliseconds | It lacks the leader's correction that [an upsert has](api/upserts-keep-partitions.md) |
-| Long rows under IP lower recall | [Measured, not cured](search/long-rows-under-ip.md). The cure changes the view's format |
+| A key that is listed again, purged or truncated, and then imported from old data is removed by a returning replica's delete | [Nothing keeps its listing time](log/listing-times.md). The key is logged |
+| A returning replica's takedown in a gap of the record, after a recovery that was forced before version 37 | [Two histories look alike](log/returned-deletes.md) |
+| A view's put that spans a forced recovery, while the store is also rolled back | [The fence is skipped then](bugs/bug-1500-view-put-across-a-force.md) |
+| An old file with no keys, imported into a new collection, brings back its taken-down rows under new IDs | Filed under [1334](bugs/bug-1334-auto-id-row-returns-as-another.md) as beyond any server |
+| After a switch or a restore of a collection that has never had a versioned delete, a replayed conditional upsert lists a takedown again | Its deletes are not passed on. [The guide](../docs/guide/event-streams.md#where-the-versions-go) has a way round |
+| A versioned and a plain delete of one row at once, while takedowns are forwarded, may leave the version | Reasoned in [a review](reviews/review-of-the-feed-and-roles.md), and not seen |
+| A promotion just after a name with imported bans, and no earlier holder, has moved | Reasoned in [a review](reviews/review-of-the-last-commits-and-changed-checks.md), and not seen |
+| A related copy's delete during a restore, or its drop of a partition, does not stop a later `--release` of that key, if only the name's takedowns held the row | [The catalog lacks the restore's start](reviews/review-of-three-cures-and-the-standbys-feed.md). The operator has named a row that they know was taken down |
+| A primary acknowledges writes for up to 0.4 s after `promote` has called it fenced | [Only the guide was corrected](bugs/bug-1940-fence-is-not-immediate.md). They are lost as other uncopied writes are |
+| A user who gives a collection the name of a dropped one is not checked against that one's bans | The remainder of bug 1741 |
 
 A switch still compares both collections on one gateway. The comparison by buckets is [designed](api/late-copies.md), and not built.
-The model has no concurrent steps, lifts, expiry, partitions, string keys or auto IDs.
+
+### The new features
+
+| Feature | What it still lacks |
+|---|---|
+| [The change feed](log/change-feed.md) | Its costs are untimed, and its rate was 26,000 to 104,000 changes a second against a goal of 75,000. No metric, no repair of a lost segment, and no export to S3. A segment does not replace a seal's other objects |
+| Versioned deletes | They and the feed are in the promise check, in profiles that CI does not run, and not in the fuzzer. A backup or a switch copies the whole record of deletes |
+| [The standby](cluster/standby.md) | No run at scale, no simulation and no checksums. [A review](reviews/review-of-the-standby.md) found four bugs, and the next found a fifth |
+| [Users and roles](api/operations-layer.md) | 100 of Milvus's 166 tests of them pass. The simulator runs the layer without logs. Reads and changes of definition are still coded in the API |
+| [Quotas and shares](api/quotas-and-shares.md) | Shares pace only searches of over eight vectors, which then lose five sixths of their throughput. Floods of small calls still hurt. A quota once let in 15% too much. Nobody independent has tried the shares |
 
 ### Work that is in history, and not in the tree
 
-CI has run on neither. Apply them in this order.
+Apply it with `git cherry-pick -m 1`. CI has not run on it.
 
-| Work | Apply it with | What it still needs |
+| Commit | Work | State |
 |---|---|---|
-| The cures of 1260 and 1261, a mended `copy()` in the guide, and the options for 1262 | `git cherry-pick e3e2c401..570702c8` | 20 runs of its cases, which have had three; the other cases of switches; the model; the fault scenario `aliases`; a line in the changelog |
-| Text and hybrid search, further vectors, the audit log, bulk import, batched searches and the slow-query log, as cluster version 37 | `git cherry-pick -m 1 2d2939cc` | All of CI, an independent test and benchmarks. Its `journal/testing/merging-the-unlanded-work.md` has the exact list. It already follows the four rules |
+| f82dd479 | [Five log replicas on stolen hosts](log/stolen-followers.md), and a scenario of the rig that robs a node | **It lost: take only the scenario.** In one run reads failed for 13 s, which is unexplained and may be a bug of the product |
+
+### The closing check
+
+- [An independent check](testing/closing-check-of-this-release.md) of 228 promises, with TLS and in both layouts, found no lost write, undone takedown or wrong answer. 141 held, 28 are broken by known bugs, and 59 were not checked. Its cores were crowded, so it says little of the limits on time.
+- **[The whole fault suite](testing/closing-check-of-this-release.md#after-that-review) did not pass.** 120 of 123 scenarios did, and one failed as expected. One found bug 1931, which is fixed. `busy-machines` could not set its scene, for a reason that we did not find.
+- The release archive and `go install` [each ran the tutorial](testing/a-new-users-start.md), and the archive has no dead link. [A review](reviews/review-of-the-shortened-manual.md) compared the shortened manual with the old one.
+- Bug 309 has no test that is expected to fail, and nor has any known issue without a number.
+- [The code for nodes older than ca3a802a stays](cluster/cluster-version.md), and the model test, the fuzzer and the benchmark still have a model each.
 
 ### CI and the tests
 
-- [One scheduler](testing/ci-stages.md#whole-runs) runs every stage. It has not reached the goal of 20 minutes, since timed cases keep cores that they hardly use.
-- Its one whole run failed one case of 1,904 jobs, on shared cores. Cores are now shared less, and no whole run has followed that change.
-- Not yet shown with it: `make check` in two minutes, `make test` on two cores, and `make mutants`. The whole fault suite has not run on the cures.
-- The slow index node's test failed once more, beside other work. [Bug 1120](bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md) is the likely cause and is fixed, but that test's margin is thin. 184 and 196 are still unexplained.
-- These failed on a starved machine, and their causes are not proved: `test_every_write_after_every_change[remote-paused]` and `[remote-cut-off]`, 893's control, and promise 9 in the fault scenario `aliases`, whose set-up has changed.
+- [One scheduler](testing/ci-stages.md#whole-runs) runs every stage. It takes 50 minutes on 24 cores, against a goal of 20 on 32. That run failed one job of 2,189, which was [bug 1930](bugs/bug-1930-a-refused-delete-ends-as-unknown.md).
+- CI had refused the work before, because [eight clusters saturated its disk](testing/fault-suite-disk.md). The fault suite now runs one at a time, which is an easier condition. On a disk five times slower than ours, `every-workload` still fails.
+- The fuzzer failed 1 of 24 fresh seeds, and that bug is fixed. With more restores it found another at once, so vary its weights.
+- `make test` passed on two cores, in 62 minutes with warm caches, at 6547f7f8. `make check` in two minutes and `make mutants` have not been shown on this build. The newest cases have no recorded durations.
+- No cluster in CI is large enough to reach pooled samples of recall, the store's fan-out or seal jobs sent as differences. [A review](reviews/review-of-the-speed-work.md) forced them on once.
+- [Bug 148's case](bugs/bug-148-identical-calls-from-several-threads.md) refused one run of CI. It has passed ever since its cure, but a model says that it can still fail.
+- [Two](reviews/review-of-the-last-commits-and-changed-checks.md) [readings](reviews/second-reading-of-the-changed-checks.md) list the checks that are looser than they were. 184 is still open, 196 is unexplained, and 890 has stopped showing for no known reason.
+- The model of takedowns once lacked a key after a bulk import. We inferred that the model was wrong, so suspect a loss if it shows again.
 
 ### Numbers in use
 
 | What | Taken |
 |---|---|
-| Cluster versions | 36 on main. 37 by the unmerged work |
-| Tags of a write in a log entry | Up to 11. The unmerged work has 6 and 7 |
-| Bits of a guard | Up to 17, and 30 and 31. The unmerged work has 11 and 30 |
-| Kinds of message | 172, 198, and 200 to 229, besides those in `protocol` |
-| Bugs | Up to 1279 |
+| Cluster versions | Up to 38. The last that was released is 35 |
+| Tags of a write in a log entry | Up to 16 |
+| Bits of a guard | Up to 22, and 30 and 31 |
+| Kinds of message | Those in `test/houserules/testdata/wire.golden`. The highest is 252 |
+| Bugs | Up to 1940 |
 
 ## The log, and what a query may see
 
@@ -85,6 +134,16 @@ CI has run on neither. Apply them in this order.
 - [Late copies: the name that a write uses says what it is](api/late-copies.md)
 - [Stamps: a copy records which write it was made from](api/row-stamps.md)
 - [The edit record](log/edit-record.md): partial updates
+- [Listing times: a forced collection's rows say when they were listed](log/listing-times.md)
+- [Early elections, and a shorter notice](log/early-elections.md)
+- [A window for inserts](log/insert-window.md)
+- [How many shards and read replicas](log/fewest-shards.md)
+- [The change feed, from a retained log](log/change-feed.md)
+- [Versioned deletes](log/versioned-deletes.md)
+- [What a strong read pays over a bounded one](log/strong-reads.md)
+- [Leaders and read replicas on hosts that steal time](log/stolen-leaders.md)
+- [Followers on hosts that steal time](log/stolen-followers.md)
+- [Inheriting the growing rows' codes, and not waiting for a stalled reader](log/inheriting-growing-rows.md)
 
 ## From growing to sealed
 
@@ -112,6 +171,10 @@ CI has run on neither. Apply them in this order.
 - [Checkpoints with deletion vectors](handoff/checkpoints.md), and halving the store's reads
 - [Warm restarts](handoff/warm-restart.md)
 - [Splitting after a load, and searches after a pause](handoff/after-a-load-or-a-pause.md)
+- [Waves of compaction at the full load](handoff/waves-of-compaction.md)
+- [Seals on a slow store: fewer trips, and from node to node](handoff/trips-to-the-store.md)
+- [One copy from the writer](handoff/one-copy-from-the-writer.md), and seals on a starved store
+- [Settings that were changed after a backup](handoff/settings-after-a-backup.md)
 
 ## Searching
 
@@ -149,6 +212,12 @@ CI has run on neither. Apply them in this order.
 - [Sizing regions by their real bytes](search/wide-rows.md)
 - [Which machines hold a region](cluster/placement.md)
 - [Zones: surviving the loss of a rack](cluster/zones.md)
+- [Why searches get more recall than they ask for](search/surplus-recall.md)
+- [Sub-cells and further entries](search/sub-cells.md), which lost
+- [A query node's time at 260M rows, against its roofline](search/query-node-roofline.md)
+- [Pooling samples among gateways that have their own read replicas](search/pooling-samples.md)
+- [Settling close calls after the merge](search/close-calls.md)
+- [Fewer rounds in a large collection](search/fewer-rounds.md)
 
 ## The cluster
 
@@ -181,9 +250,17 @@ CI has run on neither. Apply them in this order.
 - [Where the slowest searches came from](cluster/tails.md)
 - [The full load](performance/full-load.md)
 - [The full load on fewer cores](performance/fewer-cores.md)
+- [The full load, on what was left of the budget](performance/full-load-on-a-small-budget.md)
 - [Cheaper writes](performance/cheaper-writes.md)
 - [Six hundred machines](performance/six-hundred-machines.md)
 - [Views as differences](cluster/view-differences.md)
+- [Declaring each call once, and keeping JSON for control messages](cluster/typed-calls.md)
+- [Batching while clients have latency to spare](cluster/batching-for-open-loops.md)
+- [An overload ends when its cause does](cluster/overload-by-delay.md)
+- [What sets the p99 when nodes stop on the rig](cluster/stopped-nodes-on-the-rig.md)
+- [Steering searches by price, and noticing a stopped node](cluster/steering-by-price.md)
+- [Pacing repair by the latency of searches](cluster/paced-repair.md)
+- [A standby is a copy of the store](cluster/standby.md)
 
 ## The API
 
@@ -201,6 +278,8 @@ CI has run on neither. Apply them in this order.
 - [An upsert keeps its row's partition](api/upserts-keep-partitions.md)
 - [Overlapping deletes by filter](api/overlapping-deletes-by-filter.md)
 - [Long reads and iterators keep their snapshots](api/pinned-snapshots.md)
+- [One layer for every operation, with users and roles](api/operations-layer.md)
+- [Quotas and fair shares](api/quotas-and-shares.md)
 
 ## How fast it is
 
@@ -214,6 +293,14 @@ CI has run on neither. Apply them in this order.
 - [One machine, against 5685f9e](performance/one-machine.md)
 - [The sealed search against Faiss](performance/against-faiss.md)
 - [Milvus under the same workload](performance/peers.md)
+- [A rig for the large run's tail](performance/rig.md)
+- [The stalls that came once a minute](performance/periodic-stalls.md)
+- [A plan for the full load on 128 cores](performance/plan-for-the-full-load.md)
+- [The full load, on hosts that steal time](performance/full-load-on-stolen-hosts.md)
+- [Making a slow call name what it waited for](performance/naming-the-straggler.md)
+- [Where the time goes at the full load](performance/where-the-time-goes.md)
+- [A gateway at the full load](performance/gateway-at-full-load.md)
+- [A plan for wide rows in three zones](performance/plan-for-wide-rows.md)
 
 ## Whether it keeps its promises
 
@@ -221,6 +308,7 @@ CI has run on neither. Apply them in this order.
 - [The simulator](testing/simulator.md)
 - [A seeded model of takedowns, names, restores, imports and forced recovery](testing/a-model-of-takedowns.md)
 - [The fault suite and its checker](testing/fault-suite.md)
+- [How many of the fault suite's clusters may share a disk](testing/fault-suite-disk.md)
 - [The fault suite's other calls: catalog changes, bulk deletes, iterators, restores and retries](testing/fault-suite-workloads.md)
 - [Planted bugs: do the checks work?](testing/planted-bugs.md)
 - [The last result for each promise](testing/promise-results.md)
@@ -245,7 +333,9 @@ CI has run on neither. Apply them in this order.
 - [Runs of the promise check](testing/promise-checks.md)
 - [The promises, checked on 0f898bb2](testing/promises-checked-on-0f898bb2.md)
 - [The promises, checked on 2e07c86e](testing/promises-checked-on-2e07c86e.md)
+- [The closing check of this release](testing/closing-check-of-this-release.md)
 - [Rolling upgrades from 9c5d3a5](testing/rolling-upgrades.md)
+- [A new user's start, and the release archive](testing/a-new-users-start.md)
 - [The project's own checks, after the fixes of the known bugs](testing/checks-after-the-fixes.md)
 - [Review of the fixes for clocks, drops and retry IDs](reviews/review-of-clocks-and-drops.md)
 - [An independent review of masks, ports and callers](reviews/review-of-masks-and-callers.md)
@@ -286,3 +376,68 @@ CI has run on neither. Apply them in this order.
 - [Review of the stamps and the model](reviews/review-of-stamps-and-the-model.md)
 - [Review of CI's scheduler](reviews/review-of-the-scheduler.md)
 - [The stages of CI, and the data of earlier releases](testing/ci-stages.md)
+- [A review of the last cures](reviews/review-of-the-last-cures.md)
+- [A review of the work on the tail](reviews/review-of-the-work-on-the-tail.md)
+- [A review of the change feed, roles, versioned deletes and searches by keyword](reviews/review-of-the-feed-and-roles.md)
+- [A review of the standby](reviews/review-of-the-standby.md)
+- [A review of the speed work](reviews/review-of-the-speed-work.md)
+- [A review of the last commits, and of the changed checks](reviews/review-of-the-last-commits-and-changed-checks.md)
+- [A review of three cures, and of the feed across a promotion](reviews/review-of-three-cures-and-the-standbys-feed.md)
+- [A review of the shortened manual](reviews/review-of-the-shortened-manual.md)
+- [A second reading of the changed checks, and of the last code](reviews/second-reading-of-the-changed-checks.md)
+
+## The work of e5c8c0f2
+
+These were written before the fixes that led to ca3a802a, so their figures predate those.
+
+- [Bringing it back](cluster/bringing-back-e5c8c0f2.md), and what stayed in history
+- [The state of the merge](testing/merging-the-unlanded-work.md): what has been run, and what remains
+- Written since: [a bulk import never overrules a takedown](handoff/bulk-import-and-takedowns.md), [what the audit log proves](log/what-the-audit-log-proves.md), [the order of rows under a decay](search/order-under-a-decay.md),
+  [folding to ASCII, and old stemmers](search/folding-and-stemming.md), and [text, sparse and hybrid search through gRPC and REST](performance/text-through-grpc-and-rest.md)
+- [A stream node's fault in a busy cluster](log/saturation.md)
+- [The audit log](log/audit-log.md)
+- [Copies that are owed at a switch](api/copies-owed-at-a-switch.md)
+- [What the catalogue's features cost](api/cost-of-the-catalogue.md): grouping under load, pages by offset, and a collection that uses none
+- [Building an import's regions directly](handoff/bulk-import.md)
+- [Guessing a ceiling for searches that visit many nodes](search/guessed-ceiling.md)
+- [Giving each query the cells that it needs](search/cells-for-each-query.md)
+- [Scoring close pairs again, to probe fewer cells](search/close-pairs.md)
+- [Regrouping cells for routing: measured, not built](search/regrouping-cells.md)
+- [Overlapping the misses of the TLB](search/overlapping-misses.md)
+- [Calibrating a collection of a million cells](search/calibrating-a-large-collection.md)
+- [Why a cluster's cells are worse than fresh ones, and a quicker k-means](search/quicker-k-means.md)
+- [Larger cells, to keep the routing table under 4 GB](search/larger-cells.md)
+- [Text and further vectors are attributes, with postings inside each region](search/text-and-hybrid.md)
+- [Text nodes are a cache in front of the regions' own postings](search/text-nodes.md)
+- [A keyword search takes all of a node's regions together](search/keyword-cost.md)
+- [Hundreds of gateways](cluster/hundreds-of-gateways.md)
+- [Levelling searches as well as rows](cluster/levelling-heat.md)
+- [A mailbox for the read replica's client of the logs](cluster/follower-mailbox.md)
+- [Reloading tokens and certificates](cluster/reloading-credentials.md)
+- [Archives, containers and the chart](cluster/installing.md)
+- [IAM roles, and the other assumptions about object stores](cluster/iam-roles.md)
+- [Holding a released version's messages fixed](cluster/released-messages.md)
+- [Searches in batches](performance/batched-searches.md), [the search of growing rows](performance/growing-search.md), and [a read replica at full size](performance/replica-at-full-size.md)
+- [The full load under steady compaction](performance/steady-full-load.md)
+- [The full load, with room for a fault](performance/full-load-with-headroom.md)
+- [Cheaper checkpoints, loads and retry IDs](performance/cheaper-upkeep.md)
+- [Faster imports and query iterators](performance/import-and-iterators.md)
+- [26 cores, against the release](performance/against-the-release.md)
+- [A rehearsal for 600 machines, with 1,000 processes](performance/rehearsal-for-600-machines.md)
+- [Slow queries, traces and the dashboard](api/slow-queries-and-traces.md)
+- [A console with history](api/console.md)
+- [Results up to ef1d3e8](performance/earlier-results.md)
+- [This release, against ca3a802a and d776977](performance/this-release.md)
+- [The figures up to f45bd0b0](performance/figures-up-to-f45bd0b0.md), and [capacity from earlier builds](performance/capacity-from-earlier-builds.md)
+- [Milvus's own tests, run whole](testing/milvus-suite.md)
+- [Checks of earlier builds](testing/earlier-checks.md)
+- [The closing check](testing/closing-check.md)
+- [An independent review of text and hybrid search](reviews/review-of-text-and-hybrid-search.md)
+- [An independent review of the fixes of bugs 310 to 331, and of the audit log](reviews/review-of-fixes-and-the-audit-log.md)
+- [An independent review of batched searches, the calibrator's limits and cheaper upkeep](reviews/review-of-batched-searches.md)
+- [An independent review of imports, tokens and the log of slow queries](reviews/review-of-imports-and-tokens.md)
+- [A new user's trial of the release](reviews/trial-of-the-release.md)
+- [An independent trial of the upgrade, the audit log and the console](reviews/trial-of-the-upgrade-and-the-audit-log.md)
+- [A newcomer's reading: ten questions put to the docs and the code](reviews/a-newcomers-reading.md)
+- [Checks of stateless gateways, checkpoints, warm restarts and batched searches](testing/checks-of-the-new-design.md)
+- [Why a cluster with stateless gateways stalled for 50 s](testing/starved-stateless-cluster.md)

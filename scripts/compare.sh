@@ -16,8 +16,8 @@ trap 'kill "${servers[@]}"; wait; rm -rf "$work"' EXIT
 
 program() { local named=${builds[$1]%,tls}; echo "${named#*=}"; }
 # A build that ends in ",tls" runs with TLS and tokens, which shows their cost: -3 to +2% of the CPU per query, on a
-# noisy host (docs/performance.md). It is off as it is in a node. Add it, beside the same build without it, after a
-# change to security or the transport. No journal entry discusses it.
+# noisy host (journal/performance/earlier-builds.md). It is off as it is in a node. Add it, beside the same build
+# without it, after a change to security or the transport.
 secured() { [[ ${builds[$1]} == *,tls ]]; }
 server_cores() { echo "$(($1 * part))-$(($1 * part + cores - 1))"; }
 

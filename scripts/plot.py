@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Draws docs/performance/*.png from runs.csv there, and from the full load's summary. It needs matplotlib."""
+"""Draws journal/performance/earlier-results/*.png from runs.csv there, and the full load's summary. It needs matplotlib."""
 import csv
 from pathlib import Path
 
 from matplotlib import pyplot
 
-FOLDER = Path(__file__).parent.parent / "docs" / "performance"
+FOLDER = Path(__file__).parent.parent / "journal" / "performance" / "earlier-results"
 RUNS = list(csv.DictReader((FOLDER / "runs.csv").read_text().splitlines()))
 BLUE, ORANGE = "#1f6fb2", "#d9822b"
 
@@ -54,7 +54,7 @@ def plot_size():
 
 
 def plot_full_load():
-    summary = FOLDER.parent.parent / "journal" / "performance" / "full-load" / "third-30-minutes.txt"
+    summary = FOLDER.parent / "full-load" / "third-30-minutes.txt"
     rows = [line.split() for line in summary.read_text().split("\n\n")[0].splitlines()[2:]]
     minutes = [(i + 1) / 6 for i in range(len(rows))]
     figure, panels = pyplot.subplots(3, sharex=True, figsize=(11, 6.5))

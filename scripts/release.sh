@@ -8,14 +8,21 @@ shift
 cd "$(dirname "$0")/.."
 
 version=${VERSION:-$(git describe --tags --always --dirty)}
+if git describe --tags --exact-match >/dev/null 2>&1; then
+	go test ./test/houserules -run TestReleasedMessages -freeze
+	if [[ $(git status --porcelain test/houserules) ]]; then
+		echo "a release must record its messages: commit the new file in test/houserules/testdata, and tag that commit" >&2
+		exit 1
+	fi
+fi
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 archives=()
 for platform; do
 	name=tidewater-$version-${platform/\//-}
 	GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0 \
-		go build -trimpath -ldflags "-X main.releaseVersion=$version" -o "$work/$name/tidewater" ./cmd/tidewater
-	cp -R README.md CHANGELOG.md LICENSE docs deploy "$work/$name"
+		go build -trimpath -ldflags "-X github.com/parcelbright/tidewater/internal/base/build.releaseVersion=$version" -o "$work/$name/tidewater" ./cmd/tidewater
+	go run ./tools/manual "$work/$name"
 	tar -C "$work" -czf "$out/$name.tar.gz" "$name"
 	archives+=("$name.tar.gz")
 done

@@ -22,6 +22,9 @@ func backupCommand() *cobra.Command {
 		m, err := job.Backup(cmd.Context(), store)
 		if err == nil {
 			say(cmd, "Backup %s has %d rows, as of %s.", m.Name(), m.Rows, when(m.Time))
+			for _, warning := range m.AuditWarnings {
+				say(cmd, "Warning: in the audit log, %s.", warning)
+			}
 			for _, loss := range m.LostBans {
 				say(cmd, "Warning: some bans could not be copied, and a restore that cannot find them will ask for consent: %v.", loss)
 			}

@@ -33,7 +33,7 @@ func banCommand() *cobra.Command {
 	}
 	reason := reasonFlag(cmd)
 	atGateway(cmd, func(gateway admin.Client, args []string) error {
-		keys, err := parseKeysOf(cmd.Context(), gateway, args[0], args[1:])
+		keys, _, err := parseKeysOf(cmd.Context(), gateway, args[0], args[1:])
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func unbanCommand() *cobra.Command {
 	named := cmd.Flags().StringSlice("ban", nil, "lift only the bans with these IDs")
 	atGateway(cmd, func(gateway admin.Client, args []string) error {
 		ctx, collection := cmd.Context(), args[0]
-		keys, err := parseKeysOf(ctx, gateway, collection, args[1:])
+		keys, keyType, err := parseKeysOf(ctx, gateway, collection, args[1:])
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,8 @@ func unbanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for i, key := range keys {
+		for i := range keys {
+			key := keys[i].Spell(keyType)
 			if left := idsInForce(after[i]); len(left) > 0 {
 				say(cmd, "Key %v is still banned, by %v.", key, left)
 			} else if len(after[i]) > 0 {
@@ -100,25 +101,25 @@ func idsInForce(bans []ban.Ban) (ids []ban.ID) {
 }
 
 // parseKeysOf reads arguments as keys of a collection.
-func parseKeysOf(ctx context.Context, gateway admin.Client, collection string, args []string) ([]schema.Key, error) {
+func parseKeysOf(ctx context.Context, gateway admin.Client, collection string, args []string) ([]schema.Key, schema.Type, error) {
 	def, err := gateway.Describe(ctx, collection)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	keys := make([]schema.Key, len(args))
 	for i, arg := range args {
 		if def.Schema.Key.Type != schema.String {
 			keys[i].Int, err = strconv.ParseInt(arg, 10, 64)
 			if err != nil {
-				return nil, fmt.Errorf("the keys of %q are 64-bit integers, unlike %.80q", collection, arg)
+				return nil, 0, fmt.Errorf("the keys of %q are 64-bit integers, unlike %.80q", collection, arg)
 			}
 		} else if !utf8.ValidString(arg) || len(arg) > schema.MaxString {
-			return nil, fmt.Errorf("a key has up to %d bytes of UTF-8, unlike %.80q", schema.MaxString, arg)
+			return nil, 0, fmt.Errorf("a key has up to %d bytes of UTF-8, unlike %.80q", schema.MaxString, arg)
 		} else {
 			keys[i].Str = arg
 		}
 	}
-	return keys, nil
+	return keys, def.Schema.Key.Type, nil
 }
 
 func bansCommand() *cobra.Command {
@@ -158,7 +159,7 @@ func listBansCommand() *cobra.Command {
 		if len(args) == 1 {
 			return gateway.ListBans(cmd.Context(), args[0], func(b ban.Ban) { show(b, nil) })
 		}
-		keys, err := parseKeysOf(cmd.Context(), gateway, args[0], args[1:])
+		keys, _, err := parseKeysOf(cmd.Context(), gateway, args[0], args[1:])
 		if errors.Is(err, failure.NotFound) {
 			keys, err = keysOfEitherType(args[1:]), nil
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/lab/bench"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // The generator collects garbage seldom, since its pauses would be charged to the
@@ -45,6 +46,7 @@ type benchOptions struct {
 	filters    []string
 	json       bool
 	saveTo     string
+	store      string
 	stopped    bool // a run was, so no other follows
 }
 
@@ -68,6 +70,9 @@ Ctrl-C ends the window early and still reports; a second gives up.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if o.load.Soak && !command.Flags().Changed("duration") {
 				o.load.Duration = o.load.SoakDuration(o.config.Catalogue.Rows)
+			}
+			if o.workload == "marketplace" && !command.Flags().Changed("edit-rate") {
+				o.load.EditsPerQuery = bench.MarketEditsPerQuery
 			}
 			return o.run(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 		},
@@ -106,22 +111,29 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.BoolVar(&catalogue.Text, "text", false, "use synthetic data with the spectrum of real text embeddings")
 	flags.StringVar(&catalogue.File, "file", "", "take vectors from an fvecs or IDX `file`, which may be gzipped; for a marketplace, a folder from scripts/embed-listings.py")
 	flags.Uint64Var(&catalogue.Seed, "seed", 0, "seed of the data and the traffic (default: a fresh one)")
-	// --state lets a later run reuse the collection, even after a crash. Starting with 100M rows takes a second or two;
-	// the time saved over loading again was not measured. It is off because a reused collection has grown and aged, so
-	// runs do not start alike. Give it when the load is long. See journal/performance/benchmark.md.
+	// --state lets a later run reuse the collection, even after a crash. Starting with 100M rows takes a second or two. It
+	// is off because a reused collection has grown and aged, so runs do not start alike. Give it when the load is long.
+	// See journal/performance/benchmark.md.
 	flags.StringVar(&o.config.StateFile, "state", "", "record the collection in this `file`, and reuse it if the file exists")
-	// --replace saves dropping a large collection, or one whose state file is missing, by hand; no gain was measured.
-	// It is off because a second benchmark once dropped the collection of one that was running. Give it when you mean
-	// to load afresh. journal/performance/benchmark.md explains the guard, without naming the flag.
+	// --replace saves dropping a large collection, or one whose state file is missing, by hand. It is off because a second
+	// benchmark once dropped the collection of one that was running. Give it when you mean to load afresh.
+	// journal/performance/benchmark.md explains the guard, without naming the flag.
 	flags.BoolVar(&o.config.Replace, "replace", false, "drop a collection of the same name even if it is large, or its state is missing")
 	flags.IntVar(&o.config.Loaders, "loaders", 0, "calls that each part has in flight while loading (default 32)")
-	// --max-wait starts a run without waiting for the server to go quiet; the time saved was not measured. It is off
-	// because leftover indexing is then charged to the run. Give it to keep a collection under churn between windows
-	// (docs/performance.md). journal/performance/steady-state.md uses it, but no entry discusses it.
+	// --import loads by bulk import, which took about 0.3 of the processor time of inserts at 2M rows. It is off because
+	// Milvus cannot do it, and its requests to the store grow with the square of the rows. Give it for up to a few tens
+	// of millions. See journal/performance/plan-for-the-full-load.md.
+	flags.StringVar(&o.store, "import", "", "load by bulk import, through Parquet files in the cluster's own object `store`")
+	// --import-rows keeps a large load within what --import does well. It is off because a small load is best imported whole.
+	// Give it beyond a few tens of millions of rows. See journal/performance/plan-for-the-full-load.md.
+	flags.IntVar(&o.config.Import.Rows, "import-rows", 0, "with --import, how many of the rows to import; the rest are inserted (default: all)")
+	// --max-wait starts a run without waiting for the server to go quiet. It is off because leftover indexing is then
+	// charged to the run. Give it to keep a collection under churn between windows. See
+	// journal/performance/steady-state.md.
 	flags.DurationVar(&o.config.MaxWait, "max-wait", 0, "the longest wait for indexing after the load, and again for quiet (default: none)")
-	// --skip-compaction measures the collection as loading left it, and saves a full rewrite; the time saved was not
-	// measured. It is off so that a run starts fully compacted, though that hides compaction at first
-	// (journal/performance/baseline.md). Turn it on for large loads, or to measure loading alone, as in journal/handoff/load-memory.md.
+	// --skip-compaction measures the collection as loading left it, and saves a full rewrite. It is off so that a run
+	// starts fully compacted, though that hides compaction at first (journal/performance/baseline.md). Turn it on for
+	// large loads, or to measure loading alone, as in journal/handoff/load-memory.md.
 	flags.BoolVar(&o.config.SkipCompaction, "skip-compaction", false, "do not ask for a full compaction after loading")
 	flags.IntVar(&o.config.Shards, "shards", 0, "shards of the collection (default: the server's)")
 	flags.StringToStringVar(&o.config.IndexParams, "index-param", nil, "index parameters")
@@ -131,27 +143,28 @@ func (o *benchOptions) register(command *cobra.Command) {
 	flags.BoolVar(&o.config.Ungrouped, "ungrouped", false, "send the marketplace's grouped searches as plain ones")
 
 	flags.Float64Var(&o.load.Rate, "rate", 1000, "queries a second; each brings 2.4 inserted rows and 0.6 deleted")
-	// --edit-rate is 0 by default so that runs compare with those of servers that cannot edit, such as ef1d3e8.
-	// Set it to measure a catalogue whose prices change. See journal/log/edit-record.md.
-	flags.Float64Var(&o.load.EditRate, "edit-rate", 0, "`rows` a second that also get a partial update, in calls of 10")
-	// --search finds the highest passing rate without trials by hand; no gain was measured. It is off because it runs
-	// many windows, each on a collection that the last has grown. Use it when the limit is unknown, and confirm the
-	// result with a fresh run. See journal/performance/benchmark.md.
+	// --edit-rate is 0 in the standard workload so that runs compare with those of servers that cannot edit, such
+	// as ef1d3e8. Set it to measure a catalogue whose prices change. See journal/log/edit-record.md.
+	flags.Float64Var(&o.load.EditRate, "edit-rate", 0, "`rows` a second that also get a partial update, in calls of 10 (default: none, or 0.8 for each query in a marketplace)")
+	// --search finds the highest passing rate without trials by hand. It is off because it runs many windows, each on a
+	// collection that the last has grown. Use it when the limit is unknown, and confirm the result with a fresh run. See
+	// journal/performance/benchmark.md.
 	flags.BoolVar(&o.search, "search", false, "find the highest rate that passes, starting from --rate")
-	// --sweep tries several rates for one load; the time saved was not measured. It is off because each rate inherits
-	// the rows that the last added. Use it to plot latency against load, or to reach compactions that a fresh
-	// collection hides. See journal/performance/baseline.md.
+	// --sweep tries several rates for one load. It is off because each rate inherits the rows that the last added. Use it
+	// to plot latency against load, or to reach compactions that a fresh collection hides. See
+	// journal/performance/baseline.md.
 	flags.Float64SliceVar(&o.sweep, "sweep", nil, "run at each of these `rates` in turn, on the same collection")
-	// --soak can show leaks and rare compactions, which a one-minute window cannot; that gain was not measured. It is
-	// off because it replaces the catalogue three times, which took 375 s for just 600,000 rows at 2,000 queries/s
-	// (journal/handoff/cheaper-compaction.md). Turn it on after a change to memory use or compaction. See journal/performance/benchmark.md.
+	// --soak can show leaks and rare compactions, which a one-minute window cannot. It is off because it replaces the
+	// catalogue three times, which took 375 s for just 600,000 rows at 2,000 queries/s
+	// (journal/handoff/cheaper-compaction.md). Turn it on after a change to memory use or compaction. See
+	// journal/performance/benchmark.md.
 	flags.BoolVar(&o.load.Soak, "soak", false, "delete as much as is inserted, by default until the catalogue is replaced three times")
 	// --rewrite-rate keeps a young collection, which compacts too little, from passing for a steady state. It is off because the
 	// figure must first be measured by a long run. Give it for any result that is quoted. See journal/performance/benchmark.md.
 	flags.Float64Var(&o.load.RewriteRate, "rewrite-rate", 0, "require each third of the window to rewrite this many `rows` for each inserted, within a fifth")
-	// --filter shows the rate and recall of filtered searches; no gain was measured. It is off because the standard
-	// workload has no attributes or filters. Give it after a change to filters or scalar indexes. See
-	// journal/search/filter-layout.md for that work, and docs/performance.md for the commands.
+	// --filter shows the rate and recall of filtered searches. It is off because the standard workload has no attributes
+	// or filters. Give it after a change to filters or scalar indexes. See journal/search/filter-layout.md for that work,
+	// and journal/performance/earlier-results.md for the commands.
 	flags.StringSliceVar(&o.filters, "filter", nil,
 		"give the rows attributes, and run with each `kind:share` of filter in turn (price, own, other or opposite), or none")
 	flags.IntVar(&o.load.K, "k", 10, "rows a query asks for")
@@ -163,9 +176,9 @@ func (o *benchOptions) register(command *cobra.Command) {
 	// off unless given a number of keys, and adds a count and those reads after the run. Give it for any run with
 	// faults. See journal/performance/benchmark.md.
 	flags.IntVar(&o.load.Audit, "audit", 0, "afterwards count the rows, and read back about this many written `keys`")
-	// --full-reads checks and times exact searches and limited queries under load; no gain was measured. It is off
-	// because they are not in the standard workload, and in one build raised the bounded p99 from 8.8 to 18.8 ms. Give
-	// it after a change to either kind of read. See journal/search/exact-search.md.
+	// --full-reads checks and times exact searches and limited queries under load. It is off because they are not in the
+	// standard workload, and in one build raised the bounded p99 from 8.8 to 18.8 ms. Give it after a change to either
+	// kind of read. See journal/search/exact-search.md.
 	flags.DurationVar(&o.load.FullReads, "full-reads", 0, "also send an exact search and a query(limit=10) once in every such `period`, and check and time them")
 	// --as-pymilvus shows what the retry guard costs a program that sends no retry IDs. It is off because the Go client and the
 	// guide's examples send them. Turn it on to size a cluster for stock pymilvus. journal/performance/cheaper-writes.md has the cost.
@@ -174,15 +187,15 @@ func (o *benchOptions) register(command *cobra.Command) {
 	// paused one 113, and none failed. It is off because Milvus would apply a repeated write twice. Turn it on when
 	// gateways of Tidewater will fail during the run. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.config.Failover, "failover", false, "move a call to another gateway if its own dies, as the Go client does")
-	// --waive lets a run pass without the named conditions; no gain was measured. It is off because a pass should mean
-	// that all were met. Give it for a condition that the run cannot judge, such as compaction in a short window, and
-	// say so with the result, as journal/performance/one-machine.md does.
+	// --waive lets a run pass without the named conditions. It is off because a pass should mean that all were met. Give
+	// it for a condition that the run cannot judge, such as compaction in a short window, and say so with the result, as
+	// journal/performance/one-machine.md does.
 	flags.StringSliceVar(&o.load.Waive, "waive", nil, "conditions to report but not require")
-	// --json gives a report that programs can read; no gain was measured. It is off because the table is easier for a
-	// person. Turn it on in scripts, such as scripts/compare.sh. No journal entry discusses it.
+	// --json gives a report that programs can read. It is off because the table is easier for a person. Turn it on in
+	// scripts, such as scripts/compare.sh. See journal/performance/benchmark.md.
 	flags.BoolVar(&o.json, "json", false, "print JSON instead of a table")
-	// --save keeps each report in a file as well as printing it; no gain was measured. It is off because it needs a
-	// file to be named. Give it for a run that would be costly to repeat. No journal entry discusses it.
+	// --save keeps each report in a file as well as printing it. It is off because it needs a file to be named. Give it
+	// for a run that would be costly to repeat. See journal/performance/benchmark.md.
 	flags.StringVar(&o.saveTo, "save", "", "also append each report to this `file`, as a line of JSON")
 	command.MarkFlagsMutuallyExclusive("cluster", "discover", "address")
 	command.MarkFlagsMutuallyExclusive("search", "soak", "sweep")
@@ -190,7 +203,7 @@ func (o *benchOptions) register(command *cobra.Command) {
 }
 
 func (o *benchOptions) run(ctx context.Context, out, log io.Writer) (err error) {
-	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric(), o.resolveWorkload()); err != nil {
+	if err := errors.Join(o.resolveTarget(ctx), o.resolveMetric(), o.resolveWorkload(), o.resolveImport()); err != nil {
 		return err
 	}
 	filters := make([]bench.Filter, max(1, len(o.filters)))
@@ -354,6 +367,16 @@ func (o *benchOptions) resolveWorkload() error {
 		return errors.New("--filter is for the standard workload; the marketplace has filters of its own")
 	}
 	return nil
+}
+
+func (o *benchOptions) resolveImport() (err error) {
+	if rows := o.config.Import.Rows; rows < 0 || rows > 0 && o.store == "" {
+		return errors.New("--import-rows must be positive, and needs --import")
+	}
+	if o.store != "" {
+		o.config.Import.Store, err = blob.OpenPlace(o.store)
+	}
+	return err
 }
 
 func (o *benchOptions) resolveMetric() error {

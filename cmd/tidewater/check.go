@@ -60,9 +60,8 @@ func checkCommand() *cobra.Command {
 	f.IntVar(&seat.Count, "parts", 1, "processes that share the work; give each the same flags, but for --part")
 	f.IntVar(&seat.Index, "part", 0, "which of them this is, from 0")
 	f.StringVar(&seat.Meet, "meet", "", "the `host:port` where part 0 listens for the others")
-	// --save keeps the history, so that --load can check it again; no gain was measured. It is off because the verdict
-	// needs no file. Give it for a run that would be hard to repeat. No journal entry discusses the flag;
-	// journal/performance/benchmark.md describes the checker.
+	// --save keeps the history, so that --load can check it again. It is off because the verdict needs no file. Give it
+	// for a run that would be hard to repeat. See journal/performance/benchmark.md.
 	f.StringVar(&save, "save", "", "write the history to this file, as gzipped JSON")
 	f.StringVar(&load, "load", "", "check a saved history instead of a cluster")
 	return cmd

@@ -33,8 +33,8 @@ func drainCommand() *cobra.Command {
 			"empty. They get no more work, even after a restart with other roles, until --undo.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	// --undo returns drained nodes to service; no gain was measured. It is off because it reverses the command. Give it
-	// once maintenance is over, or to abandon a drain. No journal entry discusses it; see docs/operations.md.
+	// --undo returns drained nodes to service. It is off because it reverses the command. Give it once maintenance is
+	// over, or to abandon a drain. See journal/handoff/backups-and-erasure.md.
 	undo := cmd.Flags().Bool("undo", false, "let the nodes be used again")
 	operate(cmd, func(anyNode admin.Client, names []string) error {
 		nodes, err := findNodes(cmd.Context(), anyNode, names)

@@ -39,11 +39,13 @@ func forceCommand() *cobra.Command {
 		Example: "  tidewater force-recover\n  tidewater force-recover listings/0 --accept-data-loss\n" +
 			"  tidewater force-recover --accept-data-loss --destroyed stream-2 --destroyed stream-3",
 	}
-	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has; no gain was
-	// measured. It is off because those acknowledged writes are then lost, and deleted rows can return. Give it only
-	// after reading what a run without it reports, and when the missing nodes are stopped for good. See
-	// journal/log/force-recover.md.
+	// --accept-data-loss brings back a shard whose missing replicas may hold writes that no survivor has. It is off
+	// because those acknowledged writes are then lost, and deleted rows can return. Give it only after reading what a run
+	// without it reports, and when the missing nodes are stopped for good. See journal/log/force-recover.md.
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead even where acknowledged writes may be lost")
+	// --destroyed lets a recovery go on without proof that a silent node has stopped. It is off because a node that is only cut off
+	// may still be acknowledging writes, which would be lost. Give it only when the machine is gone for good, and no empty
+	// node can be started at its address. See journal/log/force-needs-proof.md.
 	destroyed := cmd.Flags().StringArray("destroyed", nil, "state that the silent node with this `name` or address will never run again; repeat for each")
 	operate(cmd, func(node admin.Client, shards []string) error {
 		recoveries, err := node.Recover(cmd.Context(), *acceptLoss, *destroyed, shards...)
@@ -121,7 +123,7 @@ func describeRecovery(r admin.Recovery) string {
 	}
 	lines = append(lines,
 		fmt.Sprintf("What may be lost: %s, even if it was acknowledged. That includes deletes, so rows that were "+
-			"taken down can return. Repeat those writes, the takedowns first.", unknown),
+			"taken down can return. Repeat those writes, the takedowns first, and leave out any insert or upsert whose key was taken down after it.", unknown),
 		"A missing replica that returns after the shard has gone on discards its log, even if it has those writes. "+
 			"Only its deletes and bans are then applied.")
 	return strings.Join(lines, "\n  ")

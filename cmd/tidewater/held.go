@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/backup"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // heldFlags are the flags of restore that list or release the rows that an earlier restore held.
@@ -49,7 +50,7 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 	}
 	defer list.Close()
 	if f.list {
-		return list.Each(func(row backup.HeldRow) { printHeld(cmd, row) })
+		return list.Each(func(row backup.HeldRow) { printHeld(cmd, list.Target, row) })
 	}
 	choice := backup.Choice{DeletedIn: f.deletedIn, AcceptGaps: accepted}
 	for _, text := range f.keys {
@@ -83,10 +84,10 @@ func (f *heldFlags) run(cmd *cobra.Command, job backup.Job, store blob.Store, ba
 	return err
 }
 
-func printHeld(cmd *cobra.Command, row backup.HeldRow) {
+func printHeld(cmd *cobra.Command, def *catalog.Collection, row backup.HeldRow) {
 	var reasons []string
 	for _, d := range row.Deletes {
 		reasons = append(reasons, fmt.Sprintf("deleted in %s of cluster %s at %s", d.Collection, d.Cluster, when(d.Time)))
 	}
-	say(cmd, "%v\t%s", row.Key, strings.Join(reasons, "; "))
+	say(cmd, "%s\t%s", row.Key.Spell(def.Schema.Key.Type), strings.Join(reasons, "; "))
 }

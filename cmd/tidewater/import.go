@@ -31,6 +31,9 @@ func importCommand() *cobra.Command {
 	var creation backup.Creation
 	flags := cmd.Flags()
 	flags.Var(&x.Skip, "skip", "the number that an earlier attempt printed, or a count of rows to leave out unchecked")
+	// --as-of lets an import list again the keys that were deleted before its data was read. It is off because only the caller
+	// knows that time, and too late a time undoes takedowns. Give it when the source relists keys, or when the job first
+	// clears its rows by a filter. See journal/handoff/imports-and-takedowns.md.
 	flags.Var(x.AsOf, "as-of", "when the data was read, such as 2027-01-31T02:00:00Z or now; keys deleted before then are listed again (default: an export's own time)")
 	flags.Var(&x.TimeUnit, "time-unit", "the unit of integers that are converted to or from times: days, s, ms, us or ns")
 	flags.BoolVar(&x.DryRun, "dry-run", false, "read and check every row, and change nothing")
@@ -75,13 +78,13 @@ var errRowsLeftOut = errors.New("the import has finished, but has left some rows
 
 func runImport(cmd *cobra.Command, x backup.Import) error {
 	var banned, takenDown, repeated int
-	x.LeftOut = func(left admin.LeftOut) {
+	x.LeftOut = func(keyType schema.Type, left admin.LeftOut) {
 		banned, takenDown, repeated = banned+len(left.Banned), takenDown+len(left.TakenDown), repeated+left.Repeated
 		for _, key := range left.TakenDown {
-			say(cmd, "Left out the row with the deleted key %v.", key)
+			say(cmd, "Left out the row with the deleted key %s.", key.Spell(keyType))
 		}
 		for _, key := range left.Banned {
-			say(cmd, "Left out the row with the banned key %v.", key)
+			say(cmd, "Left out the row with the banned key %s.", key.Spell(keyType))
 		}
 	}
 	x.Forgotten = func(before hlc.Timestamp) {
@@ -139,6 +142,9 @@ func adviseResuming(err error, done backup.ResumePoint, asOf *backup.AsOf) error
 func describeFields(def *catalog.Collection) string {
 	s := &def.Schema
 	fields := []string{fmt.Sprintf("%s (%v key)", s.Key.Name, s.Key.Type), fmt.Sprintf("%s (%d dimensions, %v)", s.Vector, s.Dim, def.Metric)}
+	if s.PlacedByKey() {
+		fields = fields[:1]
+	}
 	for _, f := range s.Attrs {
 		switch {
 		case f.Name == schema.DynamicField:

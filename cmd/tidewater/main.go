@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func main() {
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:          "tidewater",
 		Short:        "A distributed vector database that stays fresh and fast under churn",
@@ -23,10 +23,15 @@ func main() {
 	root.AddCommand(nodeCommand(), upCommand(), demoCommand(), certsCommand(), versionCommand())
 	root.AddCommand(benchCommand(), checkCommand(), checkStoreCommand())
 	root.AddCommand(statusCommand(), drainCommand(), horizonCommand(), forceCommand(), clusterVersionCommand())
-	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), retireCommand())
-	root.AddCommand(banCommand(), unbanCommand(), bansCommand())
+	root.AddCommand(importCommand(), exportCommand(), changesCommand(), backupCommand(), restoreCommand(), retireCommand())
+	root.AddCommand(standbyCommand(), promoteCommand(), repeatTakedownsCommand())
+	root.AddCommand(banCommand(), unbanCommand(), bansCommand(), auditCommand(), auditLogCommand())
+	return root
+}
+
+func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if errors.Is(err, errHeldForOthers) || errors.Is(err, errRowsLeftOut) {
 		os.Exit(heldStatus)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/api/querylog"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/node"
 )
@@ -23,7 +24,11 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	f.StringSliceVar(&c.Roles, "roles", nil, "what this node does, of meta, stream, query, index and gateway (default: all, but meta only if --meta lists this node)")
+	f.StringSliceVar(&c.Roles, "roles", nil, "what this node does, of meta, stream, query, index, gateway and text (default: all but text, and meta only if --meta lists this node)")
+	// The text role lets a search of text or of a further vector visit one node for each partition, and not half of the query
+	// nodes. It is off because it keeps a further copy of every field in memory, and a few query nodes gain nothing
+	// by it. Add text nodes when such searches visit more than about 16 query nodes. See journal/search/text-nodes.md.
+	f.StringVar(&c.TextPartition, "text-partition", "", "the share of the rows that a text node holds, such as 2/8 for the second of eight (default: 1/1)")
 	f.StringVar(&c.Name, "name", "", "a name for status and logs (default: --addr)")
 	// --zone keeps the copies of the same data in different zones. When one zone was lost in tests on one machine,
 	// strong reads through the others paused for at most 0.71 s and deletes for 1.33 s. It is off because only the
@@ -41,19 +46,19 @@ func nodeCommand() *cobra.Command {
 	f.StringSliceVar(&c.Etcd, "etcd", nil, "an external etcd, in place of the one in the meta nodes")
 	f.StringVar(&c.API, "api", "127.0.0.1:19530", "where a gateway serves clients")
 	f.IntVar(&c.LogReplicas, "log-replicas", 0, "copies of each log in collections that this gateway creates (default: 3, or 1 with no --meta)")
-	// --read-replica remote keeps a gateway's pauses from delaying deletes, and spares it the feed. A small cluster does
+	// --read-replica remote keeps a gateway's pauses from delaying deletes, and spares it the replication stream. A small cluster does
 	// not choose it by itself, because each call then costs a round trip more. Use it for gateways that are small or often
 	// stall. See journal/cluster/stateless-gateways.md.
 	f.StringVar(&c.ReadReplica, "read-replica", os.Getenv("TIDEWATER_READ_REPLICA"), readReplicaUsage)
 	f.IntVar(&c.Cores, "cores", 0, "how many cores to use, where nodes share a machine (default: all)")
-	// --security encrypts traffic and turns strangers away. That gain was not measured, but TLS changed the CPU per
-	// query by -3 to +2% on a noisy host (docs/performance.md). It is off because it needs certificates and tokens to
+	// --security encrypts traffic and turns strangers away. It is off because it needs certificates and tokens to
 	// be made first. Turn it on for any node that listens beyond loopback. See journal/reviews/review-of-security.md.
 	f.StringVar(&c.Security, "security", "", "a folder made by 'tidewater certs': turns on TLS and tokens")
 	// --insecure lets a node serve other machines without certificates or tokens. It is off because anybody who reaches
-	// the node can then read, write and drop. Use it only on a network that you trust, and not for speed: no gain was
-	// measured. No journal entry discusses it; see docs/security.md.
+	// the node can then read, write and drop. Use it only on a network that you trust, and not for speed: TLS changed
+	// the CPU a query by -3 to +2%. See journal/performance/earlier-results.md.
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --security")
+	f.DurationVar(&c.SlowQuery, "slow-query", querylog.DefaultThreshold, "log the reads and writes that take this long; 0 logs none")
 	return cmd
 }
 

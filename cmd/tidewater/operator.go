@@ -85,9 +85,9 @@ func transferAll(cmd *cobra.Command, run func(job backup.Job, places []string) e
 	atGateway(cmd, func(gateway admin.Client, args []string) error {
 		var shown time.Time
 		return run(backup.Job{Gateway: gateway, Collection: args[0], Progress: func(rows int64, share float64) {
-			if time.Since(shown) >= time.Second {
+			if share >= 1 || time.Since(shown) >= time.Second {
 				shown = time.Now()
-				cmd.PrintErrf("%3.0f%%  %d rows\n", 100*share, rows)
+				cmd.PrintErrf("%3d%%  %d rows\n", int(100*share), rows)
 			}
 		}}, args[1:])
 	})

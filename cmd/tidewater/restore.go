@@ -30,21 +30,21 @@ func restoreCommand() *cobra.Command {
 	}
 	which := cmd.Flags().String("backup", "", "the backup's name (default: the newest)")
 	as := cmd.Flags().String("as", "", "a name for the new collection (default: the old one)")
-	// --dry-run shows a restore's plan and gaps before anything is created; no gain was measured. It is off because it
-	// restores nothing. Use it to check a backup, or to see what a restore would leave out. The plan is explained in
-	// journal/handoff/restore-and-takedowns.md, which does not name the flag.
+	// --dry-run shows a restore's plan and gaps before anything is created. It is off because it restores nothing. Use it
+	// to check a backup, or to see what a restore would leave out. The plan is explained in
+	// journal/handoff/restore-and-takedowns.md.
 	dry := cmd.Flags().Bool("dry-run", false, "check the backup and say what would be restored")
-	// --replay-until brings back rows that were deleted by mistake; no gain was measured. It is off because real
-	// takedowns after that time come back too. Give it a time just before the mistake, and then repeat those takedowns.
-	// journal/handoff/restore-and-takedowns.md explains the replay, but no entry discusses this flag.
+	// --replay-until brings back rows that were deleted by mistake. It is off because real takedowns after that time come
+	// back too. Give it a time just before the mistake, and then repeat those takedowns. See
+	// journal/handoff/restore-and-takedowns.md.
 	until := cmd.Flags().Time("replay-until", time.Time{}, []string{time.RFC3339Nano}, "replay no delete after this time, to undo a mistake")
-	// --ignore-deletes-in keeps the rows that were deleted only in the named copies; no gain was measured. It is off
-	// because a delete in any related collection may be a takedown. Give it for a test copy whose deletes were not
-	// real. journal/handoff/restore-and-takedowns.md explains which deletes count, but no entry discusses this flag.
+	// --ignore-deletes-in keeps the rows that were deleted only in the named copies. It is off because a delete in any
+	// related collection may be a takedown. Give it for a test copy whose deletes were not real. See
+	// journal/handoff/restore-and-takedowns.md.
 	ignored := cmd.Flags().StringSlice("ignore-deletes-in", nil, "replay no delete made in the restored copies with these names, such as a test copy")
-	// --accept-missing-takedowns lets a restore go ahead when the record of deletes has gaps; no gain was measured. It
-	// is off because rows that were taken down in a gap come back, and a script would not read a mere warning. Give it
-	// only if the gaps cannot be closed, and then repeat those deletes. See journal/handoff/restore-and-takedowns.md.
+	// --accept-missing-takedowns lets a restore go ahead when the record of deletes has gaps. It is off because rows that
+	// were taken down in a gap come back, and a script would not read a mere warning. Give it only if the gaps cannot be
+	// closed, and then repeat those deletes. See journal/handoff/restore-and-takedowns.md.
 	accepted := cmd.Flags().Bool("accept-missing-takedowns", false, "restore although the record of deletes has the gaps that are printed")
 	held := addHeldFlags(cmd)
 	transfer(cmd, func(job backup.Job, place string) error {
@@ -81,7 +81,7 @@ func restoreCommand() *cobra.Command {
 		}
 		defer plan.Close()
 		if held.list {
-			return plan.ListHeld(func(row backup.HeldRow) { printHeld(cmd, row) })
+			return plan.ListHeld(func(row backup.HeldRow) { printHeld(cmd, plan.Collection, row) })
 		}
 		describe(cmd, plan)
 		if *dry {
@@ -107,6 +107,9 @@ func restore(cmd *cobra.Command, job backup.Job, plan *backup.Plan) error {
 		}
 		if plan.Uncounted != nil {
 			say(cmd, "WARNING: the rows that were deleted as %s opened are left out, but are neither counted nor listed as held: %v.", job.Collection, plan.Uncounted)
+		}
+		if plan.AuditNotRestored != nil {
+			say(cmd, "WARNING: some of the backup's audit log was not restored: %v.", plan.AuditNotRestored)
 		}
 		describeForwarding(cmd, plan, job.Collection)
 		if plan.Expired > 0 {
@@ -136,7 +139,7 @@ func resumeRestore(cmd *cobra.Command, gateway admin.Client, target *catalog.Col
 	if len(unreplayed.Keys) > 0 {
 		say(cmd, "WARNING: %d keys were deleted in a related collection, but not in %s, whose record of writes has a gap. "+
 			"Delete those that have not been written to it since it opened:", len(unreplayed.Keys), target.Name)
-		listKeys(cmd, unreplayed.Keys)
+		listKeys(cmd, target, unreplayed.Keys)
 	}
 	if !unreplayed.None() && !accepted {
 		return fmt.Errorf("%s still serves no reads, because rows that were taken down could come back; "+
@@ -146,9 +149,9 @@ func resumeRestore(cmd *cobra.Command, gateway admin.Client, target *catalog.Col
 	return nil
 }
 
-func listKeys(cmd *cobra.Command, keys []schema.Key) {
+func listKeys(cmd *cobra.Command, def *catalog.Collection, keys []schema.Key) {
 	for _, key := range keys {
-		say(cmd, "  %v", key)
+		say(cmd, "  %s", key.Spell(def.Schema.Key.Type))
 	}
 }
 
@@ -241,7 +244,7 @@ func describeDoubts(cmd *cobra.Command, p *backup.Plan) {
 		say(cmd, "  %d were deleted in %s.", p.Held.InDoubt[name], name)
 	}
 	say(cmd, "To bring any back, repeat the command after the restore with --release KEY or --release-deleted-in NAME. Their keys are:")
-	listKeys(cmd, slices.SortedFunc(slices.Values(p.Held.Named), schema.Key.Compare))
+	listKeys(cmd, p.Collection, slices.SortedFunc(slices.Values(p.Held.Named), schema.Key.Compare))
 	if more := rows - int64(len(p.Held.Named)); more > 0 {
 		say(cmd, "  and %d more, which --list-held prints.", more)
 	}

@@ -34,9 +34,9 @@ func statusCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&node, "node", defaultNode, nodeHelp)
-	// --brief says in one line whether a collection's regions have settled; no gain was measured. It is off because it
-	// leaves out the tables of nodes and shards. Use it on a large cluster, or in a script that waits for moves to end.
-	// See journal/cluster/thousand-nodes.md.
+	// --brief says in one line whether a collection's regions have settled. It is off because it leaves out the tables of
+	// nodes and shards. Use it on a large cluster, or in a script that waits for moves to end. See
+	// journal/cluster/thousand-nodes.md.
 	cmd.Flags().BoolVar(&brief, "brief", false, "print one line for each collection; fail unless its regions have settled")
 	return cmd
 }

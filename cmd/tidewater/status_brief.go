@@ -51,6 +51,9 @@ func headcount(nodes []console.Node) string {
 	for _, role := range node.AllRoles {
 		roles = append(roles, fmt.Sprint(byRole[role], " ", role))
 	}
+	if n := byRole[meta.TextRole]; n > 0 {
+		roles = append(roles, fmt.Sprint(n, " ", meta.TextRole))
+	}
 	return fmt.Sprintf("%d nodes up (%s), %d dead, %d drained", alive, strings.Join(roles, ", "), len(nodes)-alive, drained)
 }
 

@@ -181,6 +181,9 @@ func (s *State) Run(ctx context.Context) error {
 		select {
 		case <-more:
 			poll = false
+		case <-s.newCatalog:
+			poll = false
+			s.forgetDropped(s.Catalog())
 		case <-s.wake:
 			poll, routine = true, false
 		case <-ticker.C:
@@ -251,6 +254,13 @@ func (s *State) readCatalog(ctx context.Context, _ uint64) error {
 // readView learns the view that was announced, or the newest if that is 0. Reading a view by its number
 // takes a few requests, whereas on a slow store the search for the newest can chase the publisher for ever.
 func (s *State) readView(ctx context.Context, id catalog.ID, announced view.Number) error {
+	if have := s.View(id); s.upstream != nil && have != nil && announced > have.Number {
+		if v, err := s.upstream(ctx, have, announced); err == nil {
+			s.Views(id).Learn(v)
+			s.learnView(ctx, v)
+			return nil
+		}
+	}
 	return s.readViewIn(ctx, s.Views(id), id, announced)
 }
 

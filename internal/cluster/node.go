@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
@@ -100,3 +101,6 @@ func (n Node) ReportDamage(ctx context.Context, id catalog.ID, files []string) {
 		_, _ = protocol.UpkeepMethod.Call(ctx, n.Net, coordinator, protocol.Upkeep{Collection: id, Damaged: files})
 	}
 }
+
+// Busy is what the node tells the coordinator of its processors: that they have no time to spare.
+func (n Node) Busy() bool { return n.Net.Saturated() && n.State.Catalog().Allows(compat.Audited) }

@@ -11,9 +11,10 @@ import (
 
 const (
 	// MaxEmbeddedReplicas is the most gateways that each run a read replica, unless they are told to. Each takes
-	// the whole feed and can delay a delete, but saves its own calls a round trip. See journal/cluster/stateless-gateways.md.
+	// the whole replication stream and can delay a delete, but saves its own calls a round trip. See journal/cluster/stateless-gateways.md.
 	MaxEmbeddedReplicas = 6
 	// With more gateways than that, minHosts stream nodes run replicas, and one more for every gatewaysPerHost.
+	// There are also at least as many as there are stream nodes that do not scan, so that adding those adds capacity.
 	minHosts, maxHosts, gatewaysPerHost = 3, 6, 64
 )
 
@@ -43,9 +44,13 @@ func (n Node) ReadReplicas() ReplicaLayout {
 
 func placeReadReplicas(members []meta.Member, c *catalog.Catalog) (layout ReplicaLayout) {
 	gateways := 0 // Dead ones count, so that a failure does not change the layout.
+	dedicated := 0
 	for _, m := range members {
 		if m.Has(meta.GatewayRole) {
 			gateways++
+		}
+		if m.Serves(meta.StreamRole) && !m.Has(meta.QueryRole) && !m.Retiring && !c.Drains(m.Addr) {
+			dedicated++
 		}
 	}
 	someStateless := false
@@ -60,7 +65,7 @@ func placeReadReplicas(members []meta.Member, c *catalog.Catalog) (layout Replic
 	}
 	if someStateless {
 		hosts := rankHosts(members, c)
-		layout.Hosts = hosts[:min(len(hosts), minHosts+gateways/gatewaysPerHost, maxHosts)]
+		layout.Hosts = hosts[:min(len(hosts), max(minHosts+gateways/gatewaysPerHost, dedicated), maxHosts)]
 	}
 	return layout
 }

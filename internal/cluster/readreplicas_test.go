@@ -30,6 +30,12 @@ func TestWhereReadReplicasRun(t *testing.T) {
 			}
 		}
 	}
+	scanning := func(streams []meta.Member) []meta.Member {
+		for i := range streams {
+			streams[i].Roles = append(streams[i].Roles, meta.QueryRole)
+		}
+		return streams
+	}
 	logs := &catalog.Catalog{Collections: []*catalog.Collection{{Shards: []catalog.Shard{{Members: []transport.Addr{"y", "x"}}}}}}
 	for name, c := range map[string]struct {
 		gateways, streams []meta.Member
@@ -46,8 +52,13 @@ func TestWhereReadReplicasRun(t *testing.T) {
 		"zones":                 {nodes(gateway, 7, nil), nodes(stream, 9, func(i int, m *meta.Member) { m.Zone = fmt.Sprint(i / 3) }), "{[] [s0 s3 s6]}"},
 		"unequal machines":      {nodes(gateway, 7, nil), nodes(stream, 9, func(i int, m *meta.Member) { m.Cores = i }), "{[] [s8 s7 s6]}"},
 	} {
-		if got := fmt.Sprint(placeReadReplicas(slices.Concat(c.gateways, c.streams), logs)); got != c.want {
+		if got := fmt.Sprint(placeReadReplicas(slices.Concat(c.gateways, scanning(c.streams)), logs)); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+	for streams, want := range map[int]int{2: 2, 4: 4, 9: 6} {
+		if got := placeReadReplicas(slices.Concat(nodes(gateway, 7, nil), nodes(stream, streams, nil)), logs).Hosts; len(got) != want {
+			t.Errorf("of %d stream nodes that do not scan, %v run replicas, want %d", streams, got, want)
 		}
 	}
 }

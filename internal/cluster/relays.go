@@ -11,7 +11,7 @@ const maxRelays = 4
 
 // Relays returns a few stream nodes, for a detour between a gateway and a leader. They
 // have processors to spare, and open links to both. They are drawn at random, so that
-// no one of them carries all of a leader's feeds.
+// no one of them carries all of a leader's replication streams.
 func (s *State) Relays() []transport.Addr {
 	relays := logMembers(s.Catalog())
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })

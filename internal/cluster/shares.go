@@ -105,6 +105,7 @@ func (d *deck) deal(v *view.View, have view.Number, owner transport.Addr) protoc
 	}
 	share := protocol.Share{View: *v, Since: old.Number, Patch: d.patches[old.Number]}
 	share.View.Regions, share.View.Deltas, share.View.Checkpoints = d.shares[owner], nil, nil
+	share.View.Archive = view.Archive{}
 	share.Lone = anyBut(d.lone, owner)
 	return share
 }

@@ -54,9 +54,11 @@ type State struct {
 	notices    Notices
 	log        *slog.Logger
 	wake       wait.Signal
+	newCatalog wait.Signal // tells Run to look for collections that have come or gone
 	known      atomic.Pointer[known]
 	lastRead   atomic.Pointer[time.Time] // when the catalog was last read
 	pollStride atomic.Int64              // see PollLessOften
+	upstream   ViewSource                // or nil
 	asker      *asker                    // or nil
 
 	ledgers         sync.Map // of *view.Ledger, by catalog.ID
@@ -78,7 +80,7 @@ type known struct {
 // NewState returns a State that knows nothing until Refresh or Run.
 func NewState(store blob.Store, notices Notices, log *slog.Logger) *State {
 	store = timedStore{store}
-	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: wait.NewSignal()}
+	s := &State{store: store, catalogs: catalog.NewLedger(store), notices: notices, log: log, wake: wait.NewSignal(), newCatalog: wait.NewSignal()}
 	s.known.Store(&known{&catalog.Catalog{}, map[catalog.ID]*view.View{}, make(chan struct{})})
 	s.lastRead.Store(&time.Time{})
 	s.catalogFollower = newFollower(catalogTopic, "the catalog", s.readCatalog)
@@ -103,6 +105,12 @@ func (s *State) Views(id catalog.ID) *view.Ledger {
 	return ledger.(*view.Ledger)
 }
 
+// ViewSource returns a published view that is later than have, without reading the object store here.
+type ViewSource func(ctx context.Context, have *view.View, want view.Number) (*view.View, error)
+
+// SetUpstream has s try a source for each announced view, before the store. It must be called before Run.
+func (s *State) SetUpstream(source ViewSource) { s.upstream = source }
+
 // Subscribe has f called after each change, one call at a time, and once when Run
 // begins. It must be quick, and must not call Refresh, Update or Published.
 func (s *State) Subscribe(f func(context.Context)) {
@@ -120,7 +128,12 @@ func (s *State) Update(ctx context.Context, edit func(*catalog.Catalog) error) e
 		if next.ClusterVersion == 0 && s.FirstVersion != nil {
 			next.ClusterVersion = s.FirstVersion()
 		}
-		return edit(next)
+		err := edit(next)
+		// In the first change, no version stands for the newest.
+		if next.AuditFloor.IsZero() && (next.ClusterVersion == 0 || next.Allows(compat.Audited)) {
+			next.AuditFloor = time.Now().UTC()
+		}
+		return err
 	})
 	if err == nil {
 		s.notices.Announce(catalogTopic, c.Version)
@@ -150,7 +163,7 @@ func (s *State) learnCatalog(ctx context.Context, c *catalog.Catalog) {
 		views := maps.Clone(old.views)
 		maps.DeleteFunc(views, func(id catalog.ID, _ *view.View) bool { return c.Dropped(id) })
 		s.set(ctx, c, views)
-		s.Poll() // for the views of new collections
+		s.newCatalog.Raise()
 	}
 }
 

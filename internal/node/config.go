@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/role/query"
 )
 
 // Config is everything that an operator tells a node.
@@ -36,16 +38,24 @@ type Config struct {
 	LogReplicas int
 	// ReadReplica is as in meta.Member.
 	ReadReplica string
+	// TextPartition is a text node's share of the regions, such as "2/8". Empty means all of them.
+	TextPartition string
+	textPartition query.Partition // set by complete
 	// Cores is how many cores the node may keep busy. Zero means all.
 	Cores int
 	// Security is the folder of certificates and tokens. Without it, the node
 	// listens only on loopback unless Insecure is set.
 	Security string
 	Insecure bool
+	// SlowQuery is the time from which a read or a write is logged as slow. Zero means never.
+	SlowQuery time.Duration
 }
 
-// AllRoles lists the roles.
+// AllRoles lists the roles that every cluster needs.
 var AllRoles = []string{meta.MetaRole, meta.StreamRole, meta.QueryRole, meta.IndexRole, meta.GatewayRole}
+
+// knownRoles adds the optional ones.
+var knownRoles = append(slices.Clip(AllRoles), meta.TextRole)
 
 // The ports of a node, counted from that of its Addr.
 const (
@@ -62,8 +72,8 @@ func (c *Config) only(role string) bool { return slices.Equal(c.Roles, []string{
 // complete checks c and fills in its defaults.
 func (c *Config) complete() error {
 	for _, role := range c.Roles {
-		if !slices.Contains(AllRoles, role) {
-			return fmt.Errorf("--roles: %q is not one of %v", role, AllRoles)
+		if !slices.Contains(knownRoles, role) {
+			return fmt.Errorf("--roles: %q is not one of %v", role, knownRoles)
 		}
 	}
 	for _, addr := range append([]string{c.Addr}, c.Meta...) {
@@ -87,6 +97,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("--zone: %q has spaces or unprintable characters", c.Zone)
 	case !slices.Contains([]string{"", meta.AutoReplica, meta.LocalReplica, meta.RemoteReplica}, c.ReadReplica):
 		return fmt.Errorf("--read-replica takes auto, local or remote, not %q", c.ReadReplica)
+	case c.SlowQuery < 0:
+		return errors.New("--slow-query must not be negative")
 	case c.LogReplicas < 1:
 		return errors.New("--log-replicas must be positive")
 	case alone && !c.has(meta.MetaRole):
@@ -96,6 +108,20 @@ func (c *Config) complete() error {
 			"give it --security with a folder made by 'tidewater certs', or say --insecure")
 	case c.embedsEtcd() && !slices.Contains(c.Meta, c.Addr):
 		return fmt.Errorf("--meta must list this node's own --addr, %s", c.Addr)
+	}
+	return c.completeText()
+}
+
+func (c *Config) completeText() (err error) {
+	switch {
+	case c.has(meta.TextRole) && c.has(meta.QueryRole):
+		return errors.New("--roles: one process cannot have both query and text; start two")
+	case c.TextPartition != "" && !c.has(meta.TextRole):
+		return errors.New("--text-partition needs the text role")
+	}
+	c.textPartition, err = query.ParsePartition(cmp.Or(c.TextPartition, "1/1"))
+	if err != nil {
+		return fmt.Errorf("--text-partition: %w", err)
 	}
 	return nil
 }
@@ -114,6 +140,11 @@ func (c *Config) exposed() bool {
 	own, _ := split(c.Addr)
 	api, _ := split(c.API)
 	return !auth.Loopback(own) || !auth.Loopback(c.Bind) || c.has(meta.GatewayRole) && !auth.Loopback(api)
+}
+
+// dedicatedToLogs reports whether this is a stream node with no other role, except perhaps meta.
+func (c *Config) dedicatedToLogs() bool {
+	return c.has(meta.StreamRole) && !c.has(meta.GatewayRole) && !c.has(meta.QueryRole) && !c.has(meta.TextRole) && !c.has(meta.IndexRole)
 }
 
 // loopbackOnly reports whether the node trusts its callers because they are on this machine.

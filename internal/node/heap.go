@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/index/rabitq"
 )
 
 // The Go runtime collects only when the heap grows, or every two minutes, and
@@ -32,6 +33,9 @@ const (
 	// cost nothing to mark. A query node makes little garbage, and memory is its measure.
 	usualRoom, queryRoom = 64 << 20, 16 << 20
 	leastHeadroom        = 33
+	// Any node may also have one byte of garbage for each codesPerGarbage of codes, which lie outside the heap. With
+	// 4 GB of codes and only queryRoom, a node collected about once a second, and on a busy host that stopped it for up to 50 ms.
+	codesPerGarbage = 20
 	// A gateway makes small objects, and faster with more cores. With 256 MiB of room,
 	// one of eight cores spent 15% on collecting.
 	gatewayRoomPerCore = 128 << 20
@@ -73,6 +77,11 @@ func (h heapReading) headroom(room uint64) int {
 	return int(min(100, max(leastHeadroom, 100*room/(h.live+1))))
 }
 
+// headroomBeside is headroom for a node that has so many bytes of codes.
+func (h heapReading) headroomBeside(codes, room uint64) int {
+	return max(h.headroom(room), int(100*(codes/codesPerGarbage)/max(h.live, usualRoom)))
+}
+
 // heapKeeper decides when memory should go back to the system.
 type heapKeeper struct {
 	cycles      uint64
@@ -105,25 +114,34 @@ func (k *heapKeeper) collected(before, after heapReading) {
 	}
 }
 
+// heapUse returns how much garbage the node may have, and whether searches read its heap.
+// A stream node's read replica does the part of a gateway's work that needs both.
+func (c *Config) heapUse(hasReplica bool) (room uint64, searched bool) {
+	switch {
+	case c.has(meta.GatewayRole) || hasReplica:
+		return uint64(gatewayRoomPerCore * max(2, cpu.Cores())), true
+	case c.only(meta.QueryRole) || c.only(meta.TextRole):
+		return queryRoom, true
+	case c.dedicatedToLogs():
+		// Each collection slows the logs, and every strong query waits for the slowest of those.
+		return uint64(gatewayRoomPerCore * max(2, cpu.Cores())), false
+	}
+	return usualRoom, c.has(meta.QueryRole) || c.has(meta.TextRole)
+}
+
 // keepHeap limits the garbage of a large heap, gives back the memory that bursts
 // of work leave behind, and keeps what searches use in huge pages, until ctx ends.
-func (c *Config) keepHeap(ctx context.Context) {
-	room := uint64(usualRoom)
+func (c *Config) keepHeap(ctx context.Context, hasReplica func() bool) {
 	var ballast []byte
 	if c.has(meta.GatewayRole) {
-		room = uint64(gatewayRoomPerCore * max(2, cpu.Cores()))
 		ballast = make([]byte, gatewayBallast)
 		dropPages(ballast) // The runtime has zeroed it if it reused any old page.
 		defer runtime.KeepAlive(ballast)
-	} else if c.only(meta.QueryRole) {
-		room = queryRoom
 	}
 	gather := wait.NewSignal()
-	if c.has(meta.GatewayRole) || c.has(meta.QueryRole) {
-		var gatherer sync.WaitGroup
-		defer gatherer.Wait()
-		gatherer.Go(func() { keepHugePages(ctx, gather) })
-	}
+	var gatherer sync.WaitGroup
+	defer gatherer.Wait()
+	gatherer.Go(func() { keepHugePages(ctx, gather) })
 	ticker := time.NewTicker(heapCheckEvery)
 	defer ticker.Stop()
 	k, headroom := heapKeeper{lull: firstLull}, 100
@@ -134,14 +152,16 @@ func (c *Config) keepHeap(ctx context.Context) {
 			return
 		}
 		h := readHeap(len(ballast))
-		if h.headroom(room) != headroom && os.Getenv("GOGC") == "" {
-			headroom = h.headroom(room)
+		room, searched := c.heapUse(hasReplica())
+		wanted := h.headroomBeside(rabitq.MappedBytes(), room)
+		if wanted != headroom && os.Getenv("GOGC") == "" {
+			headroom = wanted
 			debug.SetGCPercent(headroom)
 		}
 		if k.due(h) {
 			debug.FreeOSMemory()
 			k.collected(h, readHeap(len(ballast)))
-		} else if checks%gatherEvery == 0 && k.lull == firstLull {
+		} else if searched && checks%gatherEvery == 0 && k.lull == firstLull {
 			gather.Raise()
 		}
 	}
@@ -149,7 +169,6 @@ func (c *Config) keepHeap(ctx context.Context) {
 
 // keepHugePages puts the heap in huge pages, a little at a time, whenever due is raised and until ctx ends.
 func keepHugePages(ctx context.Context, due wait.Signal) {
-	gatherProgram()
 	for {
 		select {
 		case <-due:

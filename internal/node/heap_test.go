@@ -47,3 +47,15 @@ func TestABusyHeapIsNotCollectedUntilTheWorkEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomForGarbageGrowsWithTheCodes(t *testing.T) {
+	const megabyte = 1 << 20
+	for _, c := range []struct {
+		live, codes uint64
+		want        int
+	}{{100, 0, leastHeadroom}, {100, 400, leastHeadroom}, {100, 4000, 200}, {1, 400, 100}} {
+		if got := (heapReading{live: c.live * megabyte}).headroomBeside(c.codes*megabyte, queryRoom); got != c.want {
+			t.Errorf("a heap of %d MB beside %d MB of codes may grow by %d%%, want %d%%", c.live, c.codes, got, c.want)
+		}
+	}
+}

@@ -17,6 +17,9 @@ import (
 // makes none. Marking the heap for them would refill what Go has given back, so
 // a node instead has the kernel gather what is resident anyway. That takes Linux 6.1;
 // every failure here leaves the node as it was.
+//
+// The program's code is left alone: gathering it would lock pages that the machine's other nodes are
+// running. See journal/performance/replica-at-full-size.md.
 const (
 	hugePage = 2 << 20
 	// A stretch is gathered if no more than one of its pages in absentShare is missing.
@@ -24,11 +27,6 @@ const (
 	// gatherStep is the most that one system call gathers. Each call interrupts every core.
 	gatherStep = 8 * hugePage
 )
-
-// gatherProgram puts the machine code in huge pages, which every process that runs it shares.
-func gatherProgram() {
-	collapse(mappingAt(reflect.ValueOf(gatherHeap).Pointer()))
-}
 
 // gatherHeap puts the well-used parts of the Go heap in huge pages. It yields the time that each step took.
 func gatherHeap(yield func(time.Duration) bool) {
@@ -48,17 +46,11 @@ func gatherHeap(yield func(time.Duration) bool) {
 			continue
 		}
 		began := time.Now()
-		collapse(start, stop)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, stop-start, unix.MADV_COLLAPSE)
 		if !yield(time.Since(began)) {
 			return
 		}
 		start = stop
-	}
-}
-
-func collapse(start, end uintptr) {
-	if start < end {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
 	}
 }
 

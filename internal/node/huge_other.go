@@ -4,8 +4,6 @@ package node
 
 import "time"
 
-func gatherProgram() {}
-
 func gatherHeap(func(time.Duration) bool) {}
 
 func dropPages([]byte) {}

@@ -19,6 +19,8 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/console"
+	"github.com/parcelbright/tidewater/internal/api/ops"
+	"github.com/parcelbright/tidewater/internal/api/querylog"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -32,6 +34,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
@@ -40,13 +43,17 @@ const maxRefreshes = 64
 
 type node struct {
 	Config
-	guard     *auth.Guard
-	log       *slog.Logger
-	metrics   *prometheus.Registry
-	panics    *panics.Monitor
-	listeners listeners
-	retiring  bool                  // see keepStreamRole
-	parts     atomic.Pointer[parts] // nil until the node has started
+	guard      *auth.Guard
+	queries    *querylog.Log
+	rejections *audit.RejectionCounter
+	log        *slog.Logger
+	metrics    *prometheus.Registry
+	panics     *panics.Monitor
+	listeners  listeners
+	retiring   bool                  // see keepStreamRole
+	parts      atomic.Pointer[parts] // nil until the node has started
+
+	pressure cpu.PressureGauge // the network samples it
 }
 
 // parts are the pieces of a started node.
@@ -55,6 +62,7 @@ type parts struct {
 	api     *api             // or nil
 	serving *serving.Host    // or nil
 	console *console.Console
+	audit   *audit.Recorder
 	network *transport.Network
 	store   *blob.Bound
 	state   *cluster.State
@@ -80,6 +88,9 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return fmt.Errorf("--security: %w", err)
 	}
 	cpu.SetCores(c.Cores)
+	if c.dedicatedToLogs() {
+		cpu.KeepProcessors()
+	}
 	n := &node{Config: c, guard: guard, log: log.With("node", c.Name), metrics: prometheus.NewRegistry()}
 	n.listeners.metrics = n.metrics
 	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
@@ -92,10 +103,11 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidewater_node_info", Help: "Always 1. Its label gives the node's zone.", ConstLabels: prometheus.Labels{"zone": c.Zone},
 	}, func() float64 { return 1 }))
+	n.observeGuard()
 	n.panics = panics.NewMonitor(n.log, n.metrics)
-	// TIDEWATER_EXIT_ON_PANIC=1 makes every panic end the process, so that recovery cannot hide a bug; no gain was
-	// measured. It is off because one collection's bug once crashed every gateway at once, for all collections. Turn it
-	// on in tests, or if you would rather have a node exit than recover. See journal/handoff/panics.md.
+	// TIDEWATER_EXIT_ON_PANIC=1 makes every panic end the process, so that recovery cannot hide a bug. It is off because
+	// one collection's bug once crashed every gateway at once, for all collections. Turn it on in tests, or if you would
+	// rather have a node exit than recover. See journal/handoff/panics.md.
 	n.panics.Fatal = os.Getenv("TIDEWATER_EXIT_ON_PANIC") == "1"
 	switch lock, err := lockFolder(ctx, c.Dir); {
 	case errors.Is(err, errLocked):
@@ -110,10 +122,18 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	// OpenTelemetry's variables are often set for every program on a machine, so they must not keep a node from starting.
+	tracer, err := querylog.TracerFromEnv(ctx, c.Name, n.log)
+	if err != nil {
+		n.log.Warn("no traces will be sent", "error", err)
+	}
+	n.queries = querylog.New(c.SlowQuery, tracer, n.metrics)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serveStatus(running, n.listeners.limit("status", status, statusLimits)) })
 	group.Go(func() error { return n.run(running) })
-	group.Go(func() error { c.keepHeap(running); return nil })
+	group.Go(func() error { n.queries.Run(running, n.log); return nil })
+	group.Go(func() error { guard.Watch(running, n.log); return nil })
+	group.Go(func() error { c.keepHeap(running, n.hasReplica); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -173,6 +193,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return p.state.Run(ctx) })
 	group.Go(func() error { n.keepIdentity(ctx, p, saved); return nil })
 	group.Go(func() error { watchStore(ctx, bound); return nil })
+	group.Go(func() error { n.rejections.Run(ctx, p.audit); return nil })
 	if p.contact != nil {
 		group.Go(func() error { cluster.AnswerRollCalls(ctx, store, p.meta.Self(), p.contact); return nil })
 	}
@@ -218,13 +239,15 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	}
 	env.Contact = p.contact
 	p.members, p.borrowMembers = env.Members, env.BorrowMembers
-	operator := &admin.Server{Node: env, ClusterID: network.Cluster()}
+	p.audit = n.newRecorder(env)
+	operator := &admin.Server{Node: env, ClusterID: network.Cluster(), Layer: ops.Layer{Guard: n.guard, Audit: p.audit}}
 	operator.Log = n.log
 	if len(n.Etcd) == 0 {
 		operator.EtcdMembers = n.etcdEndpoints()
 	}
 	n.addRoles(p, env, operator)
 	p.console = console.New(env, p.gateway, n.status, n.metrics)
+	p.roles = append(p.roles, p.console)
 	p.admin = operator.Handler()
 	protocol.PingMethod.Serve(network, maxRefreshes, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
 	protocol.RefreshMethod.Serve(network, maxRefreshes, func(ctx context.Context, none struct{}) (struct{}, error) { return none, state.Refresh(ctx) })
@@ -257,7 +280,7 @@ func (n *node) connect(ctx context.Context, saved *identity) (*blob.Bound, *tran
 	if config.Listener, err = n.listen(peerPort); err != nil {
 		return nil, nil, err
 	}
-	config.Pressure = new(cpu.PressureGauge).Sample
+	config.Pressure = n.pressure.Sample
 	network, err := transport.Listen(config)
 	return bound, network, err
 }

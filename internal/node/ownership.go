@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/role/stream"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/standby"
 )
 
 // A node's folder and its object store belong to one cluster. A node that is given a pair which does
@@ -96,6 +97,9 @@ func (n *node) foundCluster(ctx context.Context, store blob.Store) (string, erro
 	records, err := store.List(ctx, "catalog/")
 	if err != nil {
 		return "", err
+	}
+	if slices.ContainsFunc(records, func(o blob.Object) bool { return o.Name == standby.Marker }) {
+		return "", fmt.Errorf("%w: the store is a standby; first run 'tidewater promote'", errRefused)
 	}
 	running := n.askMetaNodes(ctx, "")
 	if len(records) == 0 && running == "" {

@@ -45,7 +45,7 @@ func (n *node) keepStreamRole() {
 
 func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 	wallclock.Serve(env.Net)
-	for _, name := range AllRoles {
+	for _, name := range knownRoles {
 		env.Dir, env.Log = n.roleDir(name), n.log.With("role", name)
 		if !n.has(name) {
 			if name == meta.QueryRole {
@@ -59,7 +59,7 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 
 		case meta.StreamRole:
 			server := stream.New(env)
-			server.Retiring = n.retiring
+			server.Retiring, server.Stolen = n.retiring, n.pressure.Stolen
 			p.roles, p.stream = append(p.roles, server), server
 			operator.Replicas = server.Replicas
 			if !n.has(meta.GatewayRole) {
@@ -69,6 +69,8 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 
 		case meta.QueryRole:
 			p.roles = append(p.roles, query.New(env))
+		case meta.TextRole:
+			p.roles = append(p.roles, query.NewText(env, n.textPartition))
 		case meta.IndexRole:
 			p.roles = append(p.roles, indexer.New(env))
 
@@ -79,13 +81,15 @@ func (n *node) addRoles(p *parts, env cluster.Node, operator *admin.Server) {
 			operator.Gateway, p.gateway.CatchUp = p.gateway, operator.CatchUp
 			public := milvus.New(p.gateway, milvus.Config{
 				Guard: n.guard, LoopbackOnly: n.loopbackOnly(), Log: env.Log, Metrics: env.Metrics, Panics: env.Panics,
-				ReadPause: env.Net.IntakePause,
+				ReadPause: env.Net.IntakePause, Arrived: env.Net.NoteClientCall, Searched: env.Net.NoteSearch,
+				Audit: p.audit, Queries: n.queries,
 			})
+			operator.ChangeFeed = public.Changes
 			p.api = &api{
 				API: public, addr: n.API, listeners: &n.listeners, gateway: p.gateway,
 				draining: make(chan struct{}), drained: make(chan struct{}),
 			}
-			p.roles = append(p.roles, p.gateway, gateway.Purger{Gateway: p.gateway}, p.api)
+			p.roles = append(p.roles, p.gateway, gateway.Purger{Gateway: p.gateway}, gateway.Opener{Gateway: p.gateway}, p.api)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
@@ -33,22 +34,24 @@ func (n *node) serveStatus(ctx context.Context, l *connlimit.Listener) error {
 	console := n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.console.ServeHTTP(w, r) })
 	mux.Handle("GET /console/", rateLimited(200, console))
 	mux.Handle("GET /console/overview", rateLimited(50, console)) // Each asks every node for its metrics.
+	mux.Handle("GET /console/charts", rateLimited(10, console))
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	mux.Handle("GET /metrics", rateLimited(100, http.HandlerFunc(n.serveMetrics)))
+	mux.Handle("GET /slow-queries", rateLimited(50, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { reply(w, n.queries.Report()) })))
 	admin := http.NewServeMux()
 	admin.Handle("/admin/", n.onceStarted(func(p *parts, w http.ResponseWriter, r *http.Request) { p.admin.ServeHTTP(w, r) }))
 	admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	failpoint.Register(admin)
-	mux.Handle("/", n.guard.Require(auth.Admin, admin))
+	layer := &ops.Layer{Guard: n.guard}
+	mux.Handle("/", layer.Require(ops.Operate, admin))
 	// A web page must not be able to act through an operator's browser.
-	handler := http.NewCrossOriginProtection().Handler(n.guard.Require(auth.Read, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.NewCrossOriginProtection().Handler(layer.Require(ops.Observe, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := connlimit.FromRequest(r)
-		caller, _ := n.guard.Identify(auth.TokenOf(r))
-		conn.SetCaller(caller)
+		conn.SetCaller(ops.From(r.Context()).Principal.Number)
 		conn.Authenticated()
-		mux.ServeHTTP(w, r.WithContext(auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))))
+		mux.ServeHTTP(w, r)
 	})))
 	handler = withProbes(func() bool { return n.status().Ready }, handler)
 	if n.loopbackOnly() {
@@ -82,8 +85,8 @@ func rateLimited(perSecond int, next http.Handler) http.Handler {
 // serveMetrics serves all the metrics, or with ?only=a,b just those. Somebody who
 // watches a thousand nodes needs few.
 func (n *node) serveMetrics(w http.ResponseWriter, r *http.Request) {
-	// The parameter "only" makes the reply smaller; the saving was not measured. It is off because an ordinary scrape
-	// wants every metric. Give it when polling very many nodes, as the benchmark does. See journal/performance/benchmark.md.
+	// The parameter "only" makes the reply smaller. It is off because an ordinary scrape wants every metric. Give it when
+	// polling very many nodes, as the benchmark does. See journal/performance/benchmark.md.
 	only := r.URL.Query().Get("only")
 	promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		families, err := n.metrics.Gather()
@@ -122,6 +125,11 @@ func reply(w http.ResponseWriter, v any) {
 	_ = json.NewEncoder(w).Encode(v) // fails only if the asker has gone
 }
 
+func (n *node) hasReplica() bool {
+	p := n.parts.Load()
+	return p != nil && p.serving != nil && p.serving.HasReplica()
+}
+
 func (n *node) status() protocol.Status {
 	status := protocol.Status{Name: n.Name, Roles: n.Roles, Zone: n.Zone, Addr: n.Addr, Dir: n.Dir, PID: os.Getpid(), Cores: cpu.Cores(), LeaderOf: []string{}}
 	status.Problems = n.problems()
@@ -137,7 +145,7 @@ func (n *node) status() protocol.Status {
 	for _, r := range p.roles {
 		status.Ready = status.Ready && r.Ready()
 	}
-	status.ReadReplica = p.serving != nil && p.serving.HasReplica()
+	status.ReadReplica = n.hasReplica()
 	if p.stream != nil {
 		status.LeaderOf = append(status.LeaderOf, p.stream.LeaderOf()...)
 	}
@@ -147,6 +155,9 @@ func (n *node) status() protocol.Status {
 // problems collects the current problems of every role.
 func (n *node) problems() []protocol.Problem {
 	problems := append([]protocol.Problem{}, n.listeners.problems()...)
+	for _, err := range n.guard.ReloadErrors() {
+		problems = append(problems, protocol.Problem{Kind: "security_not_reloaded", Detail: "the earlier files stay in force: " + err.Error()})
+	}
 	for _, detail := range n.panics.Recent() {
 		problems = append(problems, protocol.Problem{Kind: "panic", Detail: detail})
 	}

@@ -109,3 +109,62 @@ operations over twelve configurations of seed, shards and seals, with nodes kill
 short runs of the fuzzers (about 1.1M inputs to the filter and 270,000 to the handlers). LangChain's
 vector store (0.4.0) worked when tried by hand; it is not in the tests. Milvus's Go SDK and
 VectorDBBench have not been run.
+
+## Rare cases
+
+These details were moved here from [the guide](../../docs/guide/schemas.md), where they buried its recipe. They describe cluster version 38.
+
+### Arrays
+
+| Filter | Passes a row if | Indexed |
+|---|---|---|
+| `array_contains(tags, "new")` | it has the value | Yes |
+| `array_contains_any(tags, ["new", "rare"])`, and `_all` | it has any, or all, of them | Yes |
+| `array_length(tags) > 2` | it has so many | When first used |
+| `tags[0] == "new"` | that element passes. Past the end it is null, so neither `==` nor `!=` passes | When first used |
+| `tags == ["new", "rare"]`, `not array_contains(...)` | it has just those, in that order; it lacks the value | No |
+
+`max_capacity` is at most 4,096, and an element cannot be null. Each element takes as much room in an index as a scalar field does.
+An array of over 64 elements is left out of the index, and tested by every search. That limit is 8 if you have not created the index yourself.
+
+### Timestamps
+
+Write a time as ISO 8601 text. One without an offset is in the collection's `timezone` property, which is an IANA name and is UTC by default.
+A time that the zone skips, as summer time starts, moves forward by the length of the gap: 02:15 becomes 03:15.
+A number is refused, since its unit would be a guess. Times come back in RFC 3339, in that zone. A search or a query can name another with its `timezone` parameter,
+which also applies to its filter. A time that RFC 3339 cannot spell in the zone, as in the year 10000, comes back in UTC.
+
+    listed >= ISO '2026-05-01T00:00:00Z'      ISO '2026-05-01' <= listed < ISO '2026-06-01'
+    listed > {since}                          listed + INTERVAL 'P1M15D' > ISO '2026-07-01'
+
+A plain string or a template will do for `ISO '...'`. An interval's months are added in UTC, and 31 January plus a month runs over into March.
+
+### Points and shapes
+
+Write a Geometry as two-dimensional well-known text (WKT), with **the longitude first**. An invalid shape, such as a polygon that crosses itself, is refused.
+So is one of over about 4,000 vertices.
+
+| Filter | Passes a row whose shape |
+|---|---|
+| `st_dwithin(place, 'POINT (-0.1 51.52)', 5000)` | comes within so many metres of the point, on a sphere of radius 6,371 km. That is within 0.6% of the distance on the Earth |
+| `st_within(place, 'POLYGON ((...))')` | is inside the area. A point on its edge is not |
+| `st_intersects`, `st_contains`, `st_equals`, `st_touches`, `st_overlaps`, `st_crosses` | has that OGC relation to the given one |
+
+Only `st_dwithin` knows of the poles and the 180th meridian; the relations treat degrees as a flat plane. It takes an edge for the shortest way between its ends. It finds a shape's inside on that plane with its east and west sides joined, and a ring round the globe surrounds the nearer pole. For the relations, cut a shape that crosses the 180th meridian in two.
+
+An index (`RTREE` or `AUTOINDEX`) takes the room of two scalar fields, and rules out the points beyond the filter's bounding box. Rows with other shapes are tested one by one.
+A relation but `st_intersects` is refused if it meets two shapes that intersect and have over 512 vertices between them, unless they are a point and a polygon.
+
+### Narrow vectors
+
+| Where | Bytes for each element of a Float16Vector or BFloat16Vector | Of an Int8Vector |
+|---|---|---|
+| Requests, replies, and the object store's sealed rows | 2 | 1 |
+| Logs, unsealed rows, and the query nodes' cache of original vectors | 4 | 4 |
+| The index in memory | The same as for a FloatVector | The same |
+
+Every element comes back exactly as it was stored. A search may give a vector of the field's type, or floats, which are not rounded.
+REST and the Go client round a row's floats to the nearest that the type holds, and refuse one that is out of range, or is a fraction for an Int8Vector.
+REST also takes a row's vector as its bytes in base64, and returns 16-bit vectors in that form. Exports hold floats. One batch can have 16,777,216 elements.
+
+- An added field must be nullable, and may be a [vector](../../docs/guide/hybrid-search.md#vector-fields). The rows that exist have its default, or null; a JSON field cannot be added with a default. Adding the same field again succeeds.

@@ -57,3 +57,15 @@ ignoring proposed entries failed 12 of 16 seeds, and forgetting the skipped keys
 
 `TestDeleteByFilterUnderUpserts` runs the race on real processes, and requires an exact count while eight writers rewrite
 the same 50 rows without pause. Before the fix, the race lost 31 of 60 live rows.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/log.md) has the outline. These are its details and special cases.
+
+### Conditional writes and deletes by filter
+
+A [conditional write](../../internal/role/stream/shard/condition.go) carries a snapshot T, and the leader skips any key that has changed since T. Clients use this as [compare-and-set](../../docs/guide/compare-and-set.md).
+
+A [delete by filter](../../internal/api/ops/delete_filter.go) reads the matching keys at some T, and deletes them with that condition. The gateway reads the skipped keys again, and repeats for those that still match.
+The leader also skips the keys that an identical call, such as a retry, has [already covered](../../internal/role/stream/shard/covered.go).
+Once a call that [may be its retry](../../internal/api/milvus/delete_attempt.go) has ended, an attempt deletes only rows that were written before that.

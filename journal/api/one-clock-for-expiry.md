@@ -33,3 +33,18 @@ The purge also waits for the logs' time and the gateway's uncorrected clock. A T
 - A gateway follows stream nodes that are mostly wrong, unless it saw them agree with it before they jumped. A jump that undoes one of its own is followed too (bug 647).
 - If every clock has been slow since a gateway started, and only the stream nodes' are mended, that looks like their jump. The gateway stays slow until it is mended or restarted, but stamps rows by their time once another gateway, or half of the other nodes, share it (bug 802).
 - A slow gateway purges its collections late. Their rows are hidden on time.
+
+## Rare cases
+
+These details were moved here from [the guide](../../docs/guide/expiry.md), where they buried its recipe. They describe cluster version 38.
+
+- **A shorter TTL applies to the rows that exist, and cannot be undone.** A longer one, or none, spares only the rows that have yet to expire.
+  Reads and edits wait for that change, which takes two writes to the object store. If the store fails in between, they are refused until it returns.
+  Until then a description shows the old TTL. Rows go on expiring by it only if every gateway that knew of the change stops meanwhile.
+- Rows that were written before a collection first had a TTL count as written when it was set.
+- An iterator judges each key by its newest version: it keeps a row that was renewed since its first page, and drops one that was ended early.
+- A delete by filter neither counts nor bans an expired row. A backup or an export has the rows that were live when it began.
+- Rows are stamped and hidden by the gateway's clock. If that is over 100 ms from most stream nodes', the gateway uses their time instead, unless it saw theirs jump. A jump that undoes one of its own does not count.
+  If theirs jumped ahead, and another gateway or half of the other nodes share that time, it stamps rows by it all the same.
+  A row is deleted only once that time, the gateway's own clock and the logs' timestamps have all passed its expiry.
+- With a TTL every read has an [indexed filter](../../docs/compatibility.md), and each row has that index's bytes and 9 more.

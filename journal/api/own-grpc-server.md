@@ -48,10 +48,24 @@ We had expected about 70 µs, and got 25. At that rate each read of a socket bri
 ## Coding a search by hand
 
 In the next profile the protobuf library took 14 µs a query to decode, inserts included, and 8 to size and encode replies, which is far more than in a loop. So the usual request and reply
-are [coded by hand](../../internal/api/milvus/search_codec.go), and anything else falls back to the library. A fuzz test compares the two decoders, and another test sets each field of a reply in turn, so that none can be lost.
+were coded by hand, in `search_codec.go`, and anything else fell back to the library. A fuzz test compared the two decoders, and another test set each field of a reply in turn, so that none could be lost.
 
 `BenchmarkCalls/Search`, which uses the new decoder but not the encoder, fell from 11.8, 14.0 and 13.3 µs to 6.8, 10.9 and 8.9 on a busy machine, and from 43 allocations to 34.
 In one profile of a cluster, decoding fell to 12 µs, of which searches take 3, and encoding to 4. Most of the rest is inserts.
 
 With both changes, `BenchmarkOverTheWire/Search` fell from 124, 119 and 118 µs to 52, 78 and 69, and from 216 allocations to 141. It includes grpc-go's client.
 [The request path](../performance/request-path.md) has the total for a cluster.
+
+### It was deleted again
+
+A whole query takes about 1,100 µs of processor time, and the hand-written coder was 241 lines that had to follow every change to the protocol. We timed it once more against the library,
+alternately, with `-cpu 1` and 128 dimensions, on an AMD EPYC that was heavily loaded. Commit e46bc81c still has it.
+
+| µs a call | By hand | The library | Medians differ by | Allocations |
+|---|---|---|--:|---|
+| `BenchmarkCalls/Search`, which only decodes by hand | 11.5, 9.2, 9.4, 8.4, 8.1 | 12.9, 11.1, 13.4, 14.3, 12.2 | 3.7 | 29 against 40 |
+| `BenchmarkOverTheWire/Search`, which also encodes | 62.7, 55.1, 64.4, 57.1, 63.7 | 67.7, 68.6, 64.8, 71.9, 58.9 | 4.9 | 131 against 146 |
+
+That is about 0.5% of a query, as the profile above had said, so it went. The second benchmark is noisy: its pairs differ by -5 to 15 µs. We timed neither a cluster nor wider vectors, which the library copies twice.
+
+The decoder had gained a second job, of choosing which searches [a worker may prepare](../performance/batched-searches.md). `hasOnlyPlainFields` now does that, by the same fields and the same bound of 2 KiB.

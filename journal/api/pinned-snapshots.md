@@ -79,3 +79,13 @@ seals and a compaction, kills the first gateway, and checks that the snapshot is
 In one run by hand, pymilvus iterated over 300,000 rows of 8 dimensions for 41 s, through a compaction and 2,066,000 upserts, and got
 exactly the original rows. Each gateway held 48 MB for it, by its own estimate. A delete by filter under the same upserts then removed
 all 300,000 in 3.0 s. None of this has been run at 90M rows.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/snapshots-and-leases.md) has the outline. These are its details and special cases.
+
+### Long reads and iterators
+
+During an exact search, a count or a scan, the read replica asks the query nodes to [keep its view](../../internal/cluster/serving/keep.go). They [limit](../../internal/role/query/keep.go) how much they keep.
+An [iterator](../../internal/cluster/serving/iterator.go) has every read replica [pin](../../internal/cluster/serving/pins.go) its T: a view, the growing rows up to T, and the deletes after T.
+A page that reaches one without the pin is forwarded to another.

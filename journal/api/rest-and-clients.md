@@ -58,3 +58,19 @@ VectorDBBench, with 20,000 clustered rows of 64 dimensions and k = 100, on the s
 The rate is the same every time because it measures a timer. VectorDBBench reads at Session, which we
 serve as Strong, and barriers are [paced](../log/snapshots-and-ticks.md). One pymilvus client on a one-row
 collection made 399 searches a second at Session, 397 at Strong and 700 at Bounded.
+
+## REST's special cases, at cluster version 38
+
+- As in Milvus, a failed call is still HTTP 200, so **takedown code must check that `code` is 0**. A failure
+  also has a `message` and an `outcome`. A bad token is 401 or 403, and an unknown route 404.
+- Int64 values keep every digit. They may be sent in quotes, and come back in quotes with the
+  header `Accept-Type-Allow-Int64: false`, which JavaScript needs.
+- A request with half of a surrogate pair, such as `\ud83d` alone, is refused. So is a number in `exprParams` that would be rounded to another
+  integer, as 9007199254740993 would be in a list that also has 2.0.
+- A search or a query has a `limit` of 100 unless it gives one. A count or other aggregate has none, and may give 0. A call has 30 s unless the header
+  `Request-Timeout` gives it more. A hit has its score as `distance`, so a search that names or would return a field of that name is refused. `flush` does not wait.
+- Unlike Milvus, an unknown or misspelt option is refused, only integers may come in quotes, a string
+  given for a JSON field stays a string, and a web page from another site is turned away.
+- An array, and a field's default value, come back as plain JSON values, where Milvus wraps them in an object.
+- REST is HTTP/1.1 only. Under TLS, a client that offers `http/1.1` gets REST, so a proxy that
+  carries gRPC must offer `h2` alone.

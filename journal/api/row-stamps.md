@@ -12,8 +12,8 @@ From cluster version 36, a collection gains two hidden fields when it gains a su
 - `$stamp` is a random number that every write renews. The rows that exist share one, which is the field's backfill, so nothing is rewritten.
 - `$listed` is the catalog version of the definition under which the row was last listed. Edits keep it. A restore resets it, since it may be another cluster's.
 
-A copy that is true when it is written takes its original's stamp plus the number of fields that the successor has. The difference of two stamps then says that one row is a copy of the other as that
-now is, which way it was copied, and which fields it could set. The switch compares every other value, and counts a missing dynamic field as null.
+A copy that is true when it is written takes its original's stamp plus a number that says how many fields each collection has. The difference of two stamps then says that one row is a copy of the other as that
+now is, which way it was copied, which fields it could set, and which its original has gained since. The switch compares every other value, and counts a missing dynamic field as null.
 
 | The write | It is a true copy if |
 |---|---|
@@ -35,6 +35,7 @@ Backups keep the stamps, so a restored collection is still vouched for. Exports 
 ## Wrong guesses
 
 - We took the guide's `copy()` for a whole row. pymilvus makes a partial update of every call with a `write_condition`, so the refusal of a partial copy reaches it too. Only REST sends a whole row with a condition.
+- A stamp first counted only the successor's fields. But a field that is added with a default changes the originals with no write ([bug 1261](../bugs/bug-1261-switch-loses-an-added-default.md)).
 - `$listed` was first set when the call was decoded. A write that waits out a switch applies under a later definition, so it is now set each time the write is sent.
 - The fault scenario `aliases` relied on the inference: a version that was null in both rows excused their differences. With stamps its switches were refused, so it now makes real conditional copies.
 
@@ -46,6 +47,6 @@ A copy from before version 36, or from before the property was set, is compared 
 
 ## What is left
 
-- A stale plain copy that lands after its original has lost a dynamic field, with no other change, looks like one that fills the field. A version that every write raises prevents that.
+- A stale plain copy that lands after its original has lost a dynamic field, with no other change, looks like one that fills the field ([bug 1326](../bugs/bug-1326-stale-copy-that-looks-filled.md)). A version that every write raises prevents that.
 - Below version 36 the old inference remains, in `sameFields` and `isCurrent`.
-- The switch still reads every row. Query nodes could count rows and sum a hash of key and stamp in 16,384 buckets, so that it reads only those that keep differing. A copy's stamp must first have its count of fields taken off.
+- The switch still reads every row. Query nodes could count rows and sum a hash of key and stamp in 16,384 buckets, so that it reads only those that keep differing. A copy's stamp must first have its counts of fields taken off.

@@ -26,4 +26,4 @@ With `if_unchanged_since`, a changed key is skipped anyway, so the read alone is
 
 Nothing, unless the collection has a named partition and the upsert names none. Then it is one read by key for each 1,024 rows, so such an upsert needs the query nodes.
 An insert that names no partition still goes to `_default`, since a plain insert must not pay for a read. The check of bug 489 stays for that.
-It begins at cluster version 36, because older leaders cannot correct the labels.
+It begins at cluster version 36, because older leaders cannot correct the labels. An import is corrected [from version 37](../bugs/bug-1300-import-undoes-a-move.md).

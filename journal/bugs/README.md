@@ -377,14 +377,27 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [331](bug-331-just-after-switch-delete-filter.md) | K1 | Just after a switch, a delete by filter misses a row that is being copied, or judges its old version | fixed |
 | [332](bug-332-recall-of-broad-categories.md) |  | The queries about a broad category miss their recall | fixed |
 | [333](bug-333-row-renewed-at-last-moment.md) | K2 | A row that is renewed at its last moment is lost in a change of model | fixed |
+| [334](bug-334-write-taken-for-a-copy.md) |  | A write after a change of model could make its row expire at once | fixed |
 | [335](bug-335-calls-restart-between-busy-replicas.md) |  | A stateless gateway gave up calls that its busy replicas would have answered | fixed |
+| [336](bug-336-audit-of-an-alias-missed-a-takedown.md) |  | The audit of an alias could leave out a takedown | fixed |
+| [337](bug-337-erasure-recorded-early.md) |  | The audit log could date an erasure before it had happened | fixed |
+| [338](bug-338-repeated-takedown-has-no-record.md) |  | A delete that looks like a retry and finds no row leaves no audit record | fixed |
 | [339](bug-339-convoy-on-the-growing-index.md) |  | On a starved gateway, searches formed a convoy at the growing rows' index | open |
 | [340](bug-340-test-reads-sustain-an-overload.md) |  | With many gateways, their tests of themselves turn a brief overload into a lasting one | fixed |
 | [341](bug-341-skipped-cells-inflate-searches.md) |  | In an overload, nodes of one core lose recall, and every search then becomes exhaustive | fixed |
 | [342](bug-342-nprobe-runs-away.md) |  | A gateway's searches run away to ten times the cells | fixed |
-| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) |  | At the full load, a stream node's fault overloads the others | open |
+| [343](bug-343-hybrid-search-called-too-large.md) |  | A hybrid search of ten rows was refused as too large | fixed |
+| [344](bug-344-combining-marks-split-words.md) |  | A combining mark split its word | fixed |
+| [345](bug-345-index-name-ambiguous.md) |  | An index on a JSON path could not be dropped by its own name | fixed |
+| [346](bug-346-retry-deletes-an-imported-row.md) |  | A retry of an earlier delete removed a row that a bulk import had added | fixed |
+| [347](bug-347-a-stream-nodes-fault-overloads-the-others.md) |  | At the full load, a stream node's fault overloads the others | fixed |
 | [348](bug-348-read-before-new-logs-are-up.md) |  | A read gave up on a new collection whose logs were slow to start | fixed |
+| [349](bug-349-mixed-traffic-stops-inserts.md) |  | At full size, mixed traffic made nearly every insert time out | fixed |
 | [350](bug-350-data-race-in-the-go-client.md) |  | The Go client had a data race when opening a collection was slow | fixed |
+| [351](bug-351-write-acts-on-an-outdated-copy.md) |  | Just after a change of model, a write acted on a row's earlier version | fixed |
+| [352](bug-352-renewal-across-a-switch.md) |  | A renewal whose copy spanned both its old expiry and the switch was lost | fixed |
+| [353](bug-353-replicas-stall-at-a-view.md) |  | At full size, a read replica stalled for up to two seconds at some views | fixed |
+| [355](bug-355-copies-beyond-a-guessed-ceiling.md) |  | A guessed ceiling could leave out the copies with the lowest keys | fixed |
 | [356](bug-356-compaction-debt-rises.md) |  | Compaction's debt counted regions that were not due, and a new coordinator made half the collection due | fixed |
 | [357](bug-357-scan-returns-a-replaced-row.md) |  | A query that chose its keys first could return the sealed version of a replaced row | fixed |
 | [358](bug-358-calls-in-flight-at-a-stop.md) |  | A gateway that was stopped politely failed its calls in flight | fixed |
@@ -791,29 +804,99 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1102](bug-1102-import-into-a-former-holder.md) | An import into a name's former holder, and a switch back, undo a takedown | fixed |
 | [1103](bug-1103-switch-between-copies-of-one-original.md) | A switch between two restored copies of one collection undoes a takedown | fixed |
 | [1120](bug-1120-slow-seal-not-hedged-while-logs-fill.md) | A slow seal was not hedged if the logs began to fill after it was planned | fixed |
+| [1140](bug-1140-default-parameters-of-frameworks.md) | The default search parameters of frameworks were refused | fixed |
+| [1141](bug-1141-decay-raises-a-negative-score.md) | A decay raised a negative score | fixed |
+| [1142](bug-1142-decay-flattens-the-order.md) | Far from a decay's origin, rows came in the order of their keys | fixed |
+| [1143](bug-1143-asciifolding-folds-too-little.md) | `asciifolding` folded less than Milvus's | fixed |
+| [1144](bug-1144-stemmers-know-one-spelling.md) | The stemmers knew only one spelling of a word | fixed |
+| [1145](bug-1145-overdue-keys-of-a-role.md) | A role's overdue keys were fetched again and again | fixed |
+| [1146](bug-1146-bulk-import-undoes-earlier-takedowns.md) | A bulk import undoes the takedowns from before its first job | fixed |
+| [1147](bug-1147-switch-to-a-bulk-import-of-older-files.md) | A switch to a collection that a bulk import filled from older files undoes takedowns | fixed |
+| [1160](bug-1160-audit-says-erased-of-a-readable-row.md) | The audit says "erased" of a row that another collection returns | fixed |
+| [1161](bug-1161-reason-beside-a-retry-id-is-dropped.md) | A takedown's reason is dropped beside a retry ID | fixed |
+| [1162](bug-1162-deletes-recorded-under-the-wrong-call.md) | Some deletes are on record under the wrong caller or reason | fixed |
+| [1163](bug-1163-takedown-of-a-key-that-never-existed.md) | The audit shows a takedown of a key that never existed | fixed |
+| [1164](bug-1164-switch-to-a-bulk-import-undoes-a-takedown.md) | A switch to a bulk import undoes a takedown | fixed |
+| [1180](bug-1180-slow-log-blames-the-wrong-stage.md) | The log of slow queries blamed the wrong stage | fixed |
 | [1200](bug-1200-iterator-refused-after-a-drop-on-a-slow-store.md) | After a partition's drop, a slow store stopped every new iterator | fixed |
 | [1201](bug-1201-console-filter-during-an-upgrade.md) | During an upgrade, the console's filter had two meanings | fixed |
 | [1202](bug-1202-refusal-after-the-fence-reads-like-one-before.md) | A forced recovery that failed after its fence did not say so | fixed |
 | [1220](bug-1220-copied-bans-miss-keys-of-another-type.md) | Copied bans silently miss keys of another type | fixed |
 | [1221](bug-1221-fast-clock-at-creation-hides-takedowns.md) | A fast clock at a collection's creation hides the takedowns that follow it | fixed |
 | [1222](bug-1222-restore-ignores-a-restored-holders-takedowns.md) | A restore under a name ignores the takedowns of a holder that was itself restored | fixed |
-| [1260](bug-1260-late-copy-revives-an-expired-row.md) | A late plain copy revives a row that expired only in the successor | open |
-| [1261](bug-1261-switch-loses-an-added-default.md) | A switch loses the default of a field that the original gained after the copy | open |
-| [1262](bug-1262-old-export-overrules-returned-deletes.md) | An old export overrules a returning replica's deletes | open |
+| [1260](bug-1260-late-copy-revives-an-expired-row.md) | A late plain copy revives a row that expired only in the successor | fixed |
+| [1261](bug-1261-switch-loses-an-added-default.md) | A switch loses the default of a field that the original gained after the copy | fixed |
+| [1262](bug-1262-old-export-overrules-returned-deletes.md) | An old export overrules a returning replica's deletes | fixed |
+| [1300](bug-1300-import-undoes-a-move.md) | An import undoes a move between partitions that overtakes its read | fixed |
+| [1301](bug-1301-returned-delete-in-a-gap.md) | A returning replica's delete spares a row where the record has a gap | fixed |
+| [1340](bug-1340-long-rows-in-other-regions.md) | under IP, searches missed long rows in the regions that they did not visit | fixed |
+| [1320](bug-1320-rows-older-than-their-new-collection.md) | A name passes to rows that were read, and taken down, before their collection was created | fixed |
+| [1321](bug-1321-grown-file-repeats-its-last-batch.md) | A grown file with auto IDs adds its former last batch again | fixed |
+| [1322](bug-1322-switch-misses-a-stale-further-vector.md) | A switch does not notice a further vector that changed after its copy | fixed |
+| [1323](bug-1323-repeated-copy-after-a-canary.md) | After a canary, a repeated plain copy undoes a takedown in the successor | fixed |
+| [1324](bug-1324-copy-after-its-originals-drop.md) | A plain copy that lands after its original's drop undoes a takedown | fixed |
+| [1325](bug-1325-late-copy-with-no-original.md) | A late plain copy undoes a takedown if no collection forwards to its target | open |
+| [1326](bug-1326-stale-copy-that-looks-filled.md) | A stale copy passes for one that fills a field, if no write raises a version | open |
+| [1327](bug-1327-bulk-import-overlaps-a-switch.md) | A bulk import that overlaps a switch undoes a takedown | fixed |
+| [1302](bug-1302-other-bans-hide-a-loss.md) | Other bans hide the loss of a file of bans | fixed |
+| [1304](bug-1304-seal-from-before-a-force.md) | A seal from before a forced recovery brings back writes that it gave up | fixed |
+| [1440](bug-1440-a-burst-from-one-go-client.md) | A burst from one Go client failed its takedowns | fixed |
+| [1441](bug-1441-edits-stayed-overloaded.md) | Edits stayed overloaded after a burst, and held up takedowns | fixed |
+| [1442](bug-1442-overload-ended-in-timeouts.md) | An overload of writes, or a host that withheld cores, ended in timeouts | fixed |
+| [1328](bug-1328-copy-races-a-takedown.md) | After a canary, a plain copy that races a takedown undoes it | fixed |
+| [1329](bug-1329-copy-after-a-dropped-canary.md) | A plain copy undoes a takedown once the canary has been dropped | fixed |
+| [1330](bug-1330-repeated-copy-renews-a-row.md) | After a canary, a repeated plain copy renews a row that expired in the successor | fixed |
+| [1331](bug-1331-changed-file-repeats-its-rows.md) | A changed file with auto IDs adds its other rows again | fixed |
+| [1280](bug-1280-takedown-reaches-one-branch.md) | A takedown that races a hybrid search leaves its row with part of its score | fixed |
+| [1332](bug-1332-import-after-a-restore-repeats-rows.md) | After a restore or a bulk import, an import with auto IDs adds its rows again | fixed |
+| [1333](bug-1333-further-vector-from-json.md) | A further vector cannot be imported from JSON | fixed |
+| [1334](bug-1334-auto-id-row-returns-as-another.md) | A taken-down row with an auto ID returns as another row | open |
+| [1500](bug-1500-view-put-across-a-force.md) | A view whose put spans a forced recovery brings back writes that it gave up | fixed |
+| [1400](bug-1400-waking-follower-sent-many-copies.md) | A follower that woke from a stall was sent its backlog many times | fixed |
+| [1580](bug-1580-quiet-gateway-keeps-asking-a-stopped-node.md) | a gateway that makes few calls keeps asking a stopped node | fixed |
+| [1740](bug-1740-forwarding-shows-another-collections-rows.md) | A user reads a collection's rows and bans by forwarding its takedowns | fixed |
+| [1741](bug-1741-a-name-carries-bans-past-a-grant.md) | A user reads and lifts another collection's bans by moving its alias | fixed |
+| [1742](bug-1742-feed-page-ignores-defaults.md) | A page of the change feed ignores the defaults of added fields | fixed |
+| [1743](bug-1743-a-copy-takes-the-originals-cursor.md) | A copy in another cluster accepts its original's cursor | fixed |
+| [1744](bug-1744-no-dense-vector-stops-a-delete-by-filter.md) | A collection with no dense vector can fail every delete by filter | fixed |
+| [1641](bug-1641-node-at-the-edge-of-its-disk-reloads-for-ever.md) | a query node at the edge of its disk reloads regions for ever | fixed |
+| [1745](bug-1745-a-forwarded-replay-undoes-a-takedown.md) | During a change of model, a replayed delete lets an event undo a takedown | fixed |
+| [1746](bug-1746-a-dropped-holders-versions-are-lost.md) | A name that is taken from a dropped collection forgets its versioned deletes | fixed |
+| [1720](bug-1720-slow-nodes-were-taken-for-an-overload.md) | Slow nodes were taken for an overload | fixed |
+| [1640](bug-1640-starved-store-does-not-slow-inserts.md) | a starved store slows inserts late or never | fixed |
+| [1800](bug-1800-a-view-tags-a-large-write-once-for-each-row.md) | A new view tags a large write once for each of its rows | fixed |
+| [1747](bug-1747-a-promotion-loses-a-moved-names-bans.md) | After a promotion, a name that had just moved lacks its old bans | fixed |
+| [1620](bug-1620-a-new-voter-stalls-commits.md) | a replica that gets its vote while it is behind stalls commits | fixed |
+| [1780](bug-1780-a-drill-fences-the-primary.md) | The last step of a drill fences the live primary for good | fixed |
+| [1781](bug-1781-a-standby-has-a-name-without-its-rows.md) | A promotion just after a switch or a restore revives an old takedown, or loses old rows | fixed |
+| [1782](bug-1782-a-slow-round-loses-its-deltas.md) | A copier whose rounds outlast the deltas fails needlessly, and fills the standby | fixed |
+| [1783](bug-1783-repeat-takedowns-deletes-resent-listings.md) | `repeat-takedowns` deletes listings that an event stream has sent again | fixed |
+| [1820](bug-1820-a-move-that-cannot-read-the-time-misleads-a-standby.md) | a name that moves while the logs stall reaches a standby without its takedowns | fixed |
+| [1840](bug-1840-the-empty-key-is-shown-as-0.md) | The empty string key is shown as 0 | fixed |
+| [1900](bug-1900-a-release-takes-an-old-filter-for-a-new-delete.md) | A release takes an old delete by filter for one made since the restore | fixed |
+| [1920](bug-1920-a-filter-in-the-backups-own-history-holds-a-row.md) | A delete by filter in the backup's own history is listed as a reason to hold a row | fixed |
+| [1921](bug-1921-a-promoted-log-starts-without-its-founders.md) | After a promotion, a shard may never get a leader | fixed |
+| [1922](bug-1922-an-auto-id-insert-meets-a-drop.md) | An insert with auto IDs that meets a drop is refused as "unavailable" | fixed |
+| [1930](bug-1930-a-refused-delete-ends-as-unknown.md) | A large delete that was refused every time could end with an unknown outcome | fixed |
+| [1931](bug-1931-a-stale-catalog-says-not-found.md) | A gateway said "collection not found" just after the collection had been created again | fixed |
+| [1880](bug-1880-compaction-comes-in-a-wave.md) | compaction comes in a wave, half an hour after a load | fixed |
+| [1881](bug-1881-an-outage-is-taken-for-a-load.md) | an outage is taken for a load | fixed |
+| [1882](bug-1882-one-region-stops-early-compaction.md) | one waiting region stops all early compaction | fixed |
+| [1940](bug-1940-fence-is-not-immediate.md) | The guide said that a fenced primary refuses every call, though that takes a moment | fixed |
 
 ## What remains
 
-The work that CI refused is e5c8c0f2, and c39cd7fc takes it out of the tree. [Its fixes are listed](../testing/ported-fixes.md); those of 339 and 347 are ported only in part.
+The work that CI refused is e5c8c0f2, which c39cd7fc took out of the tree. [It is back](../cluster/bringing-back-e5c8c0f2.md), with its fuller fixes of 339 and 347.
 
-**Lost data and wrong answers.** 1260 and 1261 have [cures in history](../README.md#work-that-is-in-history-and-not-in-the-tree), and 1262 has none. Every other numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
+**Lost data and wrong answers.** Every numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
 The cures have limits without numbers, which [the state of the work](../README.md#the-state-of-the-work) lists.
 
-**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. The late refusals of a saturated gateway (975) have no case or file, since the shared machine was not ruled out. 309 is a shortage of processor time.
+**Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.
 
 **Limits of bugs that are marked fixed.** None has a case.
 
-- 840: a live row is held if the record of writes is lost. 841: other bans that are synced under a dropped collection's name can hide a loss.
+- 840: a live row is held if the record of writes is lost.
 - 730: a returning delete also removes a later conditional upsert. 802: if the stream nodes' clocks and one gateway's jump ahead together, rows outlive their TTL.
 - 602: filters over thousands of collections of overlapping polygons are refused, though 9c5d3a5 answered them.
 - 496: an owner that keeps only refinements cannot mend. 678: a gateway that is killed, or runs 9c5d3a5, loses its challenges. 880: the catalog's history is smaller, but still quadratic until it is first pruned.

@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-One client deleted lists of 100,000 keys, four at a time. They came faster than they were sealed, and every replica kept them all. It broke P68 of [the promises](../../docs/promises.md).
+One client deleted lists of 100,000 keys, four at a time. They came faster than they were sealed, and every replica kept them all. It broke P68 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

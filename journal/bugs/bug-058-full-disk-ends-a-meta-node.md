@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 Another program filled the disk of a node with the meta role. The process ended, with its gateway, logs and regions. A meta node that was started on a
-full disk panicked. It broke P68 of [the promises](../../docs/promises.md).
+full disk panicked. It broke P68 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 One bit flipped in a region's base file. A restarted gateway could not open the collection's view, and a restarted index node failed
-every seal, until somebody put the file back. It broke P69 of [the promises](../../docs/promises.md).
+every seal, until somebody put the file back. It broke P69 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 
@@ -23,7 +23,7 @@ Meanwhile the [atlas](../../internal/storage/cellmap/cache.go) leaves out a regi
 route no row to it. A seal still fails if the damaged file is a compaction's output that has not been published, so that the sound input is kept.
 The view that a seal publishes meanwhile marks the region as damaged, so that nodes which still have its centroids leave it out too, until it has been rewritten.
 
-As before, a file cannot be mended if no owner holds its rows, or if it has the only copy of a [large collection's](../../docs/operations.md#vectors-of-large-collections) vectors. That is reported.
+As before, a file cannot be mended if no owner holds its rows, or if it has the only copy of a [large collection's](../../docs/operate/disks-and-overload.md#vectors-of-large-collections) vectors. That is reported.
 
 ## Tests
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 A region's file lost its second half, or was lost altogether. A restarted query node never became ready, although the other owner had every row.
-It broke P69 of [the promises](../../docs/promises.md).
+It broke P69 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 Compacting identical vectors takes quadratic time, and stopped inserts for 30 s. It broke P57 of [the
-promises](../../docs/promises.md). After a first fix, a backfill of 1.5 million rows, 99.5% of them identical, still stopped inserts for 10 s now and then.
+promises](../../test/promises/promises.md). After a first fix, a backfill of 1.5 million rows, 99.5% of them identical, still stopped inserts for 10 s now and then.
 
 ## Cause
 

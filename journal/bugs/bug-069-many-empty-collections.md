@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-After 25 to 30 such collections, deletes in any collection failed, and so did the drops that would have ended it. It broke P72 of [the promises](../../docs/promises.md).
+After 25 to 30 such collections, deletes in any collection failed, and so did the drops that would have ended it. It broke P72 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

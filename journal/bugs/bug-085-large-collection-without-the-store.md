@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 A collection of 650 MB was sealed and served, with default settings. When the object store failed, so did gets, exact searches and searches for
-near-duplicates. That breaks P58 of [the promises](../../docs/promises.md).
+near-duplicates. That breaks P58 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 A collection's vectors took 60% of the cache. After a compaction, gets and exact searches failed while the object store was down.
-That breaks P58 of [the promises](../../docs/promises.md).
+That breaks P58 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 A collection's vectors were only in the object store, and each read of the store took 3 s. A get with a timeout of 60 s failed after 5 s.
-That breaks P58 of [the promises](../../docs/promises.md).
+That breaks P58 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 Beside one slow query node, most counts, limit queries and deletes by filter take 0.2 s. It broke P56 of [the
-promises](../../docs/promises.md).
+promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-A leader that lost one packet in twenty kept its lead while a loader sent 5 MB every second. That broke P56 of [the promises](../../docs/promises.md).
+A leader that lost one packet in twenty kept its lead while a loader sent 5 MB every second. That broke P56 of [the promises](../../test/promises/promises.md).
 After a first fix the test passed four times, and then failed in CI: the lossy leader kept its lead, and 13 of 200 strong reads took over 150 ms.
 
 ## Cause

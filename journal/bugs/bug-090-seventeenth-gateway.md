@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-A slow gateway beyond the sixteenth holds up deletes. It broke P56 of [the promises](../../docs/promises.md).
+A slow gateway beyond the sixteenth holds up deletes. It broke P56 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 After a brief zone partition a bounded query waits up to 252 ms, against the simulator's 100. It broke P59 of [the
-promises](../../docs/promises.md).
+promises](../../test/promises/promises.md).
 
 ## Cause
 
@@ -29,7 +29,7 @@ The simulator's coordinator now resigns as the real one does.
 
 ## Tests
 
-`TestStories/takedown-lost-feed.txt`, which depends on no seed, `TestAReportedGapRewindsTheFeedOnce`, and `TestZoneSeeds` with all nine seeds.
+`TestStories/takedown-lost-piece.txt`, which depends on no seed, `TestAReportedGapRewindsTheStreamOnce`, and `TestZoneSeeds` with all nine seeds.
 
 ## Cost
 

@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 One bit flipped in each of two regions' files. After an index node was restarted neither was mended, and nothing was sealed.
-It broke P69 of [the promises](../../docs/promises.md).
+It broke P69 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

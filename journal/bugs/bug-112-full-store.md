@@ -7,7 +7,7 @@ Found by: the independent review of 624ed7e.
 ## How it showed
 
 The store was a folder on a disk of its own. A client inserted until it was refused, and then deleted every row. The store stayed full, and inserts stayed refused.
-It broke P68 of [the promises](../../docs/promises.md).
+It broke P68 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

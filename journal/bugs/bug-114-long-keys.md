@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-Sixteen deletes of one 60 MB key each caused 7 elections. A delete by filter of 16,384 rows with keys of 8,000 bytes caused 3, and failed. It broke P46 and P72 of [the promises](../../docs/promises.md).
+Sixteen deletes of one 60 MB key each caused 7 elections. A delete by filter of 16,384 rows with keys of 8,000 bytes caused 3, and failed. It broke P46 and P72 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

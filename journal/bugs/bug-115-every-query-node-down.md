@@ -6,7 +6,7 @@ Found by: the independent review of 624ed7e.
 
 ## How it showed
 
-With every query node down, searches that retry get inserts refused. It broke P74 of [the promises](../../docs/promises.md).
+With every query node down, searches that retry get inserts refused. It broke P74 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -32,3 +32,7 @@ The note is apart from the creation's own time, which other rules compare with d
 ## Cost
 
 About 40 bytes in each definition. If a stream node's clock is fast too, up to 1 s can still be hidden. A gateway that has heard from no shard, or one of an older release, notes nothing.
+
+## Later
+
+A move now counts every takedown on record ([bug 1320](bug-1320-rows-older-than-their-new-collection.md)), so no clock dates a creation. The note and its cost are gone, and so is that second.

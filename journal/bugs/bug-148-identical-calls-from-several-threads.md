@@ -30,14 +30,34 @@ Two cases are left.
 
 - Three identical inserts that start one after another need a third round, and any takedown of their keys during it stops them, as it stops every insert that is over 200 ms old.
   They look like several retries, of which the first would now sleep for 270 ms. Letting them pass sooner could undo a takedown, which is worse.
-- A thread that is over 110 ms late can be overtaken by an identical call, and is then exactly like that call's retry. It fails unless another identical call joins it.
+- A thread that is over 110 ms late can be overtaken by one identical call, and is then exactly like that call's retry. It fails unless another identical call joins it, or its client is already known to be slow.
+
+### Threads that join late, or return late
+
+`test_identical_calls_from_threads_that_are_short_of_processor_time` failed a run of CI, with all six takedowns stopped at once. In 16 traced runs on busy cores, 3 tests of 215 ended in a stop, in two ways.
+
+- **Newcomers ended rounds while the oldest call slept.** The test then ran to round 12. A call that has reached pymilvus's longest sleep may have failed any number of times, so two of those hid four new calls.
+- **A test passed while a thread was still away,** since the first round holds for only 120 ms. That call came back alone.
+
+Both cures only wait for longer, so neither lets a history pass that did not before. A model plays six threads for 30 s, each late by 120 ms on average, 300 times.
+
+| | Runs in which a new call was stopped | Six or more calls |
+|---|--:|--:|
+| Before | 50 | 27 |
+| **From the third round, wait for the oldest call; and hold for four times the lateness that this request's threads have lately shown** | 4 | 1 |
+| That, and judge the youngest calls by themselves | 10 | 1 |
+| The youngest by themselves, and only the wait for the oldest | 32 | 1 |
+| The youngest by themselves, and only the longer hold | 12 | 1 |
+
+Judging the youngest was our first idea, and was dropped: it passes a test sooner, which leaves more threads behind.
+The hold is at most 1 s, and only for a request that several threads have made at once in the last 30 s. The first time that three do, it is 500 ms. Such an insert is then stopped by any takedown of its keys during the hold.
 
 ## Tests
 
 `test_three_identical_relistings_beside_a_takedown` is expected to fail. So is `test_ordinary_work_with_identical_calls_at_once`, which now usually passes: by our estimate,
 its random calls meet the first case in one run of twenty. A run six times as long had no failure.
 
-These must pass: `test_identical_calls_from_threads_that_are_short_of_processor_time`, `test_ordinary_work_with_identical_updates_at_once`, `TestIdenticalNewCallsAllPass`,
+These must pass: `test_identical_calls_from_threads_that_are_short_of_processor_time`, `test_ordinary_work_with_identical_updates_at_once`, `TestIdenticalNewCallsAllPass`, `TestIdenticalNewCallsPassWhenTheyKeepJoining`, `TestRetriesThatKeepJoiningDoNotPass`,
 `TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace` and `TestAPromptCallFinishesItsPartialWriteUnderTheSameName`.
 
 ## Cost

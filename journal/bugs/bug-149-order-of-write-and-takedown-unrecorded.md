@@ -128,7 +128,7 @@ Two of the guards compare times from before and after the rollback, and so assum
 ### The third review
 
 A third independent review generated histories instead of choosing them. Each is a random sequence of upserts, deletes by key, backups, drops, and restores of any earlier backup under one of three names,
-on real processes with no faults. Half may also create unrelated collections under those names. A model of [the documented rules](../../docs/operations.md#backup-and-restore) judges every row of every restore.
+on real processes with no faults. Half may also create unrelated collections under those names. A model of [the documented rules](../../docs/operate/backup-and-restore.md) judges every row of every restore.
 
 **It found no fault in 192 histories with 2,121 restores.** No takedown was undone, no row had the wrong version, and no row was left out without a delete that counts, not even with a warning.
 

@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 In the promise check's `slow` 390123, at 348d1ec, one query node took 300 ms over each read for 8 s. After the first 3 s, 5 of 33 queries with a limit took 0.25 s,
-though every region had another copy. Some counts and a delete by filter did too. That breaks P56 of [the promises](../../docs/promises.md). No answer was wrong.
+though every region had another copy. Some counts and a delete by filter did too. That breaks P56 of [the promises](../../test/promises/promises.md). No answer was wrong.
 
 `slow` 579827 and 514392 had failed under the same fault, and were put down to bug 88. Its fix covers only a slow link.
 

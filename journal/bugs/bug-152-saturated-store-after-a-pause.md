@@ -10,7 +10,7 @@ In the promise check's `s3` 259830, at 348d1ec, the vector cache was set to zero
 with the nodes and the clients, and those reads already took 0.5 to 1.5 s with no fault. The store was paused for 8 s.
 
 For the remaining 70 s of the load, about 2% of those reads were answered. Seals timed out, a restarted index node took 62 s to become ready, and both gateways
-refused ordinary calls as overloaded. The check reported P54 of [the promises](../../docs/promises.md), since 328 bounded reads failed or waited over a second.
+refused ordinary calls as overloaded. The check reported P54 of [the promises](../../test/promises/promises.md), since 328 bounded reads failed or waited over a second.
 It charged them to a kill of an index node, but the failures of the vector reads began with the pause. No answer was wrong, and no write was lost.
 
 It needs vectors that are only in the store, which by default means a query node with too little disk, and a store with little capacity to spare.

@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 In the promise check's `bulk` 239698, at ff720cd and on two cores, a delete of 239,000 keys was acknowledged while one query node restarted on an empty disk. Four bounded counts that were
-sent just afterwards took 1.1 to 1.5 s. That breaks P54 of [the promises](../../docs/promises.md). The counts were right.
+sent just afterwards took 1.1 to 1.5 s. That breaks P54 of [the promises](../../test/promises/promises.md). The counts were right.
 
 ## Cause
 

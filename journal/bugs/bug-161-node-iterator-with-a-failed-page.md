@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 In the promise check's `programs` 65531, at aa893e9, the stock Node SDK iterated over a collection, and two of the three log replicas were killed after its fifth page.
-The loop ended with no error, and had skipped 875 of the 1,000 rows that existed throughout. That breaks P35 of [the promises](../../docs/promises.md).
+The loop ended with no error, and had skipped 875 of the 1,000 rows that existed throughout. That breaks P35 of [the promises](../../test/promises/promises.md).
 In the same scene the Go SDK returned the gateway's error.
 
 ## Cause

@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 In the promise check's `programs` 65531, at aa893e9, 20 rows were inserted after each page of the stock Node SDK's iterator. It ended with no error, and had skipped 142 of the 1,000 rows that existed throughout.
-[Compatibility](../../docs/compatibility.md#iterators-and-long-reads) already said that it can stop early, but P35 of [the promises](../../docs/promises.md) makes no such exception. The Go SDK skipped none.
+[Compatibility](../../docs/compatibility.md#iterators-and-long-reads) already said that it can stop early, but P35 of [the promises](../../test/promises/promises.md) makes no such exception. The Go SDK skipped none.
 
 ## Cause
 

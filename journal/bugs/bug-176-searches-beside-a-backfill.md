@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 The promise check's `loads` profile serves 200 queries a second under churn, on 100,000 rows, with all 13 nodes and the clients on three cores. It then adds a backfill, which the gateway paced to 3.9 MiB a second.
-At aa893e9, two runs of three missed a limit, which breaks P102 of [the promises](../../docs/promises.md). No call failed. The machine's other cores were busy.
+At aa893e9, two runs of three missed a limit, which breaks P102 of [the promises](../../test/promises/promises.md). No call failed. The machine's other cores were busy.
 
 | Seed | p99 without the backfill, ms | Searches with it (limit 80) | Small inserts with it (limit 150) |
 |---|---|---|---|
@@ -15,7 +15,7 @@ At aa893e9, two runs of three missed a limit, which breaks P102 of [the promises
 | 752975 | 32 to 43 | **111 to 132** | 125 |
 | 257813 | not measured | 45 to 50 | 52 |
 
-[The measurements](../../docs/performance.md#loads-and-backfills) already had a larger case in which searches were refused.
+[The measurements](../performance/earlier-results.md#loads-and-backfills) already had a larger case in which searches were refused.
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: the independent [review of the round's changes](../reviews/review-of-t
 ## How it showed
 
 A row was backed up and taken down, and `force-recover --accept-data-loss` then gave up the takedown. A restore of that backup had the row, printed no warning and needed no consent.
-That breaks P96 of [the promises](../../docs/promises.md): a restore refuses unless it can prove that it knows every delete.
+That breaks P96 of [the promises](../../test/promises/promises.md): a restore refuses unless it can prove that it knows every delete.
 
 The row had come back in the live collection too, as the recovery said that it might, since a backup holds only sealed rows. But an operator who answered
 the loss with a restore was led to believe that every takedown had been honoured.

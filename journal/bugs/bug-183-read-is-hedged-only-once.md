@@ -7,7 +7,7 @@ Found by: the independent [promise check](../testing/promise-checks.md).
 ## How it showed
 
 In the promise check's `back-to-back` 190934, at 48ea508, one query node's packets were dropped for 6 s. About 0.2 s after that ended, another query node was cut off for 2 s.
-Three bounded reads that were sent in the next 0.3 s took 1.2 to 3.0 s, and a strong search took 3.1 s, while later reads were answered quickly. That breaks P54 of [the promises](../../docs/promises.md). Every answer was right.
+Three bounded reads that were sent in the next 0.3 s took 1.2 to 3.0 s, and a strong search took 3.1 s, while later reads were answered quickly. That breaks P54 of [the promises](../../test/promises/promises.md). Every answer was right.
 
 ## Cause
 

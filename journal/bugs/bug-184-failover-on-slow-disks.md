@@ -12,6 +12,9 @@ Why the disk was slow is not known. The suite began just after the race detector
 
 In the same run `every-workload` failed its check of coverage, since it completed no restore.
 
+It showed again in CI at 26a98db5, with seed 5782970995082435157, while builds shared the disk and a sync took 200 to 690 ms. Three scenarios stalled for 1.6 to 2.1 s, and `every-workload` again completed no restore.
+We replayed that seed once on a quiet disk to test the diagnosis. It passed, with no slow sync against 208, which does not cancel the failure.
+
 ## Cause
 
 A failover takes 0.4 to 0.55 s to notice, and then these syncs in a row:

@@ -7,7 +7,7 @@ Found by: the work on bug 178.
 ## How it showed
 
 [Bug 178](bug-178-other-errors-of-a-log-file.md) left this case. A follower came back with a file in place of one shard's folder. It reported `log_not_open`, but the shard stayed at two working replicas
-although there was a spare node, which broke P63 of [the promises](../../docs/promises.md).
+although there was a spare node, which broke P63 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

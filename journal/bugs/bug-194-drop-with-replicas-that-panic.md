@@ -6,7 +6,7 @@ Found by: the independent [review of the fixes to takedowns](../reviews/review-o
 
 ## How it showed
 
-[A review](../reviews/review-of-takedown-fixes.md) saw this by reading. A failpoint made all three replicas of a shard panic whenever they started. A drop then failed, as P50 of [the promises](../../docs/promises.md) says it must.
+[A review](../reviews/review-of-takedown-fixes.md) saw this by reading. A failpoint made all three replicas of a shard panic whenever they started. A drop then failed, as P50 of [the promises](../../test/promises/promises.md) says it must.
 But the documented remedy failed too: `force-recover --accept-data-loss` ended with "0 of 1 shards are working", and the collection was still there after a drop. So its name stays taken, and its rows stay in the store.
 
 It takes a second bug to cause such a panic, and none is known.
@@ -27,7 +27,7 @@ If a shard has not confirmed a drop within a second, its nodes are asked why. Wh
 
 Two other designs were not built. A command that skips the logs with the operator's consent would lose takedowns that the files still hold. Having every replica store its own tail would let a shorter log's file win.
 
-A log that cannot even be decoded is not given up silently. The drop stays unfinished, and [the manual](../../docs/operations.md#dropping-or-changing-a-collection) says how to give up its takedowns.
+A log that cannot even be decoded is not given up silently. The drop stays unfinished, and [the manual](../../docs/operate/recovery.md#dropping-or-changing-a-collection) says how to give up its takedowns.
 
 ## Tests
 

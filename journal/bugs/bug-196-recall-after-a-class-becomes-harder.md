@@ -103,3 +103,17 @@ internal/index/recall/change_test.go use the model. `TestABriefLossOfRecallDoesN
 
 Over two million steady searches of the model, a fifth more are sampled: one in 665 against one in 800. Sampling was about 13 µs of a query's 800, so that is about 3 µs.
 The cells probed (127.9 against 128.1) and the recall (0.960) are unchanged. A brief fault that loses neighbours now costs about four times the cells while it lasts.
+
+## Sampling twice as often
+
+The test on a cluster failed once in CI, at 9b93b3a8. Recall was 0.877 over the first 5,000 searches, and 0.944 over the 20,000. Twelve more runs of that calibrator gave 0.958 to 0.969, and twelve of 26a98db5's 0.958 to 0.976.
+So it is a rare tail. Those 5,000 searches have only six samples, and we infer that they were all lucky. We ran the model with 600 seeds, and misses that grow from 0.3 to 1.6.
+
+| Searches between samples | Worst recall over 5,000 | Worst over 20,000 | Seeds below 0.95 |
+|--:|--:|--:|--:|
+| 800 | 0.864 | 0.950 | 1 |
+| **400, now in use** | 0.888 | 0.953 | 0 |
+| 200 | 0.924 | 0.965 | 0 |
+
+With 400, twelve runs on a cluster gave 0.955 to 0.970, which are too few to show the tail. The test is unchanged. By arithmetic the extra samples add 0.6% to the cells searched; that was not timed.
+We did not take 200, because more samples also let a brief fault raise the effort sooner, and that was not measured on a cluster.

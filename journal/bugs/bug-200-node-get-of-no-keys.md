@@ -6,7 +6,7 @@ Found by: an independent tester of the clients.
 
 ## How it showed
 
-With no fault, `get({ids: []})` succeeded with all 500 rows of the collection. A program that gets the keys of an empty search result was handed the whole catalogue. That breaks P33 of [the promises](../../docs/promises.md).
+With no fault, `get({ids: []})` succeeded with all 500 rows of the collection. A program that gets the keys of an empty search result was handed the whole catalogue. That breaks P33 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the recent fixes.
 ## How it showed
 
 A stream node had a file in place of one shard's folder, and its replica of a second shard worked. Another replica of the second shard died. That shard took writes and had two spare nodes,
-but its dead replica was never replaced, which broke P63 of [the promises](../../docs/promises.md). With one spare, the spare took the place of the working replica, and the dead one stayed. 624ed7e replaced it in 5 s.
+but its dead replica was never replaced, which broke P63 of [the promises](../../test/promises/promises.md). With one spare, the spare took the place of the working replica, and the dead one stayed. 624ed7e replaced it in 5 s.
 
 ## Cause
 

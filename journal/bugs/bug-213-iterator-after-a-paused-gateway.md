@@ -7,7 +7,7 @@ Found by: an independent tester who checked recorded histories against the promi
 ## How it showed
 
 A pymilvus iterator read its first page through a gateway, which was then paused for 6 s while inserts went on through another. The next page failed with "the iterator's snapshot is no longer available".
-No node had restarted and no listed limit had been reached, so this breaks P34 and P57 of [the promises](../../docs/promises.md). It was first seen after 6 s of dropped packets. No page was wrong.
+No node had restarted and no listed limit had been reached, so this breaks P34 and P57 of [the promises](../../test/promises/promises.md). It was first seen after 6 s of dropped packets. No page was wrong.
 
 The check in `test/promises` excuses every such error, so it does not report this bug.
 

@@ -6,7 +6,7 @@ Found by: an independent tester of the clients.
 
 ## How it showed
 
-With the stream nodes paused for 5 s, a pymilvus query at the level Customized answered from a snapshot that old. That breaks P24 of [the promises](../../docs/promises.md), and gave up the promise about takedowns.
+With the stream nodes paused for 5 s, a pymilvus query at the level Customized answered from a snapshot that old. That breaks P24 of [the promises](../../test/promises/promises.md), and gave up the promise about takedowns.
 
 ## Cause
 

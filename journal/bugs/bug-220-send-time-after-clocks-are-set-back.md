@@ -7,7 +7,7 @@ Found by: an independent tester's check of the promises.
 ## How it showed
 
 It was first seen under load, in `late-dated` 557717 with real partitions and clock faults. The log replicas' wall clocks were then stepped back by 5 s, and a REST insert was held while its key was taken down.
-The row came back in 3 of 4 cases in which the takedown came 0.3 or 0.45 s after the sending. With the gateway's clock set back too, it came back in all 6, at up to 1 s. That breaks P42 and P62 of [the promises](../../docs/promises.md).
+The row came back in 3 of 4 cases in which the takedown came 0.3 or 0.45 s after the sending. With the gateway's clock set back too, it came back in all 6, at up to 1 s. That breaks P42 and P62 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's core.
 ## How it showed
 
 One stream node's mount of the object store went away while it led a shard. Writes and reads went on. A drop then ended with an unknown outcome, and 45 s later the collection was still listed, with the problem `drop_stuck`.
-Its name stayed taken and its files were not erased, although a majority of the shard had the store. That breaks P50 of [the promises](../../docs/promises.md). No row was shown.
+Its name stayed taken and its files were not erased, although a majority of the shard had the store. That breaks P50 of [the promises](../../test/promises/promises.md). No row was shown.
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's core.
 ## How it showed
 
 With four stream nodes, the leader's mount of the object store went away and a follower was killed. The spare had not joined 40 s later, so the shard ran on two copies. A drain of such a leader did nothing either.
-In both cases `tidewater status` listed the spare among the replicas, because it shows the members that the catalog wants. That breaks P63 and P92 of [the promises](../../docs/promises.md). No data was lost, and the node did report its store's error.
+In both cases `tidewater status` listed the spare among the replicas, because it shows the members that the catalog wants. That breaks P63 and P92 of [the promises](../../test/promises/promises.md). No data was lost, and the node did report its store's error.
 
 ## Cause
 

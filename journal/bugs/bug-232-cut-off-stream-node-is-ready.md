@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's core.
 ## How it showed
 
 A follower's links to both other replicas were cut. It was 15 s and 100 inserts behind and had no leader, and its `/status` still said `"ready": true`, although it did list the problem `peers_unreachable`.
-That breaks P89 of [the promises](../../docs/promises.md). An operator who goes by readiness alone could stop a second replica, and so stall the shard. No answer was wrong.
+That breaks P89 of [the promises](../../test/promises/promises.md). An operator who goes by readiness alone could stop a second replica, and so stall the shard. No answer was wrong.
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's core.
 ## How it showed
 
 One gateway's mount of the object store went away. The only collection was then released and loaded, or dropped and created again, through another gateway.
-The first refused every search, since it could not read the new catalog, and said that it was ready for the whole 20 s. That breaks P66 of [the promises](../../docs/promises.md).
+The first refused every search, since it could not read the new catalog, and said that it was ready for the whole 20 s. That breaks P66 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

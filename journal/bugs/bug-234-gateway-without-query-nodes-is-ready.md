@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's core.
 ## How it showed
 
 One gateway reached the stream and meta nodes but no query node, as with a wrong firewall rule. Each of its searches failed after 5 s, while the other gateway answered.
-It reported `peers_unreachable`, and said that it was ready. That breaks P66 of [the promises](../../docs/promises.md).
+It reported `peers_unreachable`, and said that it was ready. That breaks P66 of [the promises](../../test/promises/promises.md).
 
 ## Cause
 

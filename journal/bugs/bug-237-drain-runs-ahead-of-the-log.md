@@ -8,7 +8,7 @@ Found by: an independent tester of the cluster's behaviour under faults.
 
 A shard's leader lost its mount of the object store, so that it could not learn of new members, and all three of the shard's nodes were drained. The catalog then listed three new nodes, while the log
 was still on the old ones, healthy and with a leader. For the 46 s that were watched, nothing was sealed, and a gateway that had restarted could neither read nor delete.
-That broke P53, P65 and P92 of [the promises](../../docs/promises.md). Nothing was lost.
+That broke P53, P65 and P92 of [the promises](../../test/promises/promises.md). Nothing was lost.
 
 ## Cause
 

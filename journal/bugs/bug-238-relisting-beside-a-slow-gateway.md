@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's behaviour under faults.
 ## How it showed
 
 One of two gateways sent with 300 ms of delay, and ten pymilvus clients used the other. Of 210 inserts of keys that had once been deleted, 45 took about 0.63 s, for as long as the fault lasted.
-With that gateway paused instead, they took 0.38 s until etcd dropped it, after about 4 s. That breaks P56 of [the promises](../../docs/promises.md). Every insert succeeded.
+With that gateway paused instead, they took 0.38 s until etcd dropped it, after about 4 s. That breaks P56 of [the promises](../../test/promises/promises.md). Every insert succeeded.
 
 ## Cause
 

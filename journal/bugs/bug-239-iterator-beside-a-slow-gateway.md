@@ -7,7 +7,7 @@ Found by: an independent tester of the cluster's behaviour under faults.
 ## How it showed
 
 One of two gateways sent with 300 ms of delay. Through the other, the first page of each of 28 query iterators took 0.26 s, in both of two runs. With that gateway dead instead, they were quick.
-The Go SDK opens an iterator for every page. That breaks P56 of [the promises](../../docs/promises.md). No page was wrong.
+The Go SDK opens an iterator for every page. That breaks P56 of [the promises](../../test/promises/promises.md). No page was wrong.
 
 ## Cause
 

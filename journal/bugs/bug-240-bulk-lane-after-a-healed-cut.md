@@ -8,7 +8,7 @@ Found by: an independent tester who checked recorded histories against the promi
 
 It first showed in the promise check's `back-to-back` 274267. To repeat it, one query node's outgoing packets were dropped for 2 s, and another query node was killed 0.2 s after the first said that it was ready.
 In five of seven tries, bounded counts and queries with a limit then waited 1.17 to 1.27 s, while searches took 0.02 s. With a gap of 3 s, or with no cut, they took 0.01 s.
-That breaks P54 of [the promises](../../docs/promises.md), and is what remains of [bug 183](bug-183-read-is-hedged-only-once.md). Every answer was right.
+That breaks P54 of [the promises](../../test/promises/promises.md), and is what remains of [bug 183](bug-183-read-is-hedged-only-once.md). Every answer was right.
 
 ## Cause
 

@@ -20,7 +20,7 @@ The restore read other clusters' backups that were older than the one being rest
 
 That change is undone, so a [restore](../../internal/api/backup/plan.go) passes over those backups again. `TestAnotherClusterLearnsOfDeletesFromTheBackupsOfACopy` has its earlier form back.
 
-The exceptions for two clusters that had been added to the promises in [operations.md](../../docs/operations.md#backup-and-restore) are removed. They describe open bugs 217 and 218, and are in the README's known issues.
+The exceptions for two clusters that had been added to the promises in [the manual](../../docs/operate/backup-and-restore.md) are removed. They describe open bugs 217 and 218, and are in the README's known issues.
 
 ## Tests
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the fixes of bugs 230 to 237.
 ## How it showed
 
 The link between a shard's leader and the coordinator was cut, and the leader was then drained. The log was healthy and took writes, but nothing had moved after 35 s.
-That broke P92 of [the promises](../../docs/promises.md). The fix of [bug 237](bug-237-drain-runs-ahead-of-the-log.md) caused it: before that fix, the same drain ended in 7 s.
+That broke P92 of [the promises](../../test/promises/promises.md). The fix of [bug 237](bug-237-drain-runs-ahead-of-the-log.md) caused it: before that fix, the same drain ended in 7 s.
 
 ## Cause
 

@@ -7,7 +7,7 @@ Found by: an independent tester of the fixes of bugs 230 to 237.
 ## How it showed
 
 With five stream nodes, one of the two spares lost its mount of the object store, and a follower was killed. The catalog listed that spare, which reported `log_not_open`.
-The shard still had two copies 50 s later, while the healthy spare was idle. That breaks P63 of [the promises](../../docs/promises.md), and P92 in a drain. No data was lost.
+The shard still had two copies 50 s later, while the healthy spare was idle. That breaks P63 of [the promises](../../test/promises/promises.md), and P92 in a drain. No data was lost.
 
 ## Cause
 

@@ -8,7 +8,7 @@ Found by: an independent tester of the fixes of bugs 230 to 237.
 
 A follower's link to the leader was cut, and its link to the other follower was not. It got no entries, and said that it was ready for the whole 20 s. When the other follower was then stopped, as in a rolling restart,
 no write succeeded in the 15 s that were tried. A follower that could dial its peers, but that they could not dial, also stayed ready, and listed no problem.
-That breaks P89 and P65 of [the promises](../../docs/promises.md). No answer was wrong.
+That breaks P89 and P65 of [the promises](../../test/promises/promises.md). No answer was wrong.
 
 ## Cause
 

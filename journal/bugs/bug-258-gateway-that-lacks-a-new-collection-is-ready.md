@@ -7,7 +7,7 @@ Found by: an independent tester of the fixes of bugs 230 to 237.
 ## How it showed
 
 One gateway's mount of the object store went away, and a collection with a new name was created through another. The first failed all 74 searches of it, since it could not read the catalog,
-and said that it was ready throughout. That breaks P66 of [the promises](../../docs/promises.md). No answer was wrong, and it still served the older collections.
+and said that it was ready throughout. That breaks P66 of [the promises](../../test/promises/promises.md). No answer was wrong, and it still served the older collections.
 
 ## Cause
 

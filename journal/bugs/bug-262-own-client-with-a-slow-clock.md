@@ -6,7 +6,7 @@ Found by: an independent tester of the fixes of bugs 249 to 252.
 
 ## How it showed
 
-The clock of a process that used Tidewater's own client was set back by 30 s. Its takedowns then failed, with an error which said that their expiry had passed. A step of 5 s did no such harm. That breaks P62 of [the promises](../../docs/promises.md). No answer is wrong.
+The clock of a process that used Tidewater's own client was set back by 30 s. Its takedowns then failed, with an error which said that their expiry had passed. A step of 5 s did no such harm. That breaks P62 of [the promises](../../test/promises/promises.md). No answer is wrong.
 After a step of up to 65 s, a drop or a release of a collection that was changed within that time is refused too. That goes for Node, and for any client that gives retry IDs. It is a cost of the fix of bug 250.
 
 ## Cause

@@ -1,6 +1,6 @@
 # Bug 347: at the full load, a stream node's fault overloads the others
 
-State: partly fixed
+State: fixed
 
 Found by: runs of 320M rows at 25,000 queries a second, on the work that commit e5c8c0f2 keeps. It breaks promises 9 and 14. No answer was wrong.
 
@@ -24,17 +24,15 @@ We ported the three changes that stop messages from being sent again into a full
 | A write was sent again after 0.6, 1.8 and 4.2 s | Not while the leader is still answering earlier ones |
 | A detour sent a link's queue twice more | Beyond 256 KiB, detours may resend a sixteenth of the traffic |
 
-## What is left
-
-Those are not enough: in the simulator, an insert still takes seconds after a fault.
-Commit e5c8c0f2 also spreads busy leads, and paces followers that are catching up. We left both out: the first changes a message between replicas, and the second leaves a shard without a spare replica for longer.
-Its changes for stateless gateways were not ported here either.
+Those were not enough: in the simulator, an insert still took seconds after a fault. So the rest of e5c8c0f2's changes followed.
+Busy leads spread within seconds and move one at a time, catching up is paced, and saturated read replicas push back on stateless gateways.
+[The journal entry](../log/saturation.md) has each change, and the runs on capped links. The load of a replica's node is an extension that older releases skip.
 
 ## Tests
 
-`TestAStalledFeedIsResentOnlyIfItIsSmallOrHasAGap`, `TestOnlyALostWriteIsResentToALeaderThatIsBehind` and `TestDetoursAddLittleToALinkThatKeepsStalling`.
-`TestABusyClusterRecoversFromEachFaultOfALeader` caps each stream node's bandwidth in the simulator, and is expected to fail.
+`TestAStalledStreamIsResentOnlyIfItIsSmallOrHasAGap`, `TestOnlyALostWriteIsResentToALeaderThatIsBehind` and `TestDetoursAddLittleToALinkThatKeepsStalling`.
+`TestABusyClusterRecoversFromEachFaultOfALeader` caps each stream node's bandwidth in the simulator. `TestBusyLeadsDoNotMoveTogether` and `TestABusyLeaderPacesAFollowerThatItDoesNotNeed` test the later changes.
 
 ## Cost
 
-When the end of a feed is lost, and over 32 KiB were in flight, it is sent again one round trip later.
+When the end of a feed is lost, and over 32 KiB were in flight, it is sent again one round trip later. A paced follower leaves its shard without a spare replica for longer.

@@ -10,7 +10,8 @@ The case of bug 183 failed two runs of three in that layout. Some counts ended 2
 
 ## Cause
 
-Not known. No fix has been tried.
+Not known. No fix has been tried. At ca3a802a the case failed three runs of three, and about a third of the early counts waited, which suggests one read replica of the three.
+Later builds passed 18 runs of 18. We did not find the change that did it, so the bug stays open.
 
 ## Tests
 

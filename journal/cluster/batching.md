@@ -1,6 +1,6 @@
 # What a query costs apart from routing and scanning
 
-The delays described here now apply [only when processors are scarce](waiting-under-pressure.md).
+The delays described here now apply [only when processors are scarce](waiting-under-pressure.md), or [clients have latency to spare](batching-for-open-loops.md).
 
 We had to cut the CPU of a query by about 40%. This entry covers everything but the search itself: packets, wake-ups, gRPC and the
 garbage collector. **The changes below saved 3 to 4% at 5,000 queries/s on six cores, and 11 to 13% at 2,000.** We had hoped for more.

@@ -72,3 +72,10 @@ The catalog and the generations get their spares at once. Views come every two s
 each handoff, so `Prune` writes the spare, in the background: an idle collection's last view has one within about ten
 seconds. A busy one's newest may have none, but its coordinator soon publishes another. If both copies are bad, nodes
 still wait, and name the object. A record that has *vanished* looks as if it was never published, and is not noticed.
+
+## SeaweedFS's first seconds
+
+A trial of the deployment guide ran `check-store` 22 s after `scripts/object-store.sh` began, and two of six racing puts won. The store's log explains the timing:
+the S3 port opened after 10 s, the master announced its lock servers after 22 s, and every lock in between failed with `no lock server found`. The check began 0.1 s
+before that announcement. Our guess is that puts on either side of it lock in different ways, as [differently named servers did](../performance/scaling.md).
+Two more starts, checked from the moment the port opened, passed five checks of five. The guide now says to wait 30 s. The script is unchanged: it should open S3 only once a lock can be taken.

@@ -66,7 +66,7 @@ the `Status` that stock clients retry. We did not try that.
 
 ### The result
 
-[docs/performance.md](../../docs/performance.md#latency-against-load) has the table: about 8,100 answered of 14,000 and 6,800 of 21,000, where it was 3,300 and 100. A refusal takes 6 to 12 ms, where it took most of a second. Deletes had a p99
+[docs/performance.md](../performance/earlier-results.md#latency-against-load) has the table: about 8,100 answered of 14,000 and 6,800 of 21,000, where it was 3,300 and 100. A refusal takes 6 to 12 ms, where it took most of a second. Deletes had a p99
 of 100 to 137 ms, and none failed. After the burst, at most 32 calls were late, where at 21,000 the old code had not recovered 3 s later. At 7,000 nothing was refused (at 9,100, 4% in one run of three), and the cluster used 3.2 to 3.5 cores with or without it.
 
 - **Searches alone tripled,** with writes held at those of 7,000: 11,804 answered at a p99 of 49 ms and no insert refused, against 10,985 at 967 ms.
@@ -137,3 +137,83 @@ The runs' own messages were not kept, but the same sequence here gave "ID never 
 
 Three later runs had no other client. On four cores, where 5,200 queries/s passed in two of them, we offered 8,000. They answered 5,512, 6,710 and 5,852, with delete p99s of 101, 91 and 99 ms,
 recalls of 0.963 to 0.964, and no promise broken. We did not measure exactly twice the highest passing rate.
+
+## Twice the passing rate
+
+The target is that a cluster offered twice its highest passing rate still answers 90% of its peak. **We could not show that, and changed nothing for it.**
+
+The [figures on 26 cores](../performance/figures-up-to-f45bd0b0.md#one-machine) are from `--soak`, which deletes four times as many rows as the standard workload. Deletes are never refused, so under overload they outrun the inserts, and compaction grows.
+In one such run on four cores, offered 7,000 queries a second, answers fell from 4,179 to 2,502 as the index nodes' use of processors doubled. Over the run they took 107 µs for each answer, against 51 at 3,000 offered. The other roles together took 1,011 µs, against 990.
+So we saw no wasted work to remove. Making compaction yield to searches for longer would only defer it.
+
+With the standard workload, we ran b55ac2d6 on three cores, with 1.5M rows, and the generator on a fourth. Each cell has three windows of 13 s, and the rates in each of two clusters took turns.
+
+| Offered | Answered | Delete p99, ms |
+|--:|---|---|
+| 2,200 | 2,189, 2,217, 2,184 | 71, 114, 241 |
+| 3,300 | 3,289, 3,310, 2,760 | 129, 154, 261 |
+| 4,400 | 3,641, 3,265, 3,031 | 167, 190, 250 |
+| 6,600 | 2,889, 4,289, 2,732 | 351, 171, 228 |
+| 2,500, in the second cluster | 2,488, 2,506, 2,278 | 96, 113, 250 |
+| 3,700 | 3,295, 3,257, 2,423 | 178, 198, 253 |
+| 5,000 | 3,477, 2,070, 2,405 | 347, 323, 335 |
+
+Only the first window at 2,200 met the strong limit. At about twice that, the six rounds answered 100, 76, 100, 100, 64 and 99% of their own peaks. No delete failed, but their p99 missed its limit.
+The rest of the machine was busy, and the same offered rate varied by half, so this needs repeating on an idle one.
+
+We also paused both index nodes for 30 s, at 1,600 queries a second, once. The backlog reached 147,000 changes. In one interval of 5 s after they resumed, 1,213 calls were refused.
+Within 15 s the backlog was gone, and the strong p99 was back at the 180 ms that it had been before on that busy machine. [Earlier trials](../handoff/compaction-budget.md#measurements) were under 80 ms again in 10 to 15 s.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/fan-out.md) has the outline. These are its details and special cases.
+
+### Overload
+
+One [admission policy](../../internal/cluster/admission/admission.go) ranks all work. It never limits the log, barriers or feeds. Deletes by key have [a budget of memory](../../docs/security.md#what-one-caller-can-take) of their own, and only a flood of deletes has any refused.
+
+| Resource | Mechanism |
+|---|---|
+| The query nodes' processors | Searches wait in a [queue](../../internal/cluster/admission/queue.go). Exact searches, counts and scans ask every region, and have [queues of their own](../../internal/cluster/admission/classes.go) |
+| The gateway's processors | A [limiter](../../internal/cluster/admission/limiter.go) refuses the excess before decoding it, and the other reads start a batch or [a few](../../internal/cluster/admission/turnstile.go) at a time, so that deletes pass them. Bulk inserts are [paced](../../internal/cluster/admission/bulk.go) by the latency of reads |
+| Anything else that makes calls queue | A [delay limit](../../internal/cluster/admission/delay.go) notices a queue that keeps growing, and then sizes it by the measured throughput |
+| The gateway's memory | Each kind of call has a [budget](../../internal/cluster/admission/budget.go) |
+| Time spent on a filter | A [meter](../../internal/data/filter/meter.go) limits its work, and stops it if the caller leaves |
+
+Within a process, [priorities](../../internal/base/cpu/cpu.go) put the log ahead of searches, and those ahead of seals, long reads and compaction.
+Calls between its roles [use no socket](../../internal/net/transport/local.go).
+
+A node with processor time to spare sends every message at once. As its cores, or those of a node that it calls, go from 60% to 80% busy, its [pressure](../../internal/base/cpu/pressure.go) rises from 0 to 1.
+It then sends searches and their replies in [batches](../../internal/net/transport/coalesce.go), up to 4 ms apart, and [spaces out](../../internal/cluster/protocol/pacer.go) the logs' commits.
+Replies leave sooner, once all the calls that came with theirs are answered. Hedges and further rounds leave at once, unless the gateway itself is saturated.
+A gateway with over 1,000 gRPC calls a second also [sets full pressure](../../internal/net/transport/openloop.go), there and on the nodes that it calls, while its clients have latency to spare.
+That is so if they call no less often during a brief trial of batching, and its searches' tail stays under 55 ms. Medians then rise by some milliseconds, and a query takes [less processor time](batching-for-open-loops.md).
+`tidewater_processor_pressure` shows the level. A shard's leader paces its rounds without regard to other nodes' processors, so that one busy gateway does not slow every commit.
+
+### Past saturation
+
+A gateway that has been short of processor time for over half a second refuses the excess at once, with code 8 and
+"more calls than processor time". There is nothing to set, and it stops when the burst does. Add gateways, or cores if roles share them.
+
+| Call | While the gateway is short of processor time |
+|---|---|
+| Search, query, get | At least 64 for each of the gateway's cores are let in at a time, and each token gets an equal share of the limit. A client that keeps more than that in flight must be ready to retry |
+| Insert, upsert | The same limit, counted apart. While reads are being refused, only twelve rows are let in for every five reads that are |
+| Delete | Refused only once 1,024 for each core are in flight, and only on a connection that has more than an equal share of those |
+| Ban, and all others | Never refused for this reason |
+
+If another role is the limit, or its host withholds cores, the gateway goes by how long calls wait. Once their queue adds 250 ms and has been growing for a second or two, or less if it grows fast, it lets in
+only as many as the cluster is answering, and refuses the rest at once, with code 8. A short stall, an election, a slow node, or clients that each wait for their replies cause no such refusal.
+
+| Call | Queueing is held to about | Refused with |
+|---|---|---|
+| Searches and gets | 60 ms. Until then they wait for up to a second, newest first | "more searches waiting" |
+| Inserts, upserts and edits of under 100 rows, for each collection | 60 ms | "more writes than the cluster can take" |
+
+Unsealed deletes have a limit of their own: half of the shard's part, counting 32 bytes and the text of each key. Beyond it, deletes of over 128 KiB
+(4,096 integer keys) on that shard wait for up to 5 s, and are then refused as overloaded. Half as far again, so are those of over 2 KiB (64 integer keys). Smaller ones are always taken.
+Each page of a delete by filter waits for up to 30 s.
+
+While a gateway serves 50 reads a second or more, it paces inserts of 100 rows or more to 2 MiB a second for each of its cores, so that
+a backfill does not spoil searches. They wait for up to 5 s, and beyond that are refused as overloaded. Smaller inserts are not paced.
+That rate halves, down to an eighth, whenever the backfill makes over 1% of reads take 40 ms, and recovers within 15 s. If reads stay slow for 30 s at the lowest rate, it rises again for as long as they get little slower. It reacts only after reads have slowed ([bug 176](../bugs/bug-176-searches-beside-a-backfill.md)).

@@ -65,3 +65,18 @@ more than half of a node's fair share of all probes, and gives them up at a quar
 probes a second it never does. This is tested as a story, but has not been measured under load.
 Loads are levelled by rows alone, so a machine can hold several warm neighbours and run hot.
 The gateways [make up for that](thousand-nodes.md#popular-queries-on-one-core-nodes).
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Placement
+
+[Placement](../../internal/cluster/placement/layout.go) keeps neighbouring regions on the same query nodes, and a region's [copies](../../internal/cluster/placement/zones.go) in different [zones](../../internal/net/zone/zone.go), or failure domains.
+With over 100 query nodes it [levels their searches](../../internal/role/coordinator/planner/heat.go) as well as their rows, a few moves at a time. If memory allows, a node whose regions are seldom searched then holds up to three times the mean.
+A region [moves](../../internal/role/coordinator/planner/move.go) in one view, once its new owner has loaded it from its files or [copied](../../internal/role/query/sealed/borrow.go) its [encoded rows](../../internal/index/rabitq/export.go) from an old owner.
+
+A node that is being searched [paces](../../internal/role/query/sealed/copypace.go) what it lends and copies, at 4 to 12 MB/s a core. The rate halves while over 1% of its searches take it more than 10 ms, and grows while they do not.
+It reads compaction's outputs at twice that rate, or at 24 MB/s a core once they queue. A region that has no copy at all is loaded at full speed.
+Under searches, lost copies are made again only after a second for each 256 MB, and at most 15 s, since their node may return with its images.
+The hottest regions go first. An owner that the loss has overloaded is slow until they are copied, so it does not wait, and lends them at 24 MB/s a core.

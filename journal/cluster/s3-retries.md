@@ -28,3 +28,10 @@ Other errors keep three, with about 90 ms of pauses where there were 100. The co
 A multipart upload begins again after a 409 on completion, unless an earlier completion's outcome is unknown: the new upload could lose to the old one.
 
 Amazon's replies were tested only against mocks.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+An endpoint that is silent for half a second is passed over until it answers promptly again. A read is repeated after 3 s of silence,
+and a write after 12 s. A request, such as one page of a listing, is tried three times, or up to eight times over about 3 s if the store answers `SlowDown` or 429.

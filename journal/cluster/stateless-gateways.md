@@ -87,3 +87,52 @@ Going from two embedded replicas to stateless gateways costs a further 30% in by
 At 500 queries a second and 128 dimensions, a stream node sent 1.0 MB/s with either 2 or 32 stateless gateways, and 6.0 MB/s when all 32 had replicas. The median delete was 19, 21 and 166 ms.
 
 One of three gateways, which took no calls, was paused for 250 ms in every 2 s. The delete p99 was 189 ms if it had a replica, and 5.7 ms if it was stateless.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/read-replicas.md) has the outline. These are its details and special cases.
+
+### Where they run
+
+| Gateways, counting dead ones | Replicas | A gateway |
+|---|---|---|
+| Up to 6 | One in each gateway | Calls its own, with no message |
+| More | On as many stream nodes as have no query role, or on 3 and one more for each 64 gateways if that is more, up to 6 | Is **stateless**: it follows no log and holds no lease |
+
+Every node [works out the layout](../../internal/cluster/readreplicas.go) from the list of members. The stream nodes are taken from each zone in turn, and a dead or drained one is replaced. A gateway in one of their processes uses that replica.
+No answer depends on nodes agreeing about the layout. When it changes, a gateway [opens each collection again](../../internal/cluster/serving/mode.go), and switches once the new one can answer and its older iterators have ended. A stream node too keeps its replica while it has pins, and a gateway that lacks a page's snapshot asks every gateway and stream node who has it.
+
+### What a stateless gateway sends
+
+| Call | The gateway | The replica's node |
+|---|---|---|
+| An approximate search; from 100,000 rows, a search of text or a further vector | Routes it, asks the query nodes, and sends their hits' keys and distances in one [`Finish`](../../internal/cluster/replicarpc/finish.go) | Obtains T, masks the hits, and merges in growing rows |
+| A get, count, scan, exact search or page of a query iterator; a search that needs the whole mask | [Forwards](../../internal/cluster/serving/remote.go) it whole | [Answers](../../internal/cluster/serving/serve.go) as a gateway would. It has the directory of keys and the iterators' pins |
+| A write | Splits and tags it, and [forwards](../../internal/cluster/replicaclient/write.go) it | Checks for bans, and batches it with other gateways' writes |
+| Auto IDs; unsealed bans and deletes | Asks | Reads its mirrors |
+
+A strong search [asks for its snapshot](../../internal/cluster/replicaclient/snapshot.go) while the query nodes work, and a call with several vectors does so first. That request is a `Finish` with no reads, which waiting searches may share.
+The reply is a [ticket](../../internal/cluster/shardclient/ticket.go), which goes back with the hits in a second `Finish`. Only the same replica will redeem it, and only until it restarts.
+The gateway counts a ticket's age from when it asked. Every reply carries the collection's epoch, so a gateway without leases still never answers from an outdated definition.
+
+### Choosing a replica
+
+A gateway [polls](../../internal/cluster/replicaclient/client.go) each replica's node four times a second, for its views, its clocks, and whether it has its leases and hears every leader.
+It searches the newest view that all of them hold, and a replica keeps a replaced view for 2 s, or while a gateway is reading it.
+A replica that [cannot reach the query nodes](../../internal/cluster/serving/isolation.go) is passed over, provided that another can.
+
+The `Finish` of an approximate search for one vector, and a small get, are [hedged](../../docs/design/fan-out.md) as calls to query nodes are. A replica that cannot redeem the ticket obtains its own snapshot, and the gateway takes one replica's reply whole.
+Any other call stays with its replica until a poll has gone unanswered for 200 ms, or shows that another is fitter. It then also goes there, and takes the first success. A read that loses its ticket starts again.
+A replica [finishes searches](../../internal/cluster/admission/finishes.go) on three quarters of its node's cores at most, and refuses the excess, so that its logs keep running.
+The gateway then limits that collection's searches, and rations its inserts, before they cost other nodes anything.
+That seldom happens, because each gateway [bounds the searches](../../internal/cluster/admission/remote.go) that have yet to be finished, and refuses its own excess before routing it. Trying another replica after a refusal counts as a hedge.
+
+### Forwarded writes
+
+A copy of a write can wait for any time in a paused replica, while the gateway sends another elsewhere. [Three rules](../../internal/cluster/shardclient/forward.go) keep that safe.
+
+1. The gateway names the write and fixes its expiry on each shard. A shard applies one copy at most, and none after it has forgotten the name.
+2. The gateway dates the call by the replica's clock, erring early. Time on the way, and any suspension of either machine, counts towards the age that the [retry guard](../../docs/design/retries.md) judges.
+3. The client is told of a refusal only if every copy was refused. Otherwise the outcome is unknown.
+
+Mirrors on stream nodes can be lost together with a log's majority. So each stateless gateway [remembers](../../internal/cluster/replicaclient/deletes.go) the deletes and bans that it has forwarded until they are sealed, and `force-recover` applies those again.

@@ -126,3 +126,33 @@ Two earlier loads of 5M rows, run in turns, took 35 and 24 s against 24 and 22.
 detours, and passed, but much else had changed too. One machine did show something else. When a stream node woke from a pause
 with writes at 20 MB/s, strong searches stalled for 100 ms, both before these changes and after. We suspect the time that a leader takes to
 encode 24 MB. Two trials of a smaller window were lost in the machine's noise, and it stands. Log replicas are still not evened out after a fault.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/fan-out.md) has the outline. These are its details and special cases.
+
+### Choosing nodes
+
+A call costs about as much processor time as searching 40 cells, so the gateway [covers](../../internal/cluster/fanout/assign.go) the regions with as few nodes as it can, by greedy set cover.
+
+- An approximate search [leaves out](../../internal/cluster/reader/prune.go) a node that has only a few unlikely cells.
+- A [load score](../../internal/cluster/fanout/load.go) steers reads away from busy nodes, above all those with one core.
+- A node's [price](../../internal/cluster/fanout/price.go) multiplies that score by up to four. It rises for as long as the node answers later than the rest, so a slow or popular machine sheds work before it builds a queue.
+- A node that has just [failed or fallen silent](../../internal/cluster/fanout/health.go) is passed over, as is one whose [link stays slow](../../internal/cluster/fanout/slowlink.go).
+- For wide vectors or a large limit, the likeliest node is asked first. Its last row gives the others a [distance bound](../../internal/cluster/reader/ceiling.go).
+
+### Hedging
+
+Each gateway judges the query nodes by its own calls. A search's request is late after 20 ms, and is then [also sent](../../internal/cluster/fanout/hedge.go) to the other holders of its regions.
+The answer comes from the first node or from those backups together, never from some of each. A node that is twice as late, or is silent while others answer, is passed over for 30 to 500 ms.
+A node whose replies [stop](../../internal/cluster/fanout/stopped.go) is hedged after 20 ms even when the delay has risen, and then gets one call at a time until it answers.
+Counts and scans are late after 250 ms, but are hedged as early as searches on a node that has lost a hedge by far.
+
+Four rules keep hedges from doubling an overload.
+
+- A gateway earns one hedge for every 20 calls. That of a silent node is free.
+- A node that still answers is not hedged if its backups are being passed over too.
+- The [delay](../../internal/cluster/fanout/health.go) follows four times what the quickest third of the calls take, up to 200 ms. One slow node cannot move that.
+- A gateway that hears from nobody, with most of a wide fan-out unanswered, supposes that it is itself behind, and waits longer.
+
+The coordinator does not see slow reads. It [stops waiting](../../internal/role/coordinator/planner/lag.go) for a node that is slow to load views, and moves the regions of one that cannot load them.

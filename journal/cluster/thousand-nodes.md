@@ -248,3 +248,24 @@ and `status --brief` says in a line whether the regions have settled. The checke
 - If no index node answers, every query node turns to the store.
 - A courier that stops holds up the view, for 3 s at most, since some region has both its owners on it.
 - A node that answers but cannot load is offered the same regions for ever. `status --brief` names it as the emptiest, and it can be drained.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+Beyond 100 query nodes, jobs go to the eight index nodes known longest, except in a bulk load. Such a cluster
+also waits 20 s longer before it gives up on a region's last owner, or on a twentieth of its nodes at once.
+
+### Growing to hundreds of machines
+
+Start any number of query nodes at once. Each gets rows in proportion to its cores, borrowed from
+the nodes that have them. Beyond 66 query nodes, new rows reach them through the index nodes, so
+keep one of those for each 150 query nodes or so. In one cluster that grew, a search visited 12 nodes of 517, where it had visited 4 of 28, and needed several times
+the gateways, so prefer fewer, larger query nodes. [The journal](../performance/six-hundred-machines.md) has the figures.
+
+| Watch | It should |
+|---|---|
+| `tidewater_query_regions`, on an old node | Fall steadily |
+| `tidewater_view_frontier_age_seconds` and `tidewater_view_lag` | Stay under about 6, both |
+| `tidewater_query_parcels_total` | Rise with every delta, while the node's `tidewater_blob_requests_total` hardly does |
+| `tidewater_coordinator_miscounts_total` | Stay at zero |

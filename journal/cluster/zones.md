@@ -89,3 +89,20 @@ Leases needed no change: a delete waits for all the lost gateways at once. All o
 Meta nodes, index nodes and gateways are where the operator puts them, so the coordinator only [reports](../../internal/role/coordinator/planner/risks.go) when one zone's loss would stop them. The eight index nodes that get a large
 cluster's jobs are taken from each zone in turn, so some with a warm cache survive. A query node's second source of deltas is in another zone than its first. The key directory's two holders
 ignore zones, because losing both only makes a get ask every region for a while.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+| When | Regions | Log replicas |
+|---|---|---|
+| A node is lost | Its copies go to any zone but that of the other copy | After about 10 s they go to a zone that lacks one, normally its own |
+| A zone of three is lost | Each of the other two gets a copy of everything, which takes **1.5 times the memory**. A node with under a tenth of its memory available takes no more, and those regions keep one copy | For a minute they stay where they are. Then each shard gets a second replica in one of the other zones, if there is a spare node |
+| It returns | Its nodes are given their share | Doubled replicas move back at once |
+| Zones are added or changed, by restarting nodes in turn | Copies that share a zone are separated, and no move puts two together | The same |
+| One zone has most of the query cores | It holds only half of the copies, so the other nodes hold more: at most three times their share. Beyond that, some regions stay in the large zone | A small zone's nodes hold more replicas |
+
+The coordinator reports whatever would not survive the loss of one zone as the problem `zone_risk`, in `tidewater status`, the console and
+`tidewater_coordinator_zone_risks`. It counts only live nodes, so wait until there is none before you take a zone down. Two zones can never be safe for
+a log, which needs a majority. A cluster with one zone is treated like one with none. A node without `--zone` is taken to share a zone
+with no other, and is reported if others have one. `tidewater_node_info` has each node's zone as a label.

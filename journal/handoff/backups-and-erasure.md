@@ -80,3 +80,32 @@ disk. The run missed the benchmark's condition that compaction run in the window
 
 The benchmark's own loader did 178,000 rows a second. An import has one batch in flight, to keep the
 file's order, and nothing here has been tuned. Files were exchanged both ways with pyarrow by hand.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+Logs and seal files lose it within a couple of minutes, and a [change feed](../../docs/guide/change-feed.md#limits) by three quarters of the limit.
+At half the limit, every region that has not
+been rewritten since is rewritten, so the limit must be over twice what compacting the whole
+collection takes. A client's `compact()` starts the same work, within [the budget](../../docs/operate/compaction.md). A
+[test](../../test/operations/erasure_test.go) searches every file for the bytes.
+
+A node that is restarted without the stream role keeps running the logs that it has, and so keeps erasing from them.
+It shows `logs_left_behind` until other stream nodes have taken them over. If that lasts, add a stream node.
+
+The limit does not cover:
+
+- A node that is down or cut off, which catches up when it returns. Wipe a retired node's disk.
+- Time in which nothing can be compacted (`ErasureLate`), or a backup or export is running. One that
+  dies keeps the old files for 5 minutes more.
+- A query iterator that began before the delete. It never returns the row, but query nodes and the store may keep its bytes for up to an hour.
+- A file that the store refuses to delete, as under a legal hold, even if its collection has been dropped. After a minute the coordinator's status shows `erasure_stuck`.
+- Rows with the same key in other collections, such as the old one after a change of model. [`tidewater audit`](../../docs/operate/audit.md) names them.
+- Backups and exports made before the delete, and a bucket's old versions, if it keeps them.
+- Blocks that a file system has freed, and memory. Encrypt the disks.
+- The digest of a [banned](../../docs/guide/bans.md) key, with the ban's caller and reason, which are kept for ever.
+- The key's digest, kept for the [horizon](../../docs/operations.md#the-horizon), and in the [audit log](../../docs/operate/audit.md) for its retention. It confirms a guessed key, and tells nothing else. A collection that was restored,
+  or that a copy was restored from, keeps the digests of written keys for as long. Backups copy both kinds.
+- A shorter digest of the key in the record of last writes, with the time of its delete, which is kept until it [expires](../../docs/operations.md#the-horizon). It confirms a guessed key, and integer keys are easy to guess.
+  That record also keeps a digest of each call, which confirms a guess at the whole of what the call wrote.

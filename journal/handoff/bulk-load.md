@@ -161,3 +161,13 @@ at about 400 ns a key, all of it cache misses. Taking the keys table by table, a
 2. Regions born together come due together. Below 30M rows two thirds of them can be under compaction at once, and every row that they gain is routed twice.
 3. Every gateway mirrors every row, and its sampler files the whole backlog again for each view: a fifth of its time in a load.
 4. A stream node holds its backlog twice, in the log and in the segment.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Bulk loads and large clusters
+
+- In a bulk load, [several deltas](../../internal/role/coordinator/planner/seal_batch.go) are made at once. New files are read from their [writers' memory](../../internal/cluster/peercache/recent.go) instead of the store.
+- A job that holds up the seals is [repeated](../../internal/role/coordinator/planner/straggler.go) on an idle node.
+- Normally each query node reads its own sections of a delta. In a large cluster, a few index nodes read it once and [relay](../../internal/role/indexer/courier.go) the sections. The code calls them couriers.

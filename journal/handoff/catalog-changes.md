@@ -94,3 +94,20 @@ processes](../../test/model/catalog_test.go) kill the gateway between them, and 
 
 Two existing tests relied on the hole. One dropped a collection with all its replicas dead, and now expects a refusal.
 The other created an index through a gateway that was cut off from the logs, and now creates the collection without one.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+### Dropping or changing a collection
+
+A drop, a change of index, a load and a release are committed in the log of every shard, so they need the object
+store and a majority of each shard. One replica of each shard with access to the store is enough. A drop that finds a shard stalled is refused, and changes nothing. Bring the
+replicas back, or use `tidewater force-recover`, and drop it again.
+
+A shard whose replicas keep [panicking](panics.md) can be dropped if a majority of their nodes is running. The drop stops the replicas for good, and reads the last takedowns from their files.
+If it cannot read those, the coordinator shows `drop_stuck`. To give them up, stop those nodes, remove the shard's folder from each, start them, and run `force-recover --accept-data-loss`.
+
+If the outcome is unknown, repeat the call. A drop that has begun also finishes by itself. Until it has, the collection is still listed,
+gateways that know of the drop refuse its reads and writes, and the coordinator's status shows `drop_stuck`. A gateway that
+cannot read the new catalog refuses calls for that collection, and its status shows `catalog_stale`.

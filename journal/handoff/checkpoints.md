@@ -61,3 +61,22 @@ Its first order of groups, by owners alone, would have let those that were done 
 - A checkpoint stays whole until its last region is compacted, whereas old deltas were rewritten without the regions that had gone. We estimate that the store holds a tenth more under steady churn.
 - Views are still stored whole beside their differences. That is 1.3 MB each at 300M rows, and 1% of the bytes written at 4 billion. A chain of differences would make the newest view depend on many records, of which only one has a spare.
 - The simulator's runs are short, and few reach a checkpoint. The planner's and the query node's model tests, and the fault suite, make them constantly.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Checkpoints
+
+A region is its base file, the **runs** of its checkpoints, one **deletion vector**, and the deltas since its newest checkpoint. Its rows have positions: those of the base
+in the file's order, and then those of each run. A run holds the rows that were added between two checkpoints and were still live at the second. The deletion vector has a bit for every position.
+A region's **digest** is the sum of its live rows' hashes, in 32 bits. Query nodes and index nodes work it out separately, which is what catches a wrong bit.
+
+1. The [planner](../../internal/role/coordinator/planner/checkpoint.go) picks a group of regions, in order of their owners, once 24 seals have passed and their deltas weigh 16 bytes for each row of the collection.
+   It notes each region's count and digest of live rows, which two owners must have reported for that view, or the only owner.
+2. An index node [joins](../../internal/storage/segment/checkpoint.go) the deltas' changed keys with the regions' [entries](../../internal/storage/segment/entry.go), a key and a hash for each position.
+   It reads no older row, and asks no query node.
+3. The checkpoint is published only if every count and digest equals the owners'. Otherwise it is dropped, and `tidewater_coordinator_miscounts_total` rises. Whoever reads it later checks them again.
+4. A delta goes once every region has passed it, and a checkpoint once all its regions have been compacted. A checkpoint keeps the date of its earliest change, so erasure keeps its deadline.
+
+A query node that has fallen behind the oldest delta loads the region again. Where writes are too light for checkpoints to keep the deltas few, small ones are [merged](../../internal/role/coordinator/planner/merge.go).

@@ -56,7 +56,7 @@ Before the pause every build rewrote 1.3 to 1.5 rows for each inserted, so these
 - **The budget** holds rewriting under 4, where it is otherwise 4.2 to 4.8. Without it one run's p99 passed 80 ms again 25 s after the pause.
 - **Slowing inserts** does for a load what the seals' wait did. Without either, splitting fell as far behind as 11 regions of 69. But it is no better than the old build at this size, where the limit of 320 MiB is a fifth of the collection.
 - **Overlapping batches** may shorten a load by a tenth, and does nothing for recovery, where it may cost a second.
-- **Yielding to late seals** showed no gain by itself. These clusters had about 70 regions, and it is aimed at a hundred jobs at once. It should go if a large run shows none either.
+- **Yielding to late seals** showed no gain by itself. These clusters had about 70 regions, and it is aimed at a hundred jobs at once. It should go if a large run shows none either. On a slow store it did harm, and it now [depends on busy processors](trips-to-the-store.md).
 
 We expected compaction to explain most of the failures after a pause. It does not: every build refuses some searches for about 10 s, and about half of the runs refused some inserts too.
 The likely cause is the catch-up itself, in which query nodes apply 30 s of deltas and gateways route the backlog again for each view. That was not profiled.
@@ -79,3 +79,45 @@ That budget now goes to the oldest bases, whose deadline is nearest, and not to 
 **Splitting keeps up no better than before, and in a small load it may be worse.** Single runs of 2M rows on three cores had 16 regions at the last acknowledgement with the old planner, 13 with the new, and 9 after the review's fixes, of 44 to 49 at rest.
 The least limit on excess, 320 MiB, is 600,000 such rows, and the logs hold 500,000 more. A lower limit has not been tried.
 The same runs cleared the backlog in 5.6, 4.0 and 3.5 s, and failed 648, 369 and 309 queries.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### The budget
+
+Compaction yields to late seals only while a quarter of the index or query nodes report [busy processors](../../internal/role/coordinator/planner/processors.go), or the store is starved.
+While a collection is being searched, routine compaction has a [budget](../../internal/role/coordinator/planner/budget.go) of three to four bytes for each byte written, and a small allowance when nothing is written.
+The rewriting that is due but not done is the [debt](../../internal/role/coordinator/planner/debt.go). At half the limit on that, the budget is lifted. Past the limit, the planner [slows inserts](../../internal/role/coordinator/planner/throttle.go).
+A seal never waits for compaction, since the logs would fill and every search would have more growing rows to scan. [The operator's page](../../docs/operate/compaction.md) says what to watch.
+
+A region that cannot be compacted stops taking rows once it is [oversized](../../internal/role/coordinator/planner/overgrown.go), and searches then scan it whole.
+
+### How fast it runs
+
+| Situation | Limit |
+|---|---|
+| The collection is being searched | 3 bytes rewritten for each written, rising to 4 with debt, and at least 512 KiB a second for each query node core. Unused budget lapses after a second |
+| Nobody is searching, or the debt has passed half its limit | As fast as the index nodes allow |
+| A seal has taken over 3 s, and a second more for each 10 MB, and a quarter of the index or query nodes have 80% of their processors busy | None starts, except in a bulk load, past half the debt limit, or once seals have run late for 30 s |
+| Deleted rows are due for erasure | A separate budget, which rewrites the whole collection in a quarter of the erasure limit whatever the debt |
+| A file is damaged, owners disagree, or the metric has changed | No budget |
+
+Under steady writes, regions are rewritten early at about the long-run rate, so that those of one load do not come due together. In [a model](waves-of-compaction.md) of a growing collection, that is 2.3 rows for each inserted.
+
+At most 32 compactions of a searched collection are between their start and their commit. A manual `compact()` keeps to the budget.
+
+### When inserts are slowed
+
+A seal never waits for a compaction. Inserts are slowed instead, and deletes never are, when one of these holds:
+
+- Regions have together gained a twentieth of the collection, and at least 320 MiB, since they came due.
+- One region has gained 256 MiB since it came due.
+- The regions being compacted have gained 320 MiB meanwhile.
+- The collection is being searched, and seals are running but have not reduced a backlog of over 160 MiB in 5 s. They count as running while a view is published, or a slow upload ends, every 10 s, or every 30 s if the store is starved.
+
+The limit is never below 2 MiB a second for a collection. An insert waits for up to 3 s, and is then refused whole as overloaded.
+Inserts of up to 64 KiB on each shard use the limit first, so they wait only if they exceed it by themselves. Larger ones get what is left.
+If the limit lasts, load more slowly or add index nodes.
+
+A shard whose unsealed writes pass three quarters of its limit also slows inserts, more as the room shrinks and as seals take longer. Those of up to 64 KiB go first. At the limit it refuses inserts.

@@ -21,3 +21,16 @@ While the deltas weigh less than 32 times the region, compaction reads the files
   read every key changed since its base, which is the cost that [borrowing](../cluster/thousand-nodes.md#moves-borrow) exists to avoid. I could not measure that at a size where it matters, and left it out.
 - *Have the borrower check only the deltas that the lender applied alone* would be cheap, since they span seconds or minutes. It needs views to say
   since when a region has had one copy. It is not built.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Damage, and the wrong store
+
+- Any node that finds a data file damaged or missing tells the planner, which [replaces](../../internal/role/coordinator/planner/damage.go) it from the query nodes' rows.
+- A file counts as damaged too if its reads fail, or [hang](../../internal/storage/blob/hung.go) for about 5 s, while the store answers others.
+- A node that has borrowed a region, or restored it from an image, then [reads its files](../../internal/role/query/verify.go) in the background. Nothing else looks for damage in files that nobody needs.
+- A node's folder and the store [belong to one cluster](../../internal/node/ownership.go), and a node refuses a pair that does not match.
+- A running node [checks the store's ID](../../internal/storage/blob/bound.go) before it believes that an object is saved or missing. Data files are [spared that](../../internal/storage/blob/fewer_checks.go), since their view's publication looks for them.
+- A reader of numbered records, such as views, [looks beyond](../../internal/storage/blob/missing.go) a missing one.

@@ -126,3 +126,19 @@ At 11,000 queries/s on eight cores, a benchmark saw 21 regions rewritten within 
 throughput halved. An index node runs at low priority, but each output is also loaded by two query
 nodes. While a collection is being searched the planner now runs one job for each two index nodes, and
 adds more only as the most urgent region falls overdue. A bulk load with no searches keeps them all.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Compaction
+
+1. The [picker](../../internal/role/coordinator/planner/picker.go) chooses regions that have enough dead or added rows, or that must be rewritten to [erase](../../internal/role/coordinator/planner/erase.go) deleted rows in time.
+   Erasures [start](../../internal/role/coordinator/planner/compact.go) first, then regions whose owners disagree or whose metric has changed, then damaged ones, and then those furthest past their thresholds.
+   If none is due while writes go on, the nearest may be rewritten [early](../../internal/role/coordinator/planner/spread.go), so that they do not all come due together.
+2. An [index node](../../internal/role/indexer/compact.go) clusters a region's live rows again. It splits a full region, dissolves a thin one, and evicts the rows that now belong to a neighbour.
+   Unless the store is a folder, it borrows the rows of a region that has a checkpoint from one owner, and checks them against the digest of both. Query nodes then load the outputs from the store.
+3. The next seal routes the **remnant**, the evicted rows and those that the region has gained meanwhile, along with its own. Its view swaps the inputs for the outputs, to which the later deltas apply, so a delete during the job is not lost.
+4. The old files are deleted once a published view [marks them obsolete](../../internal/storage/view/files.go).
+
+Rows in other regions stay where they are, even if a new centroid is nearer. [Routing](../../docs/design/index.md#routing) allows for that.

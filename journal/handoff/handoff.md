@@ -81,3 +81,19 @@ There is one frontier for all shards, so a shard without a majority stops the ha
 region that no owner can load. A file that is damaged in the store is [mended](../reviews/review.md) if one
 owner still holds its rows; otherwise there is no repair but a backup. Views were JSON, at roughly
 350 bytes a region, and now travel [as differences](../cluster/view-differences.md). A meta node hands query nodes their share.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Publishing a view
+
+The [planner](../../internal/role/coordinator/planner/planner.go) has a part for each kind of work. They propose edits to one [publisher](../../internal/role/coordinator/planner/publish.go), which drafts the next view.
+All lasting state is in the published views, so a new coordinator can abandon any work in progress.
+
+- Each view has a random **stamp**, which tells it from a rival coordinator's draft with the same number. Reads name the stamp.
+- The floor rises once a view has all its copies, or those that [lag](../../internal/role/coordinator/planner/lag.go) have been passed over.
+  Until then the view can be [undone](../../internal/role/coordinator/planner/store.go), if the store proves to lack one of its new files.
+- Log replicas tell one another the floor, so they can trim without the store.
+- Nodes [follow](../../internal/cluster/follow.go) each collection separately, and read only each view's [difference](../../internal/storage/view/diff.go) from the last.
+  Meta nodes pass each query node its share, each draft is sent as its [difference](../../internal/cluster/protocol/prepare_diff.go) from the last, and a job [names](../../internal/cluster/protocol/abridged.go) a view instead of carrying its regions.

@@ -91,3 +91,33 @@ No older mechanism was deleted. The local file gained a second kind of record, a
 
 With only the first planner change, one simulated seed of `TestStagedInserts` had an insert take 1.66 s, against the promised 1.5. A gateway had just resumed from a long pause and sent its backlog of writes, and
 sealing went on throughout. The seed passes with the final code, but only because its schedule differs. The cause has not been found.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+### Vectors of large collections
+
+A query node keeps the float32 vectors of all its rows on its disk if it has room, and then needs the object store for no read. Beyond the first 512 MiB of each
+collection, vectors take at most three quarters of the space that is left after twice the disk's reserve. The node gives them up if other files fill the disk, and fetches
+them again when there is room for all of them. `tidewater_query_regions_lacking_vectors` counts the regions that lack some.
+To give them up it needs the store, and room to copy one region. On Linux, it uses memory for that if the disk is full, usually 200 MB at most.
+
+Each row also takes about 150 bytes at 128 dimensions, or 320 at 768, and the size of its fields, in the [images](../../docs/design/handoff-and-compaction.md#warm-restarts) from which the node restarts.
+A node that is stopped leaves both kinds of file on its disk.
+
+For a row whose vector does not fit, it keeps
+enough to score them to 1%: 164 bytes a row at 128 dimensions, and 1,576 at 768. It reads their float32 from the object store for:
+
+- a get, query or search that returns vectors;
+- the finalists of an exact search;
+- a search within about 0.004 of a cell's radius from a row, unless the query equals the row bit for bit;
+- a search whose results lie too close together to be ranked without them;
+- compaction, and encoding the rows again after the index's metric has changed.
+
+Those take as long as the store does, within the call's timeout and a minute for each request, and fail while it is down. If it hangs, the error comes just before the timeout, which a REST client must
+state in `Request-Timeout`. If it is congested, each query node cuts its open requests from 128 to as few as 8, and refuses at once, as overloaded, the reads
+that would probably miss their timeouts. A store that is merely slow, and no quicker for getting fewer requests, gets up to 128 again within seconds. Other reads go on. The nodes also cannot mend a damaged file of such rows,
+so the store must replicate. `tidewater_query_store_vectors_total` counts the vectors that reads have fetched.
+A node that borrows a region from another owner gets its encoded rows, and reads its files only to check them, in the background.
+To save disk at that price, set `TIDEWATER_VECTOR_CACHE_MB` on the query nodes to a limit for each collection. A compaction may double it for a moment.

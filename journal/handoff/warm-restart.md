@@ -41,7 +41,7 @@ So two runs of three met the target. The images were probably in the page cache.
 
 The first profile had a third of the time in growing the key index, a seventh at a step. A batch of loads now reserves its room.
 
-An image adds about 150 bytes a row to the 524 of the vectors, at 128 dimensions. Writing it was 0.14 s of the 0.97 s that a query node spent appending rows, in one profile. Small blocks wait in memory until there are 16 KiB,
+An image adds about 150 bytes a row to the 524 of the vectors, at 128 dimensions. Writing it was 0.14 s of the 0.97 s that a query node spent appending rows, in one profile. Small blocks wait in memory until there are 16 KiB (64 since [later work](../performance/cheaper-upkeep.md)),
 because at 300M rows a seal gives a region only about twenty rows.
 
 ## Faults
@@ -55,3 +55,21 @@ The second survived at first. It needs two edits to one file, since the checkpoi
 - Only the last record of a file of vectors is checked at the start. A damaged one elsewhere is found by a read, which is refused, and the region is loaded afresh. Checking all would mean reading four times as much.
 - Rows of the deltas since the checkpoint are fetched and encoded again, although the image has most of them.
 - If the store is down, nothing is restored, and the node borrows from other owners only where it did before.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/handoff-and-compaction.md) has the outline. These are its details and special cases.
+
+### Warm restarts
+
+A query node appends each row's key, attributes and codes to its region's [image](../../internal/role/query/image/image.go), a checksummed file beside that of the vectors. Neither file is synced, and neither says which rows are live. A third small file does, as of a recent view.
+
+1. A starting node [finds](../../internal/role/query/sealed/folder.go) its images and reports them. The planner [gives back](../../internal/role/coordinator/planner/images.go) the regions that still lack a second copy.
+2. For each region it reads the entries and the deletion vector from the store. It [takes](../../internal/role/query/sealed/restore.go) a row from the image only if a live entry has the same key and the same hash of the whole row.
+3. It reads any other live rows from the store, compares the count and the digest with the checkpoint's if there is one, and applies the later deltas. Only then does it serve the region.
+
+So an image may be old, torn, or hold rows of views that were never published. One of another format is deleted, and never migrated. A damaged vector is found when it is read, and the region is then loaded afresh.
+An image is [deleted](../../internal/role/query/images.go) as soon as the views do not name its region. One that is not used goes after a minute, or up to ten while regions are loading.
+A node that starts with a nearly full disk does not wait, and loads its regions afresh. Either way it first reads the image's rows from the store, and keeps the image if it cannot. No region is restored while the store is down.
+
+If a file in the store is damaged, the node [loads the region from its three files alone](../../internal/role/query/sealed/salvage.go) and applies the deltas since. The damaged file is then mended from that copy.

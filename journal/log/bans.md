@@ -76,3 +76,62 @@ Filters in the gateways would remove it, if 6 ms of the 150 ever matter.
 
 The simulator's `TestBans` passed 150 seeds, with 38,814 refusals, and 117 loads that ended in a leader. It caught each of four planted bugs within six seeds.
 The scenario `bans` caught three more, and also failed, rightly, before restores carried bans. The fuzzer caught a missing check across shards, a lost lift and an ignored condition, each within 16 s.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/log.md) has the outline. These are its details and special cases.
+
+### Bans in a write that spans shards
+
+The gateway [asks each shard](../../internal/role/gateway/bans.go) about bans first, so that the call can be refused whole. Each leader checks again when it gives the timestamp.
+A ban that arrives between the two is enforced, and the call's outcome is then unknown.
+
+## Rare cases
+
+These details were moved here from [the guide](../../docs/guide/bans.md), where they buried its recipe. They describe cluster version 38.
+
+- Lookups and listings also show the bans that have been lifted. Over REST, those have the field `lifted`.
+- A lift names its bans, so a delayed one cannot lift a later ban. Without `--ban`, the command names those that the keys have when it starts.
+- A ban by filter bans the keys of the rows that match now. It is not a rule for future rows, and is guarded against retries as a delete by filter is.
+- The ledger keeps each ban's and lift's time, caller and reason for ever. The caller is an address, and the [token's name](../../docs/security.md).
+  A reason has up to 1,024 bytes. Put nothing in it that must be erased.
+- A string key is kept only as a 128-bit digest, so a listing shows it only if you name it. An integer key can be worked out from its digest, and is shown.
+
+### What a writer sees
+
+| The call | Result |
+|---|---|
+| Has a banned key | It is refused whole, on every shard, with code 1100. No stock SDK retries that |
+| Spans shards, and a ban arrives while it is under way | The outcome is unknown. The banned key is not written, but the other shards' rows may be |
+| May be an SDK's retry of a batch that applied before the ban | The outcome is unknown, since the batch's other rows are stored |
+| Is a [partial update](../../docs/guide/partial-updates.md) | The banned keys are skipped |
+| Is an import or a restore | The banned rows are left out, and counted. An import then exits with 3 |
+
+The error names the keys, up to 100 for each shard. They are also in `bannedIds` over REST, in `extra_info["banned_keys"]` over gRPC, and in `client.BannedKeys(err)`.
+Send the batch again without them.
+
+### Drops, copies and other clusters
+
+Bans belong to a collection's **name**. They outlive a drop, and bind the next collection of that name, with any number of shards.
+They also follow the name through a [rename or a switch of an alias](../../docs/guide/aliases.md#what-follows-a-name). What a collection bans or lifts after it has given up a name does not reach that name.
+If the key's type changes, a ban of the integer 7 binds the string "7" too. The change is refused while the name has a ban in force of any string, or of 0. Keep the type, or use a new name and ban the keys there.
+The empty string and the integer 0 share one ban, which lists of bans show as 0.
+`bans copy` and `bans sync` convert integers other than 0, and numbers' texts of up to 11 characters. They apply those, and fail if any other ban is left. Ban its key in the collection yourself.
+A backup carries them, and a [restored collection](../../docs/operate/backup-and-restore.md) begins with those of its source, from both the backup's place and the cluster.
+From then on, a collection under another name has a ledger of its own. An export carries none.
+
+- New bans of string keys cost a scan of the collection's keys.
+
+### Lost bans
+
+- A ban that is in no backup and has not been synced is lost with its cluster, or with a rollback of the whole cluster.
+- If the store loses both copies of a file of bans, the shard's leader stores them again within about a minute, from its memory. **Do not restart the stream nodes or drop the collection meanwhile.**
+  `tidewater status` then shows `bans_repaired` for an hour. Those bans may have lost their reasons, callers and dates.
+- If no replica has them, `status` shows `bans_lost` or `bans_unreadable`. Put the file back, or run `bans sync` with a place that has those bans. Failing both, delete `bans/NAME/tallies/` in the store, and repeat the bans, newest first.
+  Only the very bans that were lost count. If a sync has also brought older ones, or an earlier release counted them, check the list in the place and then delete the tallies.
+  Until then the collection's names cannot move, listings fail, as do lookups that find a key unbanned, and a restore needs `--accept-missing-takedowns`. Under a dropped collection's own name, that gives the lost bans up.
+  After a drop, the same goes for its free name. A sync or a copy does what it can, and then fails. A backup is made with a warning, and its restore needs consent while those bans are missing.
+- `force-recover --accept-data-loss` keeps every ban that was sealed or that a running gateway saw. It prints the time after which others may be lost.
+- A replica that starts reads its shard's bans from the object store, under `bans/`. Until it has, it is not ready, and as a leader it takes deletes and bans but no rows.
+- Each of those files is stored twice. If neither copy can be read, or the ledger has fewer bans than it had, `tidewater status` shows `bans_unreadable`.
+  Put the file back. Failing that, remove its damaged copies and at once run `bans sync` with a place that has the bans.

@@ -133,4 +133,50 @@ Many of Milvus's own tests load their rows with `partial_update=True`, and then 
 Of the 69 cases for pymilvus, about 53 fail for a difference in behaviour today, and 11 did in the trial. It was not kept, because promise 16 would then hold only within the horizon.
 The trial also found that a conditional insert of over 1 MiB of deleted keys was `Stale` for ever, since skipped patches counted against the leader's limit. That is fixed.
 
-The target of 20,000 edits a second at 10M rows has not been timed. `tidewater bench --workload marketplace --edit-rate 20000` does that.
+## 20,000 edits a second
+
+We timed 7886fdc4, which has the fix of [bug 349](../bugs/bug-349-mixed-traffic-stops-inserts.md), on an otherwise idle AMD EPYC machine. `tidewater up` had 26 cores, its logs on disk and its store in memory. The load had six more.
+
+    tidewater bench --workload marketplace --soak --rows 10000000 --shards 4 --seed 36003 --as-pymilvus \
+        --rate 3000 --edit-rate 20000 --warm-up 10s --duration 40s --recall-samples 0 --audit 5000
+
+The three runs followed one another on one collection, with a restart before each.
+
+| p99, ms: edits | Inserts | Deletes | Strong | Bounded | Busy cores | Rows rewritten for each inserted | Disk, bytes a row |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 48 | 45 | 50 | 26 | 18 | 15.9 | 4.8 | 1,537 |
+| 55 | 54 | 55 | 29 | 20 | 15.7 | 4.9 | 1,666 |
+| 42 | 40 | 42 | 25 | 16 | 15.5 | 4.5 | 1,764 |
+
+**The target is met with steps 1 to 3 alone,** so edits are still sealed as whole rows. No call failed, no promise was broken, and every key that was read back was right.
+
+These runs were too short for a steady state. They edited about 3M rows in all, the disks were still growing, and compaction rewrote 1.3 rows for each written, where its long-run rate is about 2.
+Recall was not sampled. The benchmark's `soak` condition, which needs that sample, was therefore the one that each run missed.
+
+## Rare cases
+
+These details were moved here from [the guide](../../docs/guide/partial-updates.md), where they buried its recipe. They describe cluster version 38.
+
+### What each field does
+
+| The row has | Result |
+|---|---|
+| A field of the schema, or the vector | The value is replaced. A JSON field is replaced whole |
+| A null | The field gets its default, or else null if it is nullable |
+| A dynamic field | That member is replaced, and the others are kept |
+| An array, with `ARRAY_APPEND` or `ARRAY_REMOVE` | The elements are appended, or removed wherever they occur. A null changes nothing |
+| The same key as an earlier row | Both apply, in order |
+
+The rows of one call must all have the same fields of the schema, and may differ in dynamic fields.
+The Node SDK sends a missing field as a null, so its call is refused if a field is null in only some rows. Set nulls in a call of their own.
+A row stays in its partition. If the call names one, the rows of the others count as deleted. An edit starts a row's time to live again.
+
+### Retries and limits
+
+- A resent or late edit is [guarded](../../docs/guide/retries.md) as an upsert is, so it cannot undo a later edit. An append applies once at most.
+- If an SDK resends a call with `gt` whose reply was lost, the new reply lists none of the rows that the first attempt wrote. With a retry ID it lists them all.
+- A call may have up to 16,384 rows, and the stored rows may take up to 128 MiB on each shard.
+- A call that would take an array past its `max_capacity`, or the dynamic fields past 64 KiB, is refused whole. If a concurrent write causes that, or removes a row that `error` needs, the other shards may apply their parts, and the outcome is reported as unknown.
+- An edit reads its rows, so unlike an insert it needs the query nodes. If they have no room for the vectors, it needs the object store too.
+- It costs about as much as a get and an upsert of the same rows.
+- `if_unchanged_since` and `PATH_REPLACE` are refused with a partial update.

@@ -44,3 +44,9 @@ These were rejected by reasoning, and not measured.
 
 A node that restarts with a failed disk is taken off the list until it has failed for 5 s again. A disk that
 completes one write every few seconds is never replaced; `ReplicaBehind` is the alert for that.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+Writes to that node's disk have failed or hung for 5 s, or a shard's folder there cannot be listed. It gives up its leads and gets no new replicas, and about 7 s later spare nodes take over its own. One that still works is moved only once its shard's other replicas do. With no spare, one more failure stalls its shards. It returns to service by itself when the disk works. Replace the disk only while `tidewater status` shows no stalled shard

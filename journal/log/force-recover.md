@@ -76,3 +76,49 @@ entries must survive it. With the test for a missing majority removed from the p
 A majority of the old replicas that keeps running behind a partition, along with a gateway, is fenced only through the object
 store ([bug 6](../bugs/bug-006-second-force-recover.md)). The command refuses if etcd, a [roll call](../bugs/bug-007-force-recover-without-etcd.md)
 or any gateway that it can reach shows a sign of them, and now also [if they are silent](force-needs-proof.md). See also [bug 129](../bugs/bug-129-paused-majority-after-a-force.md) and [bug 131](../bugs/bug-131-majority-cut-off-from-everything.md).
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+It consults every replica that it can reach, whichever node it is sent to, and leaves working shards alone.
+It needs the object store, but not etcd: it finds the running nodes by a roll call through the store, which takes 3.5 s.
+It exits with 1 if any shard is still not working. For each of the others it does one of these:
+
+| What is left | What it does | What can be lost |
+|---|---|---|
+| A majority of the replicas have their logs, as when one machine of three is gone | They stop waiting and elect a leader. No log is discarded, and the missing node may still return | Nothing, **unless one of their disks is an old copy**, such as a restored snapshot, or has dropped writes that it had synced |
+| Fewer, or none | It prints what would be lost, and stops. With `--accept-data-loss`, the replica with the best log goes on alone, and the others copy it. If no replica is left, another stream node starts an empty log above the sealed rows | The unsealed writes after the time that it prints |
+
+**A silent replica is not given up,** since it may be cut off and still taking writes. The command names its node, and has changed nothing unless it says to run it again. Do one of these for each:
+
+- Stop the node and leave its machine up, so that its port refuses connections. Make sure that no firewall refuses them in a running node's stead.
+- [Start an empty node](../../docs/deployment.md#replacing-a-machine) at its address, once the old machine is off.
+- If the machine is gone for good, say so: `tidewater force-recover --accept-data-loss --destroyed stream-2 --destroyed stream-3`. An address will do for a name.
+  The statement is kept in the store, under `logs/`. If it is false, those nodes go on acknowledging writes: their inserts are lost, and their takedowns apply only when they return.
+
+Spare nodes then take the missing replicas' places. If the sealed rows or a gateway prove that the best log lacks
+committed writes, the shard is treated as in the second row. An old disk cannot be detected otherwise.
+So is a shard whose only reachable logs are from before an earlier `--accept-data-loss`.
+The command refuses to act while a gateway, or a node that may hold the log, is running and does not answer, or while a gateway still hears a leader.
+It also refuses while a running node cannot read the shard's log files. Repair them, or give them up by stopping the node or removing the shard's folder there.
+
+If a missing replica returns with its disk, its unsealed deletes and bans are applied, and its inserts are not. A delete spares a key that has been listed again, but not one that was only edited, however long the replica was away.
+An import counts as a listing at the time when its data was read. For all that, the command adds three hidden fields to the collection, which needs cluster version 37.
+After a recovery at a lower version, a delete also spares imported rows, and any key that the shard can no longer check.
+A ban counts as lifted if you have since banned its key again and lifted that ban. A gateway then logs `a replica has returned`, and every key whose delete, ban or insert did not apply.
+Take down again those that you have not relisted, and send again the rows that you still want.
+
+If a majority of the meta nodes have stopped too, the command then has those that are left start a new etcd, even if no shard is stalled. That loses nothing.
+Regions are placed and rows are sealed again, so one machine of three can serve alone. [Replace the others](../../docs/deployment.md#replacing-a-machine) soon:
+if the last meta node restarts before then, you must run the command again.
+
+When writes may be lost:
+
+- Sealed writes are always kept. Deletes that a running gateway has seen are applied again, so **do not restart the
+  gateways first**. It counts the inserted rows that a gateway saw and the log lacks, which are lost, and names the gateways that have stopped.
+- Of writes after the last time printed, nothing is known. Repeat them, the takedowns first. Then make a backup, since a restore from an earlier one now needs consent.
+- Gateways drop the lost writes by themselves, and new timestamps are later than any that a reachable node has seen.
+- A missing replica that returns reads in the object store that the shard has gone on, and takes no part in the old log.
+  It discards that log, even if it has the lost writes, once a replica of the new one answers.
+  One that was only paused reads the store before it leads again.

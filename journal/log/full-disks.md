@@ -66,3 +66,30 @@ All are on a 1 GiB tmpfs that held every node and the store, with two query node
 - Deletes are never refused for space. With sealing stopped, enough of them use up the reserve.
 - Each shard's leader assumes that it has all the room. The reserve absorbs the error.
 - etcd has no ballast, and may exit on a disk with no space at all.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+Each disk has a reserve: a quarter of its size, up to 2 GiB. As it fills, work stops in this order, and it resumes with no restart.
+
+| Free space | What stops |
+|---|---|
+| Under 1.25 times the reserve | Nothing. The status shows `disk_nearly_full` |
+| Under the reserve, on most of a shard's log replicas | Inserts to that shard are refused as `overloaded`, and so is any insert that would take them there |
+| Under a quarter of the reserve, in an object store that is a folder | Compactions and merges. Each starts only if its output fits above that line, or its region is all but empty |
+| Under an eighth of the reserve | Writes of more than 256 KiB of rows to that store, or to a query node's cache. They are retried every 4 s |
+| None | Nothing at first. A stream node holds up to 32 MiB in files that have no name, so `df` counts them and `du` does not. It gives half to deletes and ticks, and keeps half for trimming its logs |
+
+If the store is on a log's disk, as with `tidewater up`, an insert needs seven times its size, for all its copies, and so
+a fast load may be refused for a few seconds before the disk is full. To make room, delete rows or drop a collection. Deleted
+rows free their space once their region is compacted, which needs room for three copies of the region's live rows, so regions are smaller on a small disk. A drop needs almost none.
+
+If the store is a folder on another disk, an insert is refused when sealing it would take that disk into its reserve, so deleting rows makes room there too.
+A bucket at its quota, a folder that another program has filled to the last byte, or a query node's full disk does not stop inserts at once. Sealing stops, and inserts are
+refused when the backlog or the log's disk is full. Add space, drop a collection, or delete rows, among them those that are not yet sealed: a seal leaves out rows that are deleted.
+Deletes take room too, some tens of bytes a key, before they free any. If the store has less than that left, only space or a drop helps, as may happen to a bucket at its quota ([bug 156](../bugs/bug-156-full-bucket-of-narrow-rows.md)).
+
+A meta node's etcd member allocates 24 MiB when it starts, and works in that. If it has no room to start, or a write fails later, the node's status shows
+`etcd_failed` and its other roles go on. The member starts again by itself once there is room. After 64 fatal errors in one process it stays stopped, since each
+leaves memory behind, and the status says to restart the node.

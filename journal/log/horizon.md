@@ -106,3 +106,10 @@ The heaps again rose by 2 to 8 MB for each role after the first sixth. Heap prof
 a query node's codes (3 MB more) and a stream node's tombstones (5 MB less). The meta node's largest rise was in etcd's Raft log, which it trims every 10,000 entries. So we found no leak, but one of a megabyte in seven minutes would have been missed.
 
 The default run of 90 s passes. With `-horizon 168h` it fails, as it should: the three records each grow by about 1.7 times between its last two thirds. It is too short to judge the catalog or the stream nodes' heaps, and allows for both.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+Age is the time for which a coordinator has been running, which it records under `horizon/` in the store every ten minutes, or sixteen times in a shorter horizon. So a clock that jumps forward
+expires nothing, and time for which the cluster is down does not count. Space is freed within about a quarter of the horizon more. A collection that takes a dropped one's name keeps that one's deletes for a horizon from its own creation.

@@ -41,3 +41,20 @@ Creating the thousand took seven minutes, since every node decodes the whole cat
 ## Tests
 
 `TestIdleCollectionsKeepThePromises` begins the simulator's storms on a cluster that has quiesced, and calls in bursts. It passed 150 seeds.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/idle-collections.md) has the outline. These are its details and special cases.
+
+A collection in use costs heartbeats, ticks and leases even between its calls. One that nobody has read or written for about two minutes **quiesces**, and then costs almost nothing.
+
+1. A [read replica](../../internal/cluster/shardclient/idle.go) stops following the logs once it has had no call, held no iterator's snapshot and seen no write for 90 s. Its leases run out, and the shards forget it. It still counts as ready.
+2. A [shard](../../internal/role/stream/shard/quiesce.go) that nobody has followed for 30 s stops its heartbeats, ticks and election timers. Every replica must first have caught up, and have trimmed every write from its files.
+3. The coordinator replaces its polls of the backlog with one call, which the leader answers when it wakes.
+4. Nodes poll the views of only a few idle collections at a time. They hear of new views through etcd as usual.
+
+Any call wakes the collection, and waits for one barrier, as a strong query does. That takes a few milliseconds. If the leader has just died, it takes an election, even for a bounded query.
+If the shard has lost its majority, the call fails at every level, Eventually too.
+
+A shard also wakes when etcd reports that one of its nodes has died, and stays awake until that node is back or has been replaced.
+Every shard is awake after one of its nodes restarts, with or without its disk, so idle shards count towards the limit on shards for each core.

@@ -70,3 +70,21 @@ commit index and whom it fenced. It raises an epoch that every message carries; 
 higher one drops its log and joins afresh. That is destructive, so the survivor says nothing until its own
 disk has the new epoch. Otherwise a crash could leave nobody with a log. Old members that are alive, cut off
 and a majority cannot be fenced by any message, and must be stopped first.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+### When a node refuses to start
+
+A folder belongs to one cluster, one address and one process. The store's object `cluster-id` names its cluster, and the file `identity`
+in a node's folder has that ID, the node's address and the newest catalog that it has seen. A node exits with `refusing to start`, and changes nothing, if:
+
+Only a meta node with an unused folder starts a new cluster on an empty store, and only if no other meta node is running. The other nodes wait for it.
+A folder whose `identity` is damaged, or that an earlier version wrote, is adopted if its logs have the founders that the store's catalog lists,
+and its etcd has run on that store. That cannot tell apart two clusters with the same addresses, so check `--store` when you upgrade.
+
+A node whose store turns empty or foreign while it runs treats that as an outage, shows `wrong_store`, and resumes by itself.
+If only some of the endpoints in `--store` are wrong, it shows the same, and uses the others. It checks each once a second, so one that turns wrong can answer reads for that long.
+A stream node shows `store_rolled_back` if the store lacks writes that its log has already let go of. That collection cannot be read,
+and refuses inserts. Stop the cluster and put back the current store, or drop the collection and restore a backup.

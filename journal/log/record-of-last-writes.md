@@ -63,3 +63,30 @@ drops, outages, and lookups that fail or are overtaken. It agreed on 1,000 seeds
 
 Data from 624ed7e and be6a994 opened, and its takedowns were still guarded. Dropping, creating and loading the same rows with `_async=True` works, unless the rows have auto IDs
 and any delete followed their load. That load worked at be6a994. It now fails, since it cannot be told from the retry of bug 124, and it works without `_async=True`.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/retries.md) has the outline. These are its details and special cases.
+
+### What a shard remembers
+
+| Record | Holds | Kept in |
+|---|---|---|
+| [Recent writes](../../internal/role/stream/shard/recent.go) | Deleted keys, inserted keys and calls, in tables of bounded size | Every replica's memory |
+| [Last writes](../../internal/storage/lastwrite/lastwrite.go) | The same, as digests. Each seal adds a sorted run, in which the leader [looks up](../../internal/role/stream/shard/lookup.go) what the tables have forgotten | The object store, with a copy on each replica's disk |
+| [Takedowns](../../internal/storage/takedown/takedown.go) | Digests of deleted keys, which keep a [restore](../../docs/operate/backup-and-restore.md) from bringing them back | The object store |
+
+Both stored records cover every interval of the log, even an empty one. A lost file therefore shows as a gap, and is not mistaken for a time without deletes.
+
+### From the operator's manual
+
+To [stop a retry](../../docs/guarantees.md#resent-and-late-calls), each shard keeps 16 bytes for each deleted key and each call until they pass the [horizon](../../docs/operations.md#the-horizon). It keeps a written key for 25 hours,
+or to the horizon if the write followed a delete. [Capacity](../performance/capacity-from-earlier-builds.md#the-record-of-last-writes) has the sizes.
+Deletes and calls are under `last-writes/` in the object store, and outlive a drop. Written keys are under `logs/`, and outlive a drop for as long as the collection has deletes on record. Each replica keeps a copy of the deletes and calls on its disk, and needs free space of twice its largest run.
+A leader copies the written keys too, at 32 MB/s, and frees them two minutes after it loses the lead.
+Without room for the copy it logs a warning, and pymilvus writes are challenged whatever their keys. Without room to merge the largest objects, it logs the same and merges only the newer ones.
+If a collection is created under an earlier one's name with a different number of shards, **each** new shard gets a copy of the deletes and calls of **all** the old ones, in the store and on its replicas' disks.
+When they first start, stream nodes add the last week's deletes of collections that an earlier version dropped, and then store `last-writes/migrated`.
+If no readable version of the catalog names such a collection, they wait for a minute, and then give its deletes to every later collection.
+
+An object's name begins with `v1-` and the two timestamps of its interval. A running replica stores again any that go missing, so to free space, shorten the horizon.

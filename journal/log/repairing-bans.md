@@ -28,7 +28,24 @@ Any loss that remains is a gap for a restore, whatever the place holds.
 
 - The replica's count was first compared with the ledger's less the unsealed records. A seal stores its records before its view is published, so the repeated ban stood in for the lost one, and bug 995's test still failed. Only the unsealed records that the ledger lacks are now allowed for.
 - We meant to delete the check that lets another source make up for a loss. It is gone for live collections and for restores. It stays for a dropped collection's ledger, as `CheckAbandoned`: that has no replica, and a sync under its free name stores into another ledger, so the name could never be used again.
-  Other bans imported under that name can still hide its loss. A count cannot tell them apart, and nor can a checksum of the lost set once others are mixed in.
+  Other bans imported under that name could still hide its loss ([bug 1302](../bugs/bug-1302-other-bans-hide-a-loss.md)).
+
+## Proving a repair
+
+A count cannot tell the lost records from others, and nor can a checksum once others are mixed in. We had stopped there. But the checksum need only prove the usual repair, and the rest can ask the operator.
+
+| Option | Verdict |
+|---|---|
+| A list of the counted records in each tally | Exact, but each seal would rewrite every ban. Kept apart from the tally, it is a third copy that can be lost like the others |
+| Raise the tally by whatever is added | The lost records come in batches, and each batch alone looks foreign |
+| Always ask the operator | A sync could then repair nothing by itself |
+| **Mark a short tally as doubted before adding, and then demand its checksum** | Chosen |
+
+A replica that knows all its bans needs no mark, since its own count rises with each new one. Only a sync under a free name, a creation, and a replica that is still loading set it.
+The proof tries the oldest records, as many as were counted, so bans that were made after the loss do not spoil it. The dates only choose the candidates: a wrong choice fails the checksum.
+A sync under a free name also raises the tallies that are met, or its records would hide a later loss.
+
+The operator must delete the tallies, although nothing is missing, if older foreign bans came in with the lost ones, or if the tally is from a release up to ca3a802a.
 
 ## What it costs
 

@@ -31,11 +31,19 @@ A returned delete is judged by the last force that inherited nothing as late as 
 `shard/returned.go` stays. It orders a delete against a listing that followed the force. It is also all that there is for a cluster at version 35, or a recovery that was made then.
 `deleteLate` served only version 34, at which no release leaves a cluster. There a replica now keeps its file until the version is raised, as it did at 33.
 
-If the record has a gap, a key is still spared and logged in three cases:
+If the record had a gap, a key was still spared and logged in three cases. [Listing times](listing-times.md) have since cured two of them ([bug 1301](../bugs/bug-1301-returned-delete-in-a-gap.md)).
 
-- The recovery was made below version 36.
-- The key was listed after the force, and a replica that was falsely called destroyed deleted it later still.
-- The row is in a successor that took over before the force. It may have had no stamps then.
+The third is a recovery that was forced before the cluster was raised, when no node may store what an older release cannot read. Nothing that comes later can decide it:
+
+| Step | First history | Second history |
+|---|---|---|
+| The lost log | Deletes key 1 | The same |
+| After the force | An edit sets the row's price to 5 | An upsert writes the same row, with the price 5 |
+| Then | The record of written keys is thinned or lost | The same |
+| The replica returns | The row must go | The row must stay |
+
+The store, the logs and the returned bytes are the same in both. So the key is spared and named, and [the guarantees](../../docs/guarantees.md#what-all-of-them-assume) say so.
+Refusing to force below version 37 would leave a cluster that fails in the middle of an upgrade with no way back.
 
 ## Cost
 

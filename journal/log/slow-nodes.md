@@ -141,3 +141,45 @@ a follower's 4.0, so it handed over, which took 3 ms. The write itself had kept 
 For 2.5 s after it stages part of a write, a leader now discounts its own figure by 60 ms. Never handing over while staging would have let a stream of large inserts keep a really slow leader in place.
 The price is that under such a stream a leader with 5% loss, or a few tens of milliseconds of delay, may keep its lead. For loss that was [bug 89](../bugs/bug-089-lossy-leader.md), which is fixed.
 That test then passed in three runs, as did `slow-leader`, `slow-leader-in-part` and four scenarios with heavy writes in one each. Since it had failed only now and then, that is weak evidence.
+
+## A bulk load looked like a slow leader
+
+In [a load on real machines](../performance/steady-full-load.md), a leader sent each row about six times, and its pings waited 20 ms behind that. Its figure was 40 to 60 ms against an idle follower's 8.
+Every shard that it led chose the same idle follower, so all three leads went round together, and one machine's 380 MB/s held the load to 140,000 rows a second. One shard reached term 24 in 15 minutes.
+Holding the old figure down for a minute only set the period of that tour.
+
+A leader that logs 16 MiB in a second now gets the allowance of one that is staging. Above that rate a leader whose links are up to about 30 ms slower is no longer replaced.
+It is half a cure. Just after a restart, with writes stalling, the leads still moved together once. The balancer then could not spread them, apparently because no follower of a saturated leader is ever level with it,
+and one follower restored snapshot after snapshot. We slowed the load for 90 s to let it. After that the three leads stayed apart, at 210,000 rows a second, and sealing was the limit.
+[A later entry](saturation.md) has the other half.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/log.md) has the outline. These are its details and special cases.
+
+### Faults
+
+| Fault | Response |
+|---|---|
+| The path from a gateway to the leader stalls | Messages are [relayed](../../internal/net/transport/detour.go) through another stream node |
+| The leader's [links](../../internal/net/transport/link.go) are slow or lossy | It [transfers leadership](../../internal/role/stream/shard/slow.go) to a faster follower |
+| The host of a leader under steady load steals 35% of the processor time that it wants | It [hands over](../../internal/role/stream/shard/theft.go) in about a second to a follower that loses 20 points less. One that loses under 15% takes up to three leads. They come back 30 s after the spell, or sooner if that follower's links become the slower |
+| A node inherits more busy shards than a follower's node leads | It [hands one over](../../internal/role/stream/shard/spread.go) within a few seconds |
+| A follower is behind, and the log is under steady load | It is [sent](../../internal/storage/raftlog/catchup.go) three bytes for each that is written, unless commits need it. Trimming waits for it, for up to 30 s. A new member gets its vote once it has drawn level, or 5 s after it came within a second |
+| A link is full | A [feed](../../internal/role/stream/shard/replication.go) is resent only from a reported gap, and a [write](../../internal/cluster/shardclient/write.go) only once it has been overtaken or the answers stop |
+| A replica restarts | It cannot tell whether its disk is an old copy. It [stays out of Raft](../../internal/storage/raftlog/recovery.go) until every other voter has reported its term and log |
+| A replica's disk is empty or damaged | It rejoins under a new identity, and catches up before it votes |
+| A majority is lost for good | An operator runs `force-recover`. Since etcd may be gone too, that finds the running nodes by a [roll call](../../internal/cluster/rollcall.go) through the object store. It gives up a replica only on [proof](../../internal/api/admin/recover_proof.go) that it has stopped, so a majority never needs the store to go on |
+
+### Leaders
+
+Faults can leave one stream node leading most of a collection's shards. Once all its replicas have served
+for 30 s with no election, the coordinator evens that out, [one lead at a time](log.md#spreading-the-leaders).
+It logs each as "asked a leader to hand over". Replicas are evened out too, one every 30 s, while some stream node has two more than another.
+
+A shard whose leader sends over 8 MB/s does not wait for that. Within a few seconds it moves to a follower's node, if that evens out what the two send.
+The leader logs "handing the lead to a node that has less to send".
+Keep stream nodes under half busy, and [give each the bandwidth](../performance/capacity-from-earlier-builds.md#128-dimensions) to take over the leads of one that fails.
+
+A leader whose node is far slower to reach the others than a follower's [hands over by itself](slow-nodes.md), and logs
+"handing the lead to a faster replica" with both delays. The coordinator gives that node no lead while it is slow.

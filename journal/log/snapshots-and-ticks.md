@@ -89,3 +89,19 @@ read their own mirrors that served nobody, yet counted against the 256 MB backlo
 
 The first bug was no race. `m.began, m.barriers = m.barriers[0].began, slices.Delete(m.barriers, 0, 1)`
 makes the call before it reads the element, so no barrier ever completed (a4f5911).
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/snapshots-and-leases.md) has the outline. These are its details and special cases.
+
+### Sessions
+
+A read may hide a row that was deleted after its snapshot. Its [session token](../../internal/cluster/readreplica/finish.go) is then that delete's time, so the session cannot see the row again through another gateway.
+If a view's frontier has overtaken T, the read is [as of the frontier](../../internal/cluster/readreplica/mask.go).
+
+### Large masks
+
+A count cannot be corrected afterwards, and a search in a neighbourhood that was just taken down loses most of its hits. For these, the query nodes apply the [whole mask](../../internal/cluster/readreplica/exclude.go).
+A small mask travels with the request. A query node fetches a large one from the read replica once, and [remembers](../../internal/role/query/sealed/masks.go) which rows it hides.
+The next view [inherits](../../internal/role/query/sealed/inherit.go) that, and tests only its new rows.
+After a bulk delete, but not under steady churn, the read replica has them do that [in advance](../../internal/cluster/serving/prefetch.go).

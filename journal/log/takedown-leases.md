@@ -131,3 +131,28 @@ Somebody who had not written it then read the change, found no way to a deleted 
   mistakes in the length of a lease now passed. Three stories in which nobody revokes catch those again (252f9f3).
 - Gateways asked only the catalog's members to vouch. A replica that is being replaced has left the catalog and still votes, so
   losing the leader just then stalled bounded queries for the election (63f2fff).
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/snapshots-and-leases.md) has the outline. These are its details and special cases.
+
+### Granting a lease
+
+A leader [offers](../../internal/role/stream/shard/lease.go) a lease with its answer to a barrier, if the read replica is registered in the log and is keeping up with the feed. The read replica counts it as 1.7 s, and the leader as 50 ms more, to allow for clock drift.
+A lease is long enough to outlast a failover, so bounded queries carry on through one. A new leader assumes that every registered read replica holds one.
+
+A monotonic clock stops while its machine is suspended. A read replica therefore counts each step of its wall clock as [time that has passed](../../internal/cluster/shardclient/suspend.go).
+
+### Revoking a lease
+
+1. When a read replica holds up a delete, the leader [logs a revocation](../../internal/role/stream/shard/revoke.go) of its lease. It does so only if another read replica is keeping up, since the fault may otherwise be its own.
+2. The leader waits out a notice of 130 ms from that commit, and then acknowledges the delete.
+3. The read replica need not hear of this. It may use a lease only with proof, under 130 ms old when the query arrived, that the lease was not revoked.
+
+While deletes flow under steady load, a read replica whose barriers are quick gives a [waiver](../../internal/cluster/shardclient/waiver.go): it makes do with 50 ms until its feed has reached a certain time, and asks for a barrier every 20 ms.
+A replica that lacks a delete at or before that time is still bound by its waiver, so the leader gives it only that notice. Leaders pass waivers on to their followers.
+
+A search takes its snapshot last, and the proof is dated from when the search began. A barrier that began since then needs no lease, so a replica without one searches while it waits.
+
+The leader's answers to barriers are normally that proof, when they renew the lease. Under waivers it goes on renewing for a replica whose acknowledgements are up to 100 ms behind. If the leader has been silent for 130 ms, the read replica asks the log's replicas to [vouch](../../internal/cluster/shardclient/vouch.go) that their logs hold no such revocation.
+A committed revocation is on a majority, so a majority's word is proof. Bounded queries therefore need a majority of each shard, but no leader.

@@ -16,7 +16,7 @@ On 8 vCPUs of an AMD EPYC Milan (AVX2), at 128 dimensions, under all the standar
 
 Those are the best runs. At 1M another passed at 2,800, and two missed at 2,800 and 3,000 with a strong
 p99 of 101 and 135 ms. At 10M two rounds passed at 1,800, an earlier run at 1,600, and a last round
-failed even there. 2,000 failed both times. [docs/performance.md](../../docs/performance.md) has them all.
+failed even there. 2,000 failed both times. [The earlier builds' entry](earlier-builds.md) has them all.
 Memory at 1M is mostly garbage from the bulk load, which this commit is slow to give back.
 
 Past saturation it collapses: offered 2,000 queries/s at 10M it answered 787, and offered 3,300, 97.

@@ -29,6 +29,9 @@ These are µs a query, at 1,350 queries/s for 128 dimensions and 750 for 768. Ea
 
 The last gained nothing that we could measure in time. It removes a sixth of the bytes that a stream node allocates at 768 dimensions, so it stayed.
 
+We looked again at 300M rows and the full rates. Copying took 5% of a stream node, and the stream nodes 6% of the cluster, so encoding a row only once there would save at most 0.3%. It was not built.
+One copy is plainly needless: the leader clones each entry, and the Raft library clones it again. That is 6% of the bytes that the node allocates. We kept ours, since the library's source says that its own may go.
+
 ### Compacting later
 
 Compaction and the loading of its outputs took about 165 µs of 1,050 at 4,500 queries/s. We ran pairs of builds side by side, with 250,000 rows in 32 regions at 1,000 queries/s, for 170 s after 110 s of ageing. Each is one run.

@@ -1,6 +1,6 @@
 # The figures of earlier builds, by commit
 
-These are the runs behind [docs/performance.md](../../docs/performance.md), with those that it leaves out. All precede the [fixes that follow 9c5d3a5](cost-of-the-fixes-after-9c5d3a5.md).
+These are the runs behind [the manual's earlier figures](figures-up-to-f45bd0b0.md), with those that it leaves out. All precede the [fixes that follow 9c5d3a5](cost-of-the-fixes-after-9c5d3a5.md).
 "Now" and "this build" mean the newest commit that each section measured.
 
 | Aim | Measured | |
@@ -27,7 +27,7 @@ These are the runs behind [docs/performance.md](../../docs/performance.md), with
 | Filtered recall of 0.95; half the unfiltered rate for unrelated filters down to 0.1%, and a third for related ones down to 1% | 0.952 or more; 8 filters of 13 reached the rate in all three runs, and 1 in none | recall met, [rate partly met](#filtered-search) |
 | Recall of 0.95 with no tuning, on other data | 0.953 to 0.992 | [met](#recall-with-default-settings) |
 
-Every run, the failed ones too, is in [runs.csv](../../docs/performance/runs.csv) or a report beside it. Unless stated, the
+Every run, the failed ones too, is in [runs.csv](earlier-results/runs.csv) or a report beside it. Unless stated, the
 machine was a virtual one with 32 vCPUs of an AMD EPYC Milan (AVX2, no AVX-512) on a shared host, and
 a core means a vCPU. All 13 processes of the cluster share 8 pinned cores, and the load generator has
 others. Vectors have 128 dimensions, under L2. Apart from the three rounds at 10M, other clusters ran
@@ -86,7 +86,7 @@ The first two runs shared one collection, and neither had one commit throughout.
 and nearly all their failures came from gateways that took calls before they were ready. In all three, the condition that every
 process be measured throughout was waived, since a killed one cannot be.
 
-![p50, p99 and p99.9 through the third run](../../docs/performance/full-load.png)
+![p50, p99 and p99.9 through the third run](earlier-results/full-load.png)
 
 | Minute | The third run's faults | The checker's longest stall: strong, inserts, deletes |
 |---|---|---|
@@ -327,14 +327,14 @@ kept from the bulk load, has [since been mended](steady-state.md#a-map-that-neve
 
 ### Latency against load
 
-![p99 and queries answered, against the load offered](../../docs/performance/load.png)
+![p99 and queries answered, against the load offered](earlier-results/load.png)
 
 Past saturation the baseline collapses, to 787 answers a second when offered 2,000. cba64f5 refuses the
 excess, and answered 6,654 of 9,500 against a peak of 7,914. It does not hold its peak, since writes
 are not shed and grow with the load offered. At 1M rows it fell further, to 3,242 of 9,500. An earlier
 commit, offered 8,000 from cold, never learnt its search effort and stayed near 4,000. eb96d99 is meant to mend that, and was not measured in the same way.
 
-Gateways now [refuse the excess](../../docs/operations.md#past-saturation) before reading it, inserts included. The chart is older. The table first appeared in f5fcb60, and its commits are unknown. It is of four cores with 1M rows,
+Gateways now [refuse the excess](../../docs/operate/disks-and-overload.md#past-saturation) before reading it, inserts included. The chart is older. The table first appeared in f5fcb60, and its commits are unknown. It is of four cores with 1M rows,
 in bursts of 14 s, with writes growing in step; each figure is one run, and the p99 is of the queries answered:
 
 | Offered a second | Answered before | p99, ms | Answered now | p99, ms | Inserts refused now | Deletes failed, before and now |
@@ -363,7 +363,7 @@ Windows were 30 s, with a fresh collection and seed for each line. The catalogue
 
 ## Cost against size
 
-![CPU a query by role, at 4M and 32M rows](../../docs/performance/size.png)
+![CPU a query by role, at 4M and 32M rows](earlier-results/size.png)
 
 Eight times the rows cost 1.36 times the CPU a query: 1.84 ms and 2.51, at recalls of 0.965 and 0.964
 (8cfd6f1). This is one 20 s window at each size, with no compaction in it. At so light a load fixed costs
@@ -392,8 +392,8 @@ machine with AVX-512, with 6 cores for the cluster. Cells give the first third a
 
 | Queries/s | Query p99, ms | Lowest recall of a third | CPU ms a query | Memory a row | Disk a row | Written |
 |---|---|---|---|---|---|---|
-| [3,000](../../docs/performance/80ac686-soak3000.txt) | 16.9, 17.3 | 0.955 | 1.06, 1.12 | 1,852, 1,869 | 2,808, 2,886 | 6.2× |
-| [4,000](../../docs/performance/80ac686-soak4000.txt) | 18.2, 19.8 | 0.959 | 0.88, 0.95 | 2,009, 2,186 | 2,983, 3,129 | 6.0× |
+| [3,000](earlier-results/80ac686-soak3000.txt) | 16.9, 17.3 | 0.955 | 1.06, 1.12 | 1,852, 1,869 | 2,808, 2,886 | 6.2× |
+| [4,000](earlier-results/80ac686-soak4000.txt) | 18.2, 19.8 | 0.959 | 0.88, 0.95 | 2,009, 2,186 | 2,983, 3,129 | 6.0× |
 
 Earlier commits did worse, on 8 cores of machines that had other work. Cells give all three thirds.
 
@@ -453,7 +453,7 @@ A cell gives the rate offered, the highest unfiltered rate that passed on that m
 - `opposite` at 10% passed at a fifth in all three runs of the earlier series. `price` at 10% has the least recall to spare: 0.952 to 0.955 in all three runs, each with a standard error of about 0.005.
 - An indexed field takes 33 bytes a row and copy at 128 dimensions, beside the row's own 199, and 117 beside 367 at 768.
 
-[Every window](../../docs/performance/filters.csv) is listed, with those of earlier designs, and the [journal](../search/filter-layout.md) compares the layouts. To repeat it, age the collection first.
+[Every window](earlier-results/filters.csv) is listed, with those of earlier designs, and the [journal](../search/filter-layout.md) compares the layouts. To repeat it, age the collection first.
 `--soak` deletes as much as it inserts, and `--max-wait` keeps the collection from going quiet between windows. A fraction is of the highest rate at which `none` passed:
 
     bench="tidewater bench --cluster data --state bench.state"
@@ -567,4 +567,4 @@ benchmark. Debian's `dataset-fashion-mnist` has the images.
 - With 300 ms of delay each way on a leader, calls waited for up to 2.9 s before the lead had moved, at bbda052 or just before.
 - At 33ee924, `tidewater up` [loaded](../handoff/vectors-on-disk.md) 10M rows of 128 dimensions in 9.2 GB of memory and 14.1 GB of disk.
 - A flood that kept three cores busy [slowed other calls by about a second](../reviews/review-of-security.md), at unknown commits no later than 7451a5a.
-- In [docs/capacity.md](../../docs/capacity.md), the first run at 768 dimensions was of 38edadd and the second of fd2fa44. The figures for routing and planning first appeared in 9a3211f.
+- In [the earlier page on capacity](capacity-from-earlier-builds.md), the first run at 768 dimensions was of 38edadd and the second of fd2fa44. The figures for routing and planning first appeared in 9a3211f.

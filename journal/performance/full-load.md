@@ -1,7 +1,7 @@
 # The full load
 
 300 million rows of 128 dimensions, with 25,000 queries, 60,000 inserts and 15,000 deletes a second.
-The results are in [docs/performance.md](../../docs/performance.md#the-full-load), and the raw summaries in
+The results are in [docs/performance.md](earlier-results.md#the-full-load), and the raw summaries in
 [full-load/](full-load). This entry tells each bottleneck in the order that it appeared. Those before
 it are in [scaling.md](scaling.md), [tails.md](../cluster/tails.md), [bulk-load.md](../handoff/bulk-load.md) and
 [thousand-nodes.md](../cluster/thousand-nodes.md).
@@ -134,7 +134,7 @@ elections: 50 s, while its regions moved away and back. In one interval the boun
 
 ## 12. Gateways, or the busiest query node
 
-[Raising the load](../../docs/performance.md#until-it-breaks), six gateways answered 44,400 queries a second, where eight had answered 41,000 among more rows.
+[Raising the load](earlier-results.md#until-it-breaks), six gateways answered 44,400 queries a second, where eight had answered 41,000 among more rows.
 Their processes were again the busiest, at 65% of their cores against the query nodes' 53%. But the busiest query node was as busy as the busiest
 gateway, and we kept no profile, so this does not show which gave out.
 
@@ -143,7 +143,7 @@ Other machines were starting on the same network, and the checker was still at w
 
 ## 13. Fewer cores, and more machines
 
-[On 128 cores](../../docs/performance.md#on-96-and-128-cores) the rates were answered, but too slowly. [On 600 machines](six-hundred-machines.md) the bottleneck became the gateways' packets.
+[On 128 cores](earlier-results.md#on-96-and-128-cores) the rates were answered, but too slowly. [On 600 machines](six-hundred-machines.md) the bottleneck became the gateways' packets.
 
 ## Weak owners
 

@@ -7,7 +7,7 @@ the recall metric looked fine. The benchmark could not show this, for three reas
 had one k and one family of filters, so the server only ever had to tune itself for one kind of search. And it reported one mean, after
 the warm-up. In the first run below that mean is 0.979, while one kind gets 0.901.
 
-`tidewater bench --workload marketplace` sends [thirteen kinds of search](../../docs/performance.md#the-marketplace-workload) at once, and judges each.
+`tidewater bench --workload marketplace` sends [thirteen kinds of search](earlier-results.md#the-marketplace-workload) at once, and judges each.
 
 ## Choices
 

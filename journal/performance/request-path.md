@@ -1,5 +1,7 @@
 # The cost of handling a request
 
+What this entry left unbuilt is superseded by [searches in batches](batched-searches.md).
+
 The aim was to cut request handling from 311 µs a query to 120, by carrying batches from socket to socket. **We got about 35 µs, a tenth of a gateway's time, and the highest passing rate did not measurably rise.**
 Latency below saturation fell to a sixth, and deletes now keep their limit under overload.
 
@@ -8,7 +10,7 @@ Latency below saturation fell to a sixth, and deletes now keep their limit under
 | Change | By itself |
 |---|---|
 | [Our own gRPC server](../api/own-grpc-server.md) | About 25 µs a query at gateways |
-| The usual search coded by hand, in the same entry | About 7 µs, from one pair of profiles |
+| The usual search coded by hand, in the same entry, and since deleted | About 7 µs, from one pair of profiles |
 | A fan-out and its hedges as one [state machine](../../internal/cluster/fanout/machine.go), with no goroutine for a hedge | Not timed. A seeded test runs it against slow, silent and failing nodes; the cluster's simulator does not yet |
 | Reusing that machine, its timer and the first round's parts | `BenchmarkAnswer` fell from 31, 31 and 28 µs to 21, 25 and 23 on a busy machine, and from 45 allocations to 25. A cluster's profile showed no gain beyond its noise |
 | [Delays that follow pressure](../cluster/waiting-under-pressure.md) | Latency only |

@@ -67,3 +67,34 @@ Machines started at about 20 a minute, and were charged for while they waited. U
 and one copy of our files waited on it for five. A refused start had already cost 33 core-hours and ten minutes. With 736 up, the rest needed about 13 minutes and
 the budget held 11, so we gave them all back. We had asked for the later batches in a way that could not be withdrawn, and 136 machines started for nothing.
 With the gateways that we had, a thousand would have missed by more: the stand-in expects about a fifth more visits.
+
+## As built at cluster version 38
+
+These details were in the operator's manual, which now keeps only what an operator acts on.
+
+### The benchmark on several machines
+
+bench="tidewater bench --discover node-1:7531 --parts 3 --part 0 --meet load-1:7600 --state bench.state"
+    $bench --rows 40000000 --shards 8 --skip-compaction --duration 0      # only load
+    $bench --max-wait 2s --rate 6000 --duration 20s --recall-samples 0    # a quick trial
+    $bench --max-wait 2s --rate 6000 --duration 30m --failover --audit 300000 --waive measured --save run.json
+
+However a part is stopped, the same command resumes the load or reuses the collection. The state is
+two files, `bench.state` and `bench.state.writes`. Ctrl-C at any part ends the window early, with a report.
+The quick trial is for its figures: a window so short may see no compaction, and then its verdict is FAIL.
+
+The last command is for a run with faults. `--failover` moves calls from a dead gateway, as the Go
+client does. `--audit` counts the rows afterwards, and reads that many written keys back. A killed node
+cannot be measured, hence the waiver. The verdict is on the whole window; the report also lists each
+spell that was over a limit, by the clock, and the figures of the rest.
+
+`--full-reads 30s` adds an exact search and a `query(limit=10)` in every 30 s of the window. The run then fails
+unless each search takes at most 10 s, and each query 1 s. The queries are checked against the keys written, and the
+searches against brute force if recall is sampled.
+
+[`tidewater check`](../../docs/guarantees.md#on-real-machines) can run beside it, on a collection of its own.
+
+With `--import STORE`, the parts write their rows as Parquet files into the cluster's store, and load them by [bulk import](../../docs/guide/bulk-import.md). `--import-rows` imports only the first so many, and inserts the rest.
+Above a few tens of millions of rows, inserts may be [quicker](../../docs/design/bulk-import.md#limits).
+
+For a trial on machines that have nothing else, [`step.sh`](../../scripts/large-run/step.sh) does all of this with one command for each step, the store included. [`rehearse.sh`](../../scripts/large-run/rehearse.sh) tries those steps on one machine, and [`breakdown.py`](../../scripts/large-run/breakdown.py) shows where a run's time went.

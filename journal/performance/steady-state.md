@@ -119,9 +119,9 @@ All three missed the query p99.
 
 | Queries/s | A core | Mean rows | p99 ms: strong, bounded, delete | Recall | CPU ms a query | Outcome |
 |---|---|---|---|---|---|---|
-| 6,500 | 1,080 | 11.5M | 136, 134, 106 | 0.962 | 0.73 | [too slow](../../docs/performance/80ac686-10m.txt) |
-| 5,400 | 900 | 11.6M | 86, 82, 77 | 0.965 | 0.86 | [too slow](../../docs/performance/80ac686-10m-5400.txt) |
-| 4,800 | 800 | 11.4M | 103, 101, 86 | 0.966 | 1.00 | [too slow](../../docs/performance/80ac686-10m-4800.txt), on a slower machine |
+| 6,500 | 1,080 | 11.5M | 136, 134, 106 | 0.962 | 0.73 | [too slow](earlier-results/80ac686-10m.txt) |
+| 5,400 | 900 | 11.6M | 86, 82, 77 | 0.965 | 0.86 | [too slow](earlier-results/80ac686-10m-5400.txt) |
+| 4,800 | 800 | 11.4M | 103, 101, 86 | 0.966 | 1.00 | [too slow](earlier-results/80ac686-10m-4800.txt), on a slower machine |
 
 At 6,500, for 165 s the strong p99 was 40 ms or less, with 4.2 to 4.7 cores busy. Then regions began to come due, 5.4
 cores were busy, and it missed the limit in every interval. A short window would have passed at over 1,000 a core.
@@ -130,8 +130,8 @@ The same code then ran for 270 s on 8 cores of a Xeon with AVX-512, as two clust
 
 | Queries/s | A core | Mean rows | p99 ms: strong, bounded, delete | Recall | Regions rewritten | Outcome |
 |---|---|---|---|---|---|---|
-| 5,600 | **700** | 11.4M | 36, 26, 118 | 0.965 | 14 | [pass](../../docs/performance/80ac686-10m-5600.txt) |
-| 4,400 | 550 | 11.1M | 28, 17, 240 | 0.962 | 78 | [writes too slow](../../docs/performance/80ac686-10m-4400.txt) |
+| 5,600 | **700** | 11.4M | 36, 26, 118 | 0.965 | 14 | [pass](earlier-results/80ac686-10m-5600.txt) |
+| 4,400 | 550 | 11.1M | 28, 17, 240 | 0.962 | 78 | [writes too slow](earlier-results/80ac686-10m-4400.txt) |
 
 The second's writes stalled for 200 to 500 ms in four intervals, while its queries did not. We suspect syncs
 waiting on the shared disk, and did not confirm it. The baseline has had no long run.

@@ -6,7 +6,7 @@ An independent review tried to break the fixes of bugs 58, 64, 65, 111 and 112.
 
 **Rows that were sealed while a region was damaged could not be found.** An index node that could not read a region's centroids put that region's
 rows in its neighbours. A gateway that still had the centroids looked for them in the damaged region. While the file could not be mended, as in a large
-collection, searches for their own vectors missed 22 of 300 new rows, which broke P22 of [the promises](../../docs/promises.md). The fix of bug 64 had caused this.
+collection, searches for their own vectors missed 22 of 300 new rows, which broke P22 of [the promises](../../test/promises/promises.md). The fix of bug 64 had caused this.
 
 A seal's view now marks the region as damaged. Every node then leaves its cells out and scans it whole, until it has been rewritten. The mark outlives a
 change of coordinator. A view with such a mark is stored as version 4, which older programs refuse; other views are as before. The cost of the scans was not measured.

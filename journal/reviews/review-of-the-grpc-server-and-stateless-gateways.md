@@ -35,6 +35,7 @@ The test is unchanged, so it fails in that layout. The manual now states the dif
 - **Two planted bugs in tickets had been removed as survivors.** The story did catch both, but the harness read only the model's violations from a run of the stories. It now reads a story's failure too, and both are back.
 - **`flood` could no longer reach its subject.** The first guess was a hang in the new server, and the second the coordinator's limit on inserts. A dump of goroutines showed the gateway's pacing of bulk inserts, which is older than the server.
   With no index node, reads are slow, and the flood took in 0.7 MB/s. It now sends 96 rows in a call, not 128, which is not paced. Its checks are the same.
+  A later audit found that nobody else had checked this change, and a second reading then did. The shard is still filled until it refuses, under the same limit and assertions. What it no longer shows is a flood of paced calls.
 - **The server's rewritten tests had lost one rule**, that a connection is not read beyond its turn. That test is back. The others are as strict as before, as are the changed tests of `fanout`, `transport`, `admission` and `shardclient`.
 
 ## Not tried

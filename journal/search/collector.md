@@ -128,3 +128,21 @@ Then a pure function, `read.Fuse(ranker, branches, limit)`, runs at the gateway.
 | 6. Terms, and fusion | `data/read/{terms,fuse}.go`, and the packages of the postings | 1 |
 
 Steps 2 to 4 each add one call to `Partial.Offer` and one to `Collector.Merge`. Land those two lines first. Extend `TestAskingUntilAMergeNeedsNoMoreGivesTheAnswerOfASort` with each: it compares any division into parts, under any mask, with one sort.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/reads.md) has the outline. These are its details and special cases.
+
+### The path
+
+gateway ── view ──► query nodes     each runs the collector over its regions, as of the frontier F
+    gateway ── Finish ─► read replica   obtains T, runs the collector over the rows written in (F, T],
+                                        and merges all the results through the mask
+
+1. The gateway picks a view. Its [reader](../../internal/cluster/reader/search.go) asks the query nodes for a few more rows than the client wants. They know nothing of writes after F.
+2. It passes their results to [`Finish`](../../internal/cluster/readreplica/finish.go). That is a function call if the [read replica](../../docs/design/read-replicas.md) is in the gateway's process, and otherwise a call to a stream node.
+3. The replica obtains a snapshot T, unless the request brings one. A strong search has started its barrier during step 1. Any read but a lone approximate search takes its snapshot before step 1.
+4. The [merge](../../internal/data/read/collector.go) drops each sealed row whose key changed in (F, T], and any row that was deleted after T. The replica's leases ensure that it knows of every acknowledged delete.
+5. If that used up some part's result, the merge says so, and the gateway asks again for more, at the same T. From the third round, the query nodes get the whole mask as the request's visibility.
+
+A row cannot be taken out of a count afterwards, so a count sends the whole mask from the start.

@@ -36,3 +36,19 @@ The cost is slack: keywords have 0.015 to spare, where they had 0.02 to 0.03. Mo
 ## What is left
 
 Easy searches of text still get a first round that is made for hard ones, and reach 0.99. Only a query node could stop them sooner without another round.
+
+## A higher limit on the first round
+
+`recallbench` later showed why. The taper suits distances that rise as steeply as the benchmark's, so most routes of text reached their limit of twice the nprobe, and easy and hard queries got the same.
+These are replays of the text recipe, at 400,000 × 384, after [bug 332](../bugs/bug-332-recall-of-broad-categories.md).
+
+| Variant | Cells | Further rounds | Worst sort |
+|---|--:|--:|--:|
+| A limit of 2 | 216 to 221 | 0.16 | 0.973 |
+| That, with a steeper taper | 191 to 210 | 0.17 to 0.20 | 0.967 to 0.972 |
+| A limit of 3 | 200 | 0.10 | 0.970 |
+| **A limit of 4** | 194 | 0.09 | 0.970 |
+| A limit of 8 | 193 | 0.08 | 0.972 |
+
+The least correction also went from 0.2 to 0.14, so that the easiest class may stop where it did before that bug's fix. With the real router on 600,000 such rows, four calibrators probed 296 to 360 cells before, and 270 to 338 after, with 2.5 and 2.25 calls a search.
+The worst sort on the benchmark's rows kept 0.958, and had 0.959 on a new seed. On uneven rows it had 0.956. Real embeddings were not tried again.

@@ -62,3 +62,12 @@ probes more cells and may find a row that belonged on an earlier one. So it now 
 - Plain `offset` pages of rows with different scores still repeat a row for 18 shoppers in 100, over five pages of 20 (22 before). That is lost recall, not ties.
 - A copy in a cell that the search does not probe, or whose short code loses to another cell's limit, is missed as any row may be.
 - Different vectors tie only when both are scored exactly. A node that keeps only refinements orders them by those, with scores that differ in their last digits.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/reads.md) has the outline. These are its details and special cases.
+
+### The order of rows
+
+Hits are ordered by distance, and then by key, at every cut on both sides. The distance of a sealed row is an estimate whose error depends on its cell. So each hit carries
+that error and a fingerprint of its vector, and every merge [gives copies of a vector one distance](../../internal/data/read/copies.go) before it cuts.

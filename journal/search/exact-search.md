@@ -77,3 +77,16 @@ The recall sample of a filtered search that had been offered every region probed
 we estimate 2.5 s of processor time for one sample at 300M rows, when no index makes the regions cheap, with only a second's rest after it. The reference now
 takes whole just the regions that the search did, and among the others probes eight times the search's cells, plus eight for each region. That is about
 a twentieth of the cells at 300M rows. This is an estimate too. The tests of recall for each kind of search pass as before.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/index.md) has the outline. These are its details and special cases.
+
+### Exact search and queries
+
+An exact search asks every region. An approximate search runs [first](../../internal/cluster/reader/exact.go), to say how far to look. Query nodes then compute a strict [bound](../../internal/index/rabitq/bounds.go) on every distance
+from the codes in memory, and read the raw vectors of only the [remaining candidates](../../internal/role/query/sealed/exact.go).
+
+A query without a vector returns the [lowest keys](../../internal/role/query/sealed/lowest.go). A zone map lets it skip most rows once it has enough.
+An iterator's later pages instead merge lists of each region's rows [sorted by key](../../internal/role/query/sealed/keyorder.go). Those take four bytes a row, until a minute after their last use.
+With six or more query nodes, a page of 129 to 2,048 vectors first [chooses its keys](../../internal/cluster/reader/lowest.go), so that only those rows are read.

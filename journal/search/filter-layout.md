@@ -109,10 +109,10 @@ cores that the exact searches have filled. Once its index was made, the third to
 
 ## The whole cluster
 
-We ran each filter three times at d2801ad, at about 11M rows in a steady state; [every window](../../docs/performance/filters.csv) is listed. **The aim was met only in part.** Every filter that passes 1% or less met it
+We ran each filter three times at d2801ad, at about 11M rows in a steady state; [every window](../performance/earlier-results/filters.csv) is listed. **The aim was met only in part.** Every filter that passes 1% or less met it
 in all three, as did `own` at 50% and 10%. `price` 10%, `other` 50% and `other` 10% met it twice, `opposite` 50% once, and `price` 50% and `opposite` 10% never. Recall was 0.952 or more.
 
-A [second series](../../docs/performance.md#filtered-search), at 83b3017 and so after the work on broad filters below, met the aim in all three runs for `price` and `own` at every share and for `other` 1%.
+A [second series](../performance/earlier-results.md#filtered-search), at 83b3017 and so after the work on broad filters below, met the aim in all three runs for `price` and `own` at every share and for `other` 1%.
 `opposite` 50% met it twice; `other` 50% and 10% and `opposite` 1% once; and `opposite` 10% never. We did not find out why `opposite` 1% fell from three runs to one. It missed narrowly, at 86 and 96 ms.
 
 An earlier trial of 417eb5d, with 20 s windows on a growing collection, passed `price` at 10% and 0.1% at half the rate. It failed `price` 50%, `other` 50% and 10%, and `opposite` 10% and 1%. The last had a recall
@@ -161,3 +161,19 @@ These were tried and not kept:
 
 Samples are not in those figures. Of a kind's first 8,000 searches, 7% were sampled with no filter, 8% to 12% under five of these filters, and 22% under `opposite` 10%, whose searches fell into 53 classes. A sample took 1.5 to 3 ms.
 We did not change that, and did not try leaving out weak owners, which two nodes cannot show.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/index.md) has the outline. These are its details and special cases.
+
+### Filters
+
+A filtered search probes in the same rounds. For each region, a query node takes the [cheaper](../../internal/role/query/sealed/filtered.go) of two plans.
+
+| Plan | How it works |
+|---|---|
+| Probe the cells named | It rules out rows by a [column](../../internal/data/filter/column.go) of two-byte codes of their values |
+| Scan a scalar index | An indexed field keeps a second RaBitQ code of every row, in [lists](../../internal/index/rabitq/lists.go) grouped by value. This searches the whole region, so later rounds leave it out |
+
+[Scalar indexes](../../internal/role/query/sealed/scalars.go) are in no file. They are built in the background, in [bounded steps](../../internal/role/query/sealed/ranking.go), for fields that have a declared index or that filters [have read](../../internal/role/query/sealed/demand.go).
+A search never waits for one. Until it is ready, the search tests the filter on the rows that are near enough to be kept.

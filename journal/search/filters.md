@@ -128,7 +128,7 @@ The unfiltered recalls were 0.957 and 0.968, at efforts of 130 and 163. Single f
 
 An unfiltered search took a median of 397 µs before 692059e, and 392 at f1367bc, in seven turns each.
 
-**The whole cluster under churn** is in [docs/performance.md](../../docs/performance.md#filtered-search). At ceb5d0d recall was 0.957
+**The whole cluster under churn** is in [docs/performance.md](../performance/earlier-results.md#filtered-search). At ceb5d0d recall was 0.957
 to 0.990. CPU a query was at best 1.9 times the unfiltered figure for `price` at 10%, 2.5 at 1%, about 2.8 for related filters at 50%,
 and 3.3 to 4.7 for those at 10% and 1%. No filtered run there met the p99. We began each search near a third of the unfiltered rate
 and stepped down too slowly to find a rate that passed. A first attempt with three clusters on

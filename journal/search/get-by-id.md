@@ -104,3 +104,13 @@ The simulator has its own model of a gateway's reads, and does not run this code
 - Until a cold directory is built, gets ask everybody. A large cluster that is restarted under a heavy load of gets would feel that.
 - A key that is often replaced, with vectors far apart, has a dead row in several regions until they are compacted. Its gets ask them all.
 - Every node that is asked receives the whole list of keys, not only its own.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/fan-out.md) has the outline. These are its details and special cases.
+
+### Reads by key
+
+Rows are placed by vector, so a key does not say which region has it. A get, or any read whose filter lists keys, first [locates](../../internal/cluster/serving/locate.go) them.
+The read replicas divide among them a [directory](../../internal/cluster/serving/keydir/directory.go) from a key's hash to the regions that may hold it.
+They [learn](../../internal/cluster/serving/keydir/tracks.go) it from the query nodes, view by view, and only for collections that are read by key. Until it can answer for the view, the read asks every region.

@@ -56,7 +56,7 @@ take it all back. This was on a virtual disk, whose host may have had the blocks
 
 ## The soak
 
-**Neither complete run at 1M rows passed** on the busy machine; [later ones on quiet machines did](../../docs/performance.md#the-soak). Each pair is the first third and the last.
+**Neither complete run at 1M rows passed** on the busy machine; [later ones on quiet machines did](../performance/earlier-results.md#the-soak). Each pair is the first third and the last.
 
 | | `b65f0de` | `5d95182` |
 |---|---|---|

@@ -68,7 +68,7 @@ processes for one call, over 1.2 s. Runs of one binary differed by up to 60%. On
 
 The recall of 10 × 1 is the benchmark's, by brute force under churn. That of 10 × 3 compares 60 searches with exact ones.
 
-**The target of twice a plain search is met only when one round is enough.** Asking the first round for 4 or 12 rows a group, and a strict round for 8 or 16 times its need, changed nothing beyond the noise.
+**The target of twice a plain search is met only when one round is enough,** and [under load](../api/cost-of-the-catalogue.md) too. Asking the first round for 4 or 12 rows a group, and a strict round for 8 or 16 times its need, changed nothing beyond the noise.
 Part of the cost is in the question: a plain search that leaves out the query's own product takes 2.4 to 2.9 ms. The next thing to try is a strict round that reuses the first one's route and keeps a limit for each group at the nodes.
 
 | Other call | ms, in two runs |
@@ -100,3 +100,32 @@ Reading ahead was at first dearer at 1M rows, because every node scored a whole 
 The guess that the server made query iterators slow was mostly wrong. With every field, pymilvus itself takes 1.8 s of the 2.5, so it cannot pass 17,000 rows a second. A REST page takes 100 ms, half of it in `strconv`, spelling floats.
 Each node does read a whole page of vectors, so choosing the rows by key first was built, in the commit "reader: try choosing a scan's rows by key before reading their vectors".
 In three alternated pairs a page of the 1M rows cost 45, 41 and 38 ms without it, and 41, 47 and 46 with it. It was taken out, but may win with a dozen query nodes.
+
+## Rare cases
+
+These details were moved here from [the guide](../../docs/guide/pages.md), where they buried its recipe. They describe cluster version 38.
+
+**An iterator** reads the snapshot of its first page, less the rows deleted since. It has the same [limits on time](../../docs/compatibility.md) as a query iterator. It ends with an empty page, and fails if its alias is switched meanwhile.
+In a large collection it may pass over about one of its first thousand rows, unless you set `exact`. It cannot have an offset, a grouping or an order.
+
+Any gateway can serve the next page, with one exception. Java, and pymilvus 3.0.2 and earlier, send back only a score. If such a page ends between rows of equal score, only the gateway that served it can go on,
+and the others refuse. Keep those clients' iterators on one connection.
+
+Use `MilvusClient.search_iterator`, or Java's `searchIteratorV2`, where takedowns matter. The older iterator of pymilvus's `Collection` fetches several pages at once, and can hand over a row that it fetched before its takedown. So can an iterator with an `external_filter_func`.
+The older iterator and Java's `searchIterator` cross a wide gap in the scores only if [the gateway knows their first page](../bugs/bug-905-older-search-iterator-that-no-gateway-follows.md). Otherwise the page at the gap fails, even if their own `radius` would have ended them there.
+
+**`page_retain_order`** has the gateway remember which rows each page showed, for five minutes or 16 MiB of later pages. Without that record, a page is the exact one at its offset, which repeats a row only if rows were written in between.
+The record belongs to one client's vector and filter. If a client pages the same search for several shoppers at once, give each a `page_session` search parameter, which is any text. Do the same over REST and in the Go client, whose callers the gateway cannot tell apart.
+
+**A plain `offset`** should be a multiple of the limit. Any other offset, or one of groups, is one search whose first rows are dropped. It aims higher, so that the page itself has the recall asked for.
+
+- A group may have fewer rows than exist unless `strict_group_size` is set, which usually takes a second, filtered search.
+- A search also takes more rounds if a few groups hold all the nearest rows. Either costs three to five times a plain search.
+- A search can have up to 16,384 rows in all its groups. It can be grouped by only one field, and not together with a range search. A JSON value keeps its own type, and an array or an object is refused.
+- A **search** finds its page by distance, and then orders that page. Ties stay in the order of distance. A group is placed by its best row.
+
+- Aggregates of a field pass over nulls. With no values left, `count` is 0 and the others are null.
+- The sum of an integer field is an exact Int64, and is refused if it overflows. Other sums, and averages, are doubles, whose last digits may vary between calls.
+- JSON arrays or objects that are [equal in a filter](../../docs/compatibility.md) form one group, which shows any one of their spellings.
+- Groups come in the order of their values. `order_by=["count(*):desc"]` with a `limit` gives the largest.
+- There can be 16 fields to group by, 64 output fields and 16,384 groups, counted before the limit. More are refused.

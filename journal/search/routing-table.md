@@ -207,3 +207,15 @@ A search looked up each of its cells in each shard's [chains](../../internal/sto
 were in use, though only 4% of cells had a row, so it mostly fetched other cells' rows. A bitmap of 256 KB a shard now comes first, with
 a region's cells side by side: 21 µs a shard became 7, and 5.5 became 4.8 at ten million rows. A [map of their own](../log/growing-layout.md)
 for integer keys took the history from 6.1 µs a change to 3.5. Those are from `go test -bench . ./internal/storage/growing`.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/index.md) has the outline. These are its details and special cases.
+
+### Routing
+
+A gateway turns each view into a [map of its cells](../../internal/storage/cellmap/atlas.go), whose [table of centroids](../../internal/index/ivf/table.go) gives those nearest to a vector.
+With thousands of regions, the regions are themselves found through a [second table](../../internal/index/ivf/levels.go).
+
+Compaction moves one region's centroids without reassigning the rows of others. So each region records its [lineage](../../internal/index/ivf/lineage.go): which regions its rows were compared with,
+and how far its centroids have moved. From that, a search also probes the cells that were nearest when those rows were placed.

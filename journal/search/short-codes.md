@@ -105,3 +105,22 @@ middle, which is useless inside a tight burst. It was not built. Nor was pruning
 cells by their radius: the tenth neighbour is as far from the query (27.7
 squared) as rows are from their centres (26.9), and the 150th centre only 57
 away, so the triangle inequality would never rule a cell out.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/index.md) has the outline. These are its details and special cases.
+
+### Codes
+
+Codes describe a row's residual, its rotated difference from the cell's centroid. [Query nodes](../../internal/index/rabitq/index.go) compute them: the object store holds only raw vectors.
+
+| Step | Under 512 dimensions | From 512 dimensions | Kept in |
+|---|---|---|---|
+| [Scan](../../internal/index/rabitq/scan.go) every row of a probed cell | RaBitQ, one bit a dimension | One bit for each of half the dimensions | Memory |
+| [Rerank](../../internal/index/rabitq/rerank.go) the rows that may beat the kth best | SQ8, one byte a dimension | [Extended RaBitQ](../../internal/index/rabitq/extended.go), three bits a dimension | Memory |
+| [Refine](../../internal/index/rabitq/refine.go) to two bytes a dimension | Rarely, when a score needs it | A few more rows than are returned | Local disk |
+| Read the raw vector | When it is asked for, or nothing else settles a score | The same | Local disk if there is [room](../../internal/role/query/sealed/vectorcache.go), or else the [object store](../../internal/storage/segment/fetch.go) |
+
+A scan builds [one lookup table](../../internal/index/rabitq/short.go) for the query. Only a cell whose rows lie very close together needs its own.
+A search that visits several nodes sends them a [guess](../../internal/index/recall/guess.go) at the distance of its last row, so that they rerank fewer. It asks again if the guess was too low.
+A search of hundreds of cells whose last row and the next are a [close call](../../internal/cluster/reader/closecall.go) has those two scored again from disk, which costs less than winning that recall with more cells.

@@ -187,3 +187,32 @@ Fewer second rounds only bought a larger first one. We did not compare the build
 - The standard workload paid for the promise, as above. [A later entry](fewer-cells.md) found why, and changed the classes and the first round.
 - Each gateway learns alone, and forgets when it restarts.
 - The reference misses too, so on very hard data the metric is high by about a tenth of the misses.
+
+## As built at cluster version 38
+
+[The design page](../../docs/design/index.md) has the outline. These are its details and special cases.
+
+### How many cells to probe
+
+A search probes cells in rounds, nearest first. The first round's nprobe is what [searches of the same kind](../../internal/index/recall/calibrator.go) have needed.
+A **kind** is the searches with one metric, shape of filter and recall target, and about the same limit. Its **classes** tell them apart by what each search sees, and are calibrated separately.
+After each round, the [stopping rule](../../internal/index/recall/rule.go) predicts the share of true neighbours in the remaining cells. The first round is [sized](../../internal/index/recall/rounds.go) so that few searches need another, and fewer still in a large collection.
+A few answers are [compared](../../internal/cluster/reader/sample.go) with a much wider search, and now and then with [one of every cell](../../internal/index/recall/audit.go). That calibrates the rule and gives the recall metric. A kind with few samples probes more cells.
+The gateway also checks [blends of several queries](../../internal/index/recall/blend.go), which stand for rare, hard ones. While those miss too much, the whole kind probes more.
+Searches that look [much harder](../../internal/index/recall/outlier.go) than the rest of their kind are calibrated apart.
+
+Above about 13M rows of 128 dimensions, or 2M of 768, samples are scarce, so the gateways [pool](../../internal/cluster/serving/samplepool.go) theirs.
+
+Sampling never stops, and older samples count for less, so the calibration follows drift. [CUSUM tests](../../internal/index/recall/change.go) notice a sudden change, and the class then forgets its older samples.
+In a large collection, a busy class's effort [rises slowly](../../internal/index/recall/slew.go), unless [many samples](../../internal/index/recall/shortfall.go) agree that recall is short.
+
+Under IP, a row that is much longer than the rest can win from any cell. So query nodes and mirrors list their long rows, and the view has each region's [greatest length](../../internal/storage/view/lengths.go).
+A search [ends](../../internal/cluster/reader/long.go) by asking for the long rows of the regions that it has not visited, if they could enter its result. Rows of equal length never need that round.
+
+## What promise 12 rests on, at cluster version 38
+
+A sample is compared with a search of five times its cells.
+Some are also compared with a search of every cell, which shows rows that routing cannot reach: one in 2.4 s on each gateway at 10M × 128, and all of them while such rows are being found.
+Queries that lie between clusters, or have no look-alike rows, can look like the usual ones, so a gateway [tries some of its own](../bugs/bug-324-recall-of-blended-queries.md). On very uneven clusters, holding those to the target nearly doubles every search's cells.
+When a kind suddenly becomes harder, its recall dips until samples show it: for about a thousand searches if its misses grow several times, and ten or twenty thousand if they only double.
+The searches that follow then aim higher, to [make up the average](../bugs/bug-196-recall-after-a-class-becomes-harder.md).

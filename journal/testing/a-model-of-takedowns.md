@@ -8,7 +8,7 @@ The cures were four new rules, built side by side. Nothing showed that they held
 ## The test
 
 [test/takedowns](../../test/takedowns/takedowns_test.go) plays seeded histories on a real cluster. An application lists, edits and takes down rows under two names, an alias and a plain one.
-Between its calls come rebuilds, changes of model with late copies, switches, renames, drops, backups, restores, releases, exports, imports and a forced recovery. After every step it reads every name.
+Between its calls come rebuilds, changes of model with late copies, switches, renames, drops, backups, restores, releases, exports, imports, bulk imports, plain copies of old files and a forced recovery. After every step it reads every name.
 
     go test ./test/takedowns -seed 100 -seeds 20 -rounds 10
 
@@ -40,7 +40,7 @@ On ca3a802a all four default seeds fail, within 44 steps. On the cures, as they 
 | An import into a former holder, and a switch back | None; found while tracing another | [Bug 1102](../bugs/bug-1102-import-into-a-former-holder.md) |
 | A switch to a restored copy missed another copy's takedowns from before the backup | 1 of about 70 | [Bug 1103](../bugs/bug-1103-switch-between-copies-of-one-original.md) |
 | A plain copy that lands after its switch | About 1 of 5 | Known beforehand as bug 1060, whose cure had yet to land |
-| A plain copy that lands after its original has been dropped | 1 of 16 | A known issue. The guide drops the original an hour later, and the model now ends its copies first |
+| A plain copy that lands after its original has been dropped | 1 of 16 | [Bug 1324](../bugs/bug-1324-copy-after-its-originals-drop.md) |
 | A restore under a name ignores the takedowns of an earlier holder that was itself restored | 1 of 12 | Deliberate at first, for scratch names, and then fixed as bug 1222 |
 
 ## Where the oracle was wrong, or gave way

@@ -134,3 +134,18 @@ With the gateways stopped every 4 s as before, it ran its 45 s with no unexpecte
 ## The closing check, repeated
 
 Eight fuzzers ran at 46e79b4 in the same way, and all passed their 9 minutes, which makes 72 in all. Each ran five rounds with consecutive seeds, from 958340115, 539178814, 146080022, 365332332, 141370672, 392027142, 520546541, 619001998.
+
+## Fresh seeds, with other weights
+
+Two of eight jobs in CI had failed, both in restores, and a run with the usual weights makes only a handful of those. So three fuzzers shared eight cores for 48 minutes, with fresh seeds and `-duration 1m`.
+Some had other weights, which were not committed. A round goes on until every action has run, so those took up to 21 minutes.
+
+| Weights | Runs | Failed | Cause |
+|---|---|---|---|
+| As in CI | 24 | 1 | [Bug 1922](../bugs/bug-1922-an-auto-id-insert-meets-a-drop.md). The 8 runs after its cure passed |
+| Restores at 120 for 1, with more exports, bans and deletes by filter | 8 | 8 | [Bug 1920](../bugs/bug-1920-a-filter-in-the-backups-own-history-holds-a-row.md) |
+| The same, after that cure | 5 | 0 | They made 1,571 restores |
+| Restores at 25, and most rare actions at 14 | 3 | 0 | |
+| Collections that last 2 to 8 steps, under a caller that hardly pauses, after 1922's cure | 9 | 0 | |
+
+Raising the weights found in 20 s what four runs of the same build with the usual ones did not. The fuzzer has no action for aliases or renames, so [a review](../reviews/review-of-three-cures-and-the-standbys-feed.md) walked those with a script.

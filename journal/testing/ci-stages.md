@@ -14,6 +14,9 @@ That order had a cost. It put `lab/bench` beside the heaviest tests under the ra
 Its load lasts a second, and its generator ran up to 5.7 s late, so `TestPlantedBugsAreCaught/snapshot_early` did not find its bug.
 Running its package alone did not cure it; [a fake clock](flaky-tests.md#the-benchmarks-tests-on-a-fake-clock) did.
 
+At 26a98db5 the whole of CI took 39 minutes on 32 cores, 21 of them for the regression cases. We have not measured how many fewer calls each fuzzer run makes beside the other.
+At 2507ae61, `make test` passed in a fresh clone on two cores. It took 50 minutes, with other builds sharing those cores and with Go's caches warm.
+
 ## One scheduler
 
 CI then grew to 51 minutes on 32 cores. About 31 were regression cases that reserved three cores each and used 0.43 of one. The other stages ran one after another.
@@ -47,7 +50,7 @@ The median case used 3.6 processor seconds. The costliest, at up to 88, were com
 
 Each job has a session of its own, so Linux's autogroups divide a shared core by job and not by thread. We did not measure that separately.
 
-The fault suite has the whole machine and the disk to itself, as before. The fuzzer, the promise checker and the soak stay on disk, and no other job that uses it starts until they end.
+The fault suite had the whole machine and the disk to itself, as before. It [now runs one cluster at a time](fault-suite-disk.md), on eight cores. The fuzzer, the promise checker and the soak stay on disk, and no other job that uses it starts until they end.
 The other Go tests that start clusters now keep them in memory, as the regression cases did, since slow syncs were behind several [flaky failures](flaky-tests.md).
 The promise checker chose its ports at random from the regression cases' range. That was safe only while the stages took turns, so it now claims them.
 
@@ -78,6 +81,8 @@ That rule's code is as in ca3a802a, and it refuses a call that has stalled. Twel
 Those cases now have their own cores, as all did before. Since any case can meet that rule, shared cores are now filled to 65% and not 80%. A simulation says that this costs about two minutes.
 
 An earlier run on 20 cores, beside other work, was stopped part of the way. It failed the slow index node's test, which led to [bug 1120](../bugs/bug-1120-slow-seal-not-hedged-while-logs-fill.md).
+
+A whole run of 6547f7f8, with 2,189 jobs and the fault suite's clusters one at a time, took 3,002 s on 24 cores. It failed one job, which was [bug 1930](../bugs/bug-1930-a-refused-delete-ends-as-unknown.md).
 
 ## Earlier releases
 

@@ -72,3 +72,47 @@ Yes, and with no error. Deletes by 44 filters were tried on eight rows, whose `a
 | Two JSON paths compared, arithmetic on two fields, `r[0] is null` | Removes the rows that match | Its tests of searches expect a refusal | Deliberate |
 | `id < 2**3/3` | Removes keys 0 to 2 | The bound is 2, by its source, so key 2 stays | Deliberate: a quotient of a power keeps its fraction |
 | By filter, with the collection or a partition released | Removes the rows that match, though a query does not show them | Needs a query, so it presumably fails or skips them | Judged right for a takedown, and now stated |
+
+## Every small difference, at cluster version 38
+
+Every vector is indexed in Tidewater's own way, whether or not you create an index. Creating one
+on a dense vector field sets its metric, which is L2 until then, and COSINE if the request names none.
+The type FLAT makes every search exact. A scalar index readies its field for [filters](../../docs/compatibility.md#filters). Other types and build parameters are recorded
+and described back, within `params` if an SDK gave them so, and change nothing. An index is always `Finished`; `pending_index_rows` says how far it is behind.
+It is the number of unsealed changes if those exceed 5% of the stored rows, or if seals are late. Otherwise it is the number of rows in regions that have
+yet to be split or rewritten, leaving out routine compaction while writes go on. After a load, flush and wait for it to reach zero before you measure searches.
+An index's `total_rows` is exact unless over 4,096 changes are unsealed. It then includes deleted rows that await compaction; `count(*)` is always exact.
+
+An index's name, build parameters, `json_path` and `json_cast_type` are not checked. A scalar field or a path may have several indexes.
+
+- A collection is loaded from its creation. Release stops reads until the next load, but frees no memory. A delete by filter reaches released collections and partitions too.
+- Nothing need be released before it is altered or dropped. Any type of scalar index serves any field but a Geometry, and `partitionkey.isolation` restricts no filter.
+- Any supported type of vector index serves any type of vector. The [properties that tune Milvus](../../docs/guide/schemas.md#change-a-live-collection) are accepted whatever the indexes.
+- Only the properties that were set are described, so there is no `timezone` by default. A JSON field may have a default value, and a field may have the name of a function or an operator, such as `array_length` or `like`.
+- An Int8 field's default may be sent as an Int64.
+- A time that falls in the year 10000 in the zone asked for comes back in UTC.
+- Unless they are given names, the first index on a path into a JSON field is named after the field, and the others as in `info/size/eu`.
+  Each can also be described or dropped by the name that Milvus gives it, unless another index has that name. A path may have several indexes. Their `json_path` and `json_cast_type` are not checked, since they change nothing.
+- No vector field needs an index, one that was just added can be searched at once, and any type of dense index serves any dense vector. A search can be grouped by a float. An index may have any name, and an array's element may be tested for null.
+  A decay ranker takes a nullable field, and lowers a negative score, which Milvus raises towards 0. Weights that are all 1 may outnumber the searches, as those of langchain-milvus 0.4.0 come to.
+- A geometry that is invalid by the OGC's rules, such as a multipolygon whose parts overlap, is refused.
+- `row_count` is an exact, strong count of live rows. Milvus counts only flushed rows, and includes deleted ones.
+- A key has one row, however often it is inserted, where Milvus stores and counts each. An upsert may name a key twice, and the last wins.
+- Raising a TTL never brings back a row that has [expired](../../docs/guide/expiry.md), as it can in Milvus.
+- A query's `offset` applies even without a `limit`, where Milvus ignores it.
+- A filter may compare two JSON or dynamic fields, do arithmetic on several fields, and test arithmetic with `in`. `== null` is refused in favour of `is null`.
+- A vector may have one dimension, and an integer field's default may be any integer that fits it.
+- A query returns rows by rising key. With no limit it returns every match, or is refused as too large.
+  However many rows there are, they come from one snapshot. An `offset` applies even without a limit.
+- A get, or a filter such as `id in [...]`, asks only the query nodes that may hold those keys. The gateways build a
+  directory for that once gets arrive, and drop it ten minutes after the last. It takes about 11 bytes a row, divided among them.
+  `tidewater_keyed_reads_total`, `tidewater_keyed_read_calls_total` and `tidewater_directory_bytes` show it at work.
+- A delete by filter removes a row only if it matches at the moment of its deletion, and removes every row that
+  matches throughout the call, however often it is rewritten. It is atomic for each row, not for the whole call: a row
+  that begins to match during the call may stay. It counts the rows that it removed. A delete by keys counts the keys, present or not.
+- Auto IDs are unique across a cluster's collections, restored copies included, and not consecutive.
+- An insert with auto IDs never replaces a row, even one whose key came from an upsert. If an upsert takes one of its IDs while it
+  is under way, that row is written a moment later under another. A gateway's first such insert reads the collection, so it needs the query nodes.
+- An upsert keeps the keys that it is given, even in a collection with auto IDs.
+- The segment ID in a Flush reply is only a ticket for GetFlushState. Segment info lists regions, which do not follow shards.
+  Compaction plans list no merges, and a target size is ignored. `GetMetrics` is refused, so list the nodes with `tidewater status`.

@@ -1,6 +1,6 @@
 # Runs of the promise check
 
-[The promise check](../../test/promises/README.md) judges what clients saw against [the promises](../../docs/promises.md). This file
+[The promise check](../../test/promises/README.md) judges what clients saw against [the promises](../../test/promises/promises.md). This file
 records every run, failures included. Add each new run, and do not repeat one in order to get a pass. Bugs are named by their
 numbers in journal/bugs/README.md.
 
@@ -774,7 +774,7 @@ Of 36 runs, 22 held, 11 gave no wrong answer but could not be judged on time, an
 - **`takedowns` 153372** broke P66, which is [bug 327](../bugs/bug-327-idle-collection-keeps-a-gateway-ready.md), since fixed. Its drill `resent_removals` also stopped, because a new REST drop with a send time was refused as possibly older than its collection.
   Probes at one gateway had taken 0.27 s half a second before, so the guard for paused gateways is the likely cause. That is not proven, and the guide lists that refusal only for calls with no send time.
 - **`stateless-catalog` 270314** broke P58: calls took up to 8 s or failed while the index nodes were dead, and for 45 s afterwards. Probes had already taken over a second before the first fault,
-  and another run was starting on the same cores. Saturation is the likely cause, but is not proven. The later run does not cancel this one.
+  and another run was starting on the same cores. Saturation is the likely cause, but is not proven. The later run does not cancel this one. It was [explained later](starved-stateless-cluster.md).
 - **`shops` 817873** failed by an error in the new rule, which expected an edit with a losing version to list its rows. Those replies are now judged only for deleted keys.
 
 `run corrupt` falsified `stateless-shops` 821694 in 30 ways, and each was caught. P137 to P140 have no rules of their own: they are judged by all the others, once a metric shows that the mechanism was in use.

@@ -1,6 +1,6 @@
 # The last result for each promise
 
-The numbers are those of [the list of promises](../../docs/promises.md). P90 (`tidewater reshard`) and P122 (`tidewater audit`) were never built, and have left it.
+The numbers are those of [the list of promises](../../test/promises/promises.md). P90 (`tidewater reshard`) was never built, and has left it. This page has no row for P122 (the audit log), which was built later.
 
 **The last result** is from the newest runs of [the promise check](../../test/promises/README.md) that judged the promise, and is filled in by `test/promises/run results`.
 [The journal](promise-checks.md) lists those runs, and gives the cause of each failure. "Held" means that no run broke the part of the promise that the check covers, which the last column describes.

@@ -1,7 +1,7 @@
 # The promises, checked on 0f898bb2
 
 An independent test of the core found 15 promises broken. 145 held, and 40 were not checked. It found bugs 810 to 820.
-P1 to P140 have the numbers of [the list of promises](../../docs/promises.md). P201 and up come from an independent review of 9c5d3a5.
+P1 to P140 have the numbers of [the list of promises](../../test/promises/promises.md). P201 and up come from an independent review of 9c5d3a5.
 
 "Held" means that these runs saw no breach. It need not cover every clause, and [open bugs](../bugs/README.md) that were not tried again still break some of those promises.
 Everything ran on four cores of a busy machine. Cuts and the store's faults were failpoints, and no machine lost power.

@@ -74,13 +74,28 @@ func TestTheConsoleShowsHealthSearchesAndAStall(t *testing.T) {
 	rows, err := client.Create[int64](t.Context(), c, client.Spec{Name: "shop", Dim: 1, Shards: 1})
 	check(err)
 	_, err = rows.Insert(t.Context(),
-		client.Row[int64]{Key: 1, Vector: []float32{0}}, client.Row[int64]{Key: 2, Vector: []float32{3}, Fields: map[string]any{"title": "oak table"}})
+		client.Row[int64]{Key: 1, Vector: []float32{0}}, client.Row[int64]{Key: 2, Vector: []float32{3}, Fields: map[string]any{"title": "<b>oak table"}})
 	check(err)
 	check(rows.Flush(t.Context()))
 
 	url := cluster.ConsoleURL()
-	expect(t, browser, url+"?collection=shop&like=1",
-		"All 7 nodes are up", "shop/0", "ticking", "stores 2 rows", "2 rows from a strong search", "9.000", "oak table", "<polyline points=\"0,")
+	expect(t, browser, url+"?collection=shop&like=1", "All 7 nodes are up", "2 rows from a strong search", "9.000", "<th>title</th>", "&lt;b&gt;oak table")
+	expect(t, browser, url+"?page=rows&collection=shop&after=1", "1 row from a strong query", "oak table")
+	expect(t, browser, url+"?page=collections", "shop/0", ">taking writes<", "stores 2 rows", "primary key", "FloatVector (1)")
+	expect(t, browser, url+"?page=nodes", "gateway-1", "the formats of version", `title="Commit `)
+	expect(t, browser, url, `<path d="M`, `<text class="level"`, `<text class="time"`) // A new page has the history already.
+	queryNode := cluster.WithRole("query")[0]
+	queryNode.Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // A signal takes a moment.
+	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, _ = rows.Query(brief, 5, client.Options{Filter: `title == "secret"`})
+	queryNode.Signal(syscall.SIGCONT)
+	expect(t, browser, url+"?page=slow", "These took over 250 ms", "<td>Query</td>", "title == ?")
+	expect(t, browser, url+"?page=usage", "<td>(anybody)</td><td>shop</td>")
+	_, err = rows.Ban(t.Context(), "counterfeit", 2)
+	check(err)
+	expect(t, browser, url+"?page=takedowns&collection=shop&key=2", "<th>Bytes erased</th>", "counterfeit", "CreateCollection")
 	status := func() (string, error) {
 		out, err := exec.Command(binary, "status", "--node", cluster.Dir).CombinedOutput()
 		return string(out), err

@@ -10,8 +10,10 @@
 //
 // -binary names a program to test in place of this tree's, -tls secures the
 // clusters, and -seed repeats a run's random choices, though not its timing.
-// A failed scenario leaves its
-// history and its nodes' logs under -keep.
+// A failed scenario leaves its history and its nodes' logs under -keep.
+//
+// Scenarios run one at a time, so the whole suite takes about two hours.
+// -clusters runs several side by side, if the cores and the disk allow.
 //
 // When a scenario fails, fix the system. Its limits, timing, load and seed stay.
 package faults

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -19,18 +18,21 @@ import (
 )
 
 var (
-	// -suite checks the promises on real processes under faults; no gain was measured. It is off so that a plain go
-	// test does not start its clusters, which need cores to themselves. Give it, through make faults, after any change
-	// to the log, views, deletes or compaction. See journal/testing/fault-suite.md.
+	// -suite checks the promises on real processes under faults. It is off so that a plain go test does not start its
+	// clusters, which need cores to themselves. Give it, through make faults, after any change to the log, views, deletes
+	// or compaction. See journal/testing/fault-suite.md.
 	suite  = flag.String("suite", "", `"full", "quick" (the part that CI runs) or "race" (the storms, with the race detector)`)
 	binary = flag.String("binary", "", "the tidewater program (default: built from this tree)")
 	seed   = flag.Uint64("seed", 0, "of every random choice (default: a fresh one)")
-	// -tls runs each scenario on a secured cluster, and ends it by trying a gateway with no token; no gain was
-	// measured. It is off as it is in a node, and the journal gives no other reason. Turn it on for a closing check, or
-	// after a change to security or the transport. journal/testing/fault-suite.md lists such runs.
-	secure   = flag.Bool("tls", false, "run with TLS and tokens")
-	keep     = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
-	clusters = flag.Int("clusters", max(1, runtime.NumCPU()/4), "how many run side by side; one keeps about three cores busy")
+	// -tls runs each scenario on a secured cluster, and ends it by trying a gateway with no token. It is off as it is in a
+	// node, and the journal gives no other reason. Turn it on for a closing check, or after a change to security or the
+	// transport. journal/testing/fault-suite.md lists such runs.
+	secure = flag.Bool("tls", false, "run with TLS and tokens")
+	keep   = flag.String("keep", filepath.Join(os.TempDir(), "tidewater-faults"), "where clusters run, and failed ones stay")
+	// -clusters shortens the run in proportion. It is 1 because a single cluster can saturate a slow disk, and each further one
+	// then lengthens every node's syncs, which is a second fault beside the scenario's own. Raise it on a disk that is known
+	// to be fast. See journal/testing/fault-suite-disk.md.
+	clusters = flag.Int("clusters", 1, "how many run side by side; each needs four cores and syncs about 2,000 times a second")
 )
 
 const (

@@ -45,6 +45,7 @@ var allActions = []action{
 	{"grouped search", 12, 0, (*caller).groupedSearch},
 	{"search by ID", 6, 0, (*caller).searchByID},
 	{"iterate a search", 6, 0, (*caller).iterateSearch},
+	{"text or hybrid search", 40, 15, (*caller).furtherSearch},
 	{"ordered query", 12, 0, (*caller).orderedQuery},
 	{"facets", 10, 0, (*caller).facets},
 

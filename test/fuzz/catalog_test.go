@@ -23,10 +23,16 @@ func (c *caller) create() error {
 		grpcField, restField := s.declare(f)
 		declared.Fields, restFields = append(declared.Fields, grpcField), append(restFields, restField)
 	}
+	var restFunctions []object
+	if s.further {
+		in, out := []string{textField}, []string{wordsField}
+		declared.Functions = []*schemapb.FunctionSchema{{Name: "bm25", Type: schemapb.FunctionType_BM25, InputFieldNames: in, OutputFieldNames: out}}
+		restFunctions = []object{{"name": "bm25", "type": "BM25", "inputFieldNames": in, "outputFieldNames": out}}
+	}
 	return c.require(call{
 		text: fmt.Sprint("create ", s), route: "collections/create",
 		body: object{
-			"schema":     object{"autoId": s.autoID, "enableDynamicField": s.dynamic, "fields": restFields},
+			"schema":     object{"autoId": s.autoID, "enableDynamicField": s.dynamic, "fields": restFields, "functions": restFunctions},
 			"params":     object{"shardsNum": s.shards, "consistencyLevel": s.level.String()},
 			"properties": s.properties,
 		},
@@ -51,8 +57,13 @@ func (s *spec) declare(f field) (*schemapb.FieldSchema, object) {
 	if f.kind == schemapb.DataType_Array {
 		params["max_capacity"] = maxCapacity
 	}
-	if f.name == vectorField {
+	switch f.name {
+	case vectorField:
 		params["dim"] = s.dim
+	case secondField:
+		params["dim"] = secondDim
+	case textField:
+		params["enable_analyzer"], params["enable_match"] = true, true
 	}
 	declared := &schemapb.FieldSchema{
 		Name: f.name, DataType: f.kind, ElementType: f.element, IsPrimaryKey: f.name == keyField, Nullable: f.nullable,
@@ -65,7 +76,12 @@ func (s *spec) declare(f field) (*schemapb.FieldSchema, object) {
 }
 
 func (s *spec) declaredFields() []field {
-	return slices.Concat([]field{s.key, s.field(vectorField)}, s.fields)
+	fields := slices.Concat([]field{s.key, s.field(vectorField)}, s.fields)
+	if s.further { // Fields that were added come after these.
+		after := slices.IndexFunc(fields, func(f field) bool { return f.name == textField })
+		fields = slices.Insert(fields, after+1, furtherFields...)
+	}
+	return fields
 }
 
 // drop drops the collection under its background traffic, and sees that it is gone.

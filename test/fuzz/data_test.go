@@ -30,6 +30,7 @@ type spec struct {
 	key             field
 	fields          []field // but for the key and the vector
 	autoID, dynamic bool
+	further         bool // see hybrid_test.go
 	dim, shards     int
 	level           commonpb.ConsistencyLevel
 	vectorType      schemapb.DataType
@@ -51,8 +52,8 @@ type field struct {
 }
 
 func (s *spec) String() string {
-	return fmt.Sprintf("%v key=%v autoID=%v dim=%d shards=%d level=%v dynamic=%v keyspace=%d scale=%g unusual=%g fields=%v",
-		s.vectorType, s.key.kind, s.autoID, s.dim, s.shards, s.level, s.dynamic, s.keyspace, s.scale, s.unusual, s.fields)
+	return fmt.Sprintf("%v key=%v autoID=%v dim=%d shards=%d level=%v dynamic=%v keyspace=%d scale=%g unusual=%g further=%v fields=%v",
+		s.vectorType, s.key.kind, s.autoID, s.dim, s.shards, s.level, s.dynamic, s.keyspace, s.scale, s.unusual, s.further, s.fields)
 }
 
 func (f field) String() string {
@@ -88,6 +89,10 @@ func randomSpec(r *rand.Rand) *spec {
 	for range pick(r, 1, 4, 40) {
 		s.centroids = append(s.centroids, gaussian(r, make([]float32, s.dim), s.scale))
 	}
+	s.further = oneIn(r, 3)
+	if s.further {
+		s.fields = append(s.fields, field{name: textField, kind: schemapb.DataType_VarChar, maxLength: 200, nullable: true})
+	}
 	return s
 }
 
@@ -120,6 +125,9 @@ func (s *spec) field(name string) field {
 	}
 	if i := slices.IndexFunc(s.fields, func(f field) bool { return f.name == name }); i >= 0 {
 		return s.fields[i]
+	}
+	if i := slices.IndexFunc(furtherFields, func(f field) bool { return f.name == name }); i >= 0 {
+		return furtherFields[i]
 	}
 	return field{name: name, kind: schemapb.DataType_JSON}
 }
@@ -190,6 +198,9 @@ func (s *spec) randomRow(r *rand.Rand) object {
 		if s.dynamic && oneIn(r, 2) {
 			row[name] = randomJSON(r)
 		}
+	}
+	if s.further {
+		addFurther(r, row)
 	}
 	return row
 }

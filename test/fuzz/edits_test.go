@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // edit makes a few partial updates, and reads their rows back. The background caller is stopped
@@ -46,7 +47,7 @@ func (c *caller) edit() error {
 func (c *caller) randomPatches(keys []any) (patches []object, given []string) {
 	s := c.model.spec
 	patches, given = c.randomRows("upsert", keys), []string{keyField, "$meta"}
-	for _, f := range append([]field{{name: vectorField}}, s.fields...) {
+	for _, f := range s.declaredFields()[1:] {
 		keep := oneIn(c.Rand, 3) && patches[0][f.name] != nil
 		if keep {
 			given = append(given, f.name)
@@ -62,17 +63,57 @@ func (c *caller) randomPatches(keys []any) (patches []object, given []string) {
 	return patches, given
 }
 
+// versionTest is a write_condition that skips missing rows. The zero value is no condition.
+type versionTest struct{ field, op string }
+
+// randomVersionTest often returns a test of an integer field that every patch has.
+func (c *caller) randomVersionTest(patches []object) versionTest {
+	integers := []schemapb.DataType{schemapb.DataType_Int8, schemapb.DataType_Int16, schemapb.DataType_Int32, schemapb.DataType_Int64}
+	for _, f := range c.model.spec.fields {
+		lacked := slices.ContainsFunc(patches, func(patch object) bool { return patch[f.name] == nil })
+		if slices.Contains(integers, f.kind) && !lacked && !oneIn(c.Rand, 3) {
+			c.round.count("edits with a condition", 1)
+			return versionTest{f.name, pick(c.Rand, "gt", "gte")}
+		}
+	}
+	return versionTest{}
+}
+
+func (v versionTest) passes(patch, row object) bool {
+	if row[v.field] == nil {
+		return true
+	}
+	offered, stored := patch[v.field].(int64), row[v.field].(int64)
+	return offered > stored || offered == stored && v.op == "gte"
+}
+
+// addTo puts the test in both forms of a call. The generated request has no field for it.
+func (v versionTest) addTo(body object, request *milvuspb.UpsertRequest) {
+	if v.field == "" {
+		return
+	}
+	body["writeCondition"] = object{"field": v.field, "op": v.op, "onMissing": "skip"}
+	const conditionNumber, skipMissing = 14, 1
+	condition := protowire.AppendString(protowire.AppendTag(nil, 1, protowire.BytesType), v.field)
+	condition = protowire.AppendVarint(protowire.AppendTag(condition, 2, protowire.VarintType), map[string]uint64{"gt": 1, "gte": 2}[v.op])
+	condition = protowire.AppendVarint(protowire.AppendTag(condition, 3, protowire.VarintType), skipMissing)
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, conditionNumber, protowire.BytesType), condition))
+}
+
 func (c *caller) editRows(keys []any) {
 	m, s := c.model, c.model.spec
 	patches, given := c.randomPatches(keys)
+	columns := slices.DeleteFunc(s.toColumns(patches), func(d *schemapb.FieldData) bool { return !slices.Contains(given, d.FieldName) })
+	request := &milvuspb.UpsertRequest{CollectionName: m.name, FieldsData: columns, NumRows: uint32(len(keys)), PartialUpdate: true}
+	body, test := object{"data": patches, "partialUpdate": true}, c.randomVersionTest(patches)
+	test.addTo(body, request)
 	var result *milvuspb.MutationResult
 	var reply data[map[string]json.RawMessage]
 	c.write(call{
-		text: fmt.Sprintf("edit %v of %.200s", given, encodeJSON(keys)), route: "entities/upsert",
-		body: object{"data": patches, "partialUpdate": true}, reply: &reply,
+		text: fmt.Sprintf("edit %v of %.200s if %v", given, encodeJSON(keys), test), route: "entities/upsert",
+		body: body, reply: &reply,
 		grpc: func(ctx context.Context, api stub) (_ any, err error) {
-			columns := slices.DeleteFunc(s.toColumns(patches), func(d *schemapb.FieldData) bool { return !slices.Contains(given, d.FieldName) })
-			result, err = api.Upsert(ctx, &milvuspb.UpsertRequest{CollectionName: m.name, FieldsData: columns, NumRows: uint32(len(keys)), PartialUpdate: true})
+			result, err = api.Upsert(ctx, request)
 			return result, err
 		},
 	}, putRows, func(o *outcome) error {
@@ -80,7 +121,7 @@ func (c *caller) editRows(keys []any) {
 		if o.rest {
 			ids, _ = decodeJSON(reply.Data["upsertIds"]).([]any)
 		}
-		rows, certain := m.patched(o, patches)
+		rows, certain := m.patched(o, patches, test)
 		if !certain {
 			m.doubtful = min(m.doubtful, o.sent)
 			return nil
@@ -94,7 +135,7 @@ func (c *caller) editRows(keys []any) {
 }
 
 // patched returns the row that each patch leaves, if its key has one. It is uncertain if a write's outcome is unknown.
-func (m *model) patched(o *outcome, patches []object) (rows []object, certain bool) {
+func (m *model) patched(o *outcome, patches []object, test versionTest) (rows []object, certain bool) {
 	latest := map[any]object{}
 	for _, patch := range patches {
 		key := patch[keyField]
@@ -107,6 +148,9 @@ func (m *model) patched(o *outcome, patches []object) (rows []object, certain bo
 		}
 		if latest[key] == nil {
 			latest[key] = possible[0].row
+		}
+		if !test.passes(patch, latest[key]) {
+			continue
 		}
 		row := maps.Clone(latest[key])
 		maps.Copy(row, patch)

@@ -72,6 +72,11 @@ func (f field) fromREST(text []byte) any {
 		if json.Unmarshal(text, &packed) == nil {
 			return unpackHalves(f.kind, packed)
 		}
+	case schemapb.DataType_SparseFloatVector:
+		var v sparse
+		if json.Unmarshal(text, &v) == nil && v != nil {
+			return v
+		}
 	case schemapb.DataType_Array:
 		var items []json.RawMessage
 		if json.Unmarshal(text, &items) == nil && items != nil {
@@ -79,7 +84,7 @@ func (f field) fromREST(text []byte) any {
 		}
 	case schemapb.DataType_FloatVector, schemapb.DataType_Int8Vector:
 		var v []float32
-		if json.Unmarshal(text, &v) == nil {
+		if json.Unmarshal(text, &v) == nil && v != nil {
 			return v
 		}
 	case schemapb.DataType_Float:
@@ -133,6 +138,9 @@ func (s *spec) toColumns(rows []object) []*schemapb.FieldData {
 			column.ValidData = valid
 		}
 		columns = append(columns, column)
+	}
+	if s.further {
+		columns = append(columns, furtherColumns(rows)...)
 	}
 	if s.dynamic {
 		column := field{name: "$meta", kind: schemapb.DataType_JSON}.toColumn(convert(rows, func(row object) any {
@@ -199,7 +207,7 @@ func (f field) toDefault() *schemapb.ValueField {
 
 func fromColumns(columns []*schemapb.FieldData) (rows []object, err error) {
 	for i, column := range columns {
-		values := fromColumn(column)
+		values := withNulls(fromColumn(column), column)
 		if i == 0 {
 			rows = convert(values, func(any) object { return object{} })
 		}
@@ -226,6 +234,8 @@ func fromColumn(column *schemapb.FieldData) (values []any) {
 			values = append(values, floats[:dim])
 		}
 		return values
+	case schemapb.DataType_SparseFloatVector:
+		return convert(column.GetVectors().GetSparseFloatVector().GetContents(), unpackSparse)
 	case schemapb.DataType_Bool:
 		return convert(scalars.GetBoolData().GetData(), boxed)
 	case schemapb.DataType_Int64:

@@ -254,6 +254,9 @@ func isNumber(t schemapb.DataType) bool {
 }
 
 func (b *filterBuilder) leaf() condition {
+	if s := b.model.spec; s.further && oneIn(b.Rand, 3) {
+		return b.onText(b.operandOf(s.field(textField)))
+	}
 	o := b.operand()
 	if leaf, ok := b.typedLeaf(o); ok {
 		return leaf

@@ -35,8 +35,8 @@ var (
 	seed     = flag.Uint64("seed", 0, "chooses the calls, though not their timing (default: a new one)")
 	workers  = flag.Int("workers", 4, "how many collections are in use at once")
 	binary   = flag.String("binary", "", "the program to test (default: build this tree's)")
-	// -without lets the fuzzer get past a known failure; no gain was measured. It is off because an action that is left
-	// out goes unchecked. Give it to look for a second bug, or to narrow one down. journal/testing/api-fuzzer.md has such runs.
+	// -without lets the fuzzer get past a known failure. It is off because an action that is left out goes unchecked. Give
+	// it to look for a second bug, or to narrow one down. journal/testing/api-fuzzer.md has such runs.
 	without = flag.String("without", "", "actions to leave out, separated by commas")
 	keep    = flag.String("keep", os.TempDir(), "where a failed round leaves its folder")
 )
@@ -110,10 +110,11 @@ func runRound(t *testing.T, actions []action, seed uint64, length time.Duration,
 		}
 	})
 	policy := sealPolicies[seed%uint64(len(sealPolicies))]
-	t.Logf("seed %d, for %v, with TIDEWATER_SEAL=%s, in %s", seed, length, policy, dir)
+	textNodes := 2 * int(seed%2)
+	t.Logf("seed %d, for %v, with TIDEWATER_SEAL=%s and %d text nodes, in %s", seed, length, policy, textNodes, dir)
 
 	r := &round{actions: actions, counts: map[string]int{}}
-	r.cluster = localtest.Start(t, local.Options{Dir: dir, Binary: *binary, Meta: 1, ReadReplica: readReplica, Env: []string{"TIDEWATER_SEAL=" + policy}})
+	r.cluster = localtest.Start(t, local.Options{Dir: dir, Binary: *binary, Meta: 1, Text: textNodes, ReadReplica: readReplica, Env: []string{"TIDEWATER_SEAL=" + policy}})
 	for _, address := range r.cluster.Gateways {
 		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), firstattempt.DialOption(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))

@@ -25,6 +25,9 @@ type search struct {
 	rounding  float64 // the most by which round_decimal can move a score
 	near, far float64 // the range of distances, which are infinite if it is open
 
+	branches []branch                                 // the further fields to search, in place of vectors
+	bounds   func(*version) (least, greatest float64) // on the distance that those give a row
+
 	like   any      // the key of a search by ID, whose vector takes the place of vectors
 	pinned *outcome // the first page of the iterator of which this is a later one
 	// narrow, if set, says which of the rows that pass the filter the search had to consider.
@@ -114,7 +117,7 @@ func (c *caller) runSearch(s search) (*outcome, hits) {
 		Topks  []int64
 		Cursor string
 	}
-	k := call{text: fmt.Sprintf("search %d vectors %v", len(s.vectors), s.selection), body: s.restBody(), reply: &reply}
+	k := call{text: fmt.Sprintf("search %d vectors %v %v", len(s.vectors), s.branches, s.selection), body: s.restBody(), reply: &reply}
 	k.grpc = func(ctx context.Context, api stub) (any, error) {
 		group, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{
 			{Tag: "$0", Type: commonpb.PlaceholderType_FloatVector, Values: convert(s.vectors, codec.FloatBytes)},
@@ -130,11 +133,18 @@ func (c *caller) runSearch(s search) (*outcome, hits) {
 		if s.like != nil {
 			request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: toIDs(s.like)}
 		}
-		result, err = api.Search(ctx, request)
+		if m.spec.further {
+			result, err = s.sendFurther(ctx, api, request)
+		} else {
+			result, err = api.Search(ctx, request)
+		}
 		return result, err
 	}
 	if s.guarantee == 0 {
 		k.route, k.body["data"], k.body["searchParams"] = "entities/search", s.vectors, object{"params": s.params}
+		if m.spec.further {
+			s.restFurther(&k)
+		}
 	}
 	if s.like != nil {
 		delete(k.body, "data")
@@ -194,9 +204,12 @@ func (m *model) checkSearch(w window, s search, in settings, all hits, counts []
 		return fmt.Errorf("the reply has %d rows and %d scores, divided as %v", len(all.rows), len(all.scores), counts)
 	}
 	for _, x := range in.indexes {
-		s.exact = s.exact || x.kind == "FLAT"
+		s.exact = s.exact || x.kind == "FLAT" && s.branches == nil
 	}
 	candidates := m.candidates(w, s.filter)
+	if s.branches != nil {
+		candidates, in.metric = m.scoreBranches(w, &s, candidates)
+	}
 	if s.narrow != nil {
 		var err error
 		candidates, err = s.narrow(candidates, all, in.metric)
@@ -217,6 +230,9 @@ func (m *model) checkSearch(w window, s search, in settings, all hits, counts []
 // a row. Beside the promised relative error, it allows for sums in 32-bit floats, whose
 // error under IP and COSINE does not shrink with the score.
 func (s search) distanceBounds(metric string, query []float32, v *version) (least, greatest float64) {
+	if s.bounds != nil {
+		return s.bounds(v)
+	}
 	stored := v.row[vectorField].([]float32)
 	d := distance(metric, localtest.Score(metric, query, stored))
 	slack := 0.01 * math.Abs(d)
@@ -260,8 +276,9 @@ func (m *model) checkHits(s search, metric string, query []float32, candidates [
 			return least <= positions[i] && positions[i] <= greatest
 		}
 		if !slices.ContainsFunc(versions, fits) {
-			truth := localtest.Score(metric, query, versions[len(versions)-1].row[vectorField].([]float32))
-			return fmt.Errorf("hit %d has the score %v, and its true score is %v\n%s", i, got.scores[i], truth, m.history(row[keyField]))
+			least, greatest := s.distanceBounds(metric, query, versions[len(versions)-1])
+			truth := interval{distance(metric, least), distance(metric, greatest)}
+			return fmt.Errorf("hit %d has the score %v, and its true score is within %v\n%s", i, got.scores[i], truth, m.history(row[keyField]))
 		}
 		if positions[i] < s.near || positions[i] >= s.far {
 			return fmt.Errorf("hit %d has the score %v, which is out of range", i, got.scores[i])

@@ -247,13 +247,27 @@ func (c *caller) empty() error {
 	if err := c.model.verify(); err != nil {
 		return err
 	}
-	if oneIn(c.Rand, 2) {
+	switch c.IntN(3) {
+	case 0:
 		keys := slices.SortedFunc(maps.Keys(c.model.rows), compareKeys)
 		c.deleteListed(keys, c.keyFilter(keys))
-	} else {
+	case 1:
 		c.deleteWhere(filter{text: keyField + " >= " + spell(c.model.spec.nthKey(0)), usesKey: true})
+	default:
+		c.truncate()
 	}
 	return nil
+}
+
+func (c *caller) truncate() {
+	m := c.model
+	c.round.count("truncates", 1)
+	c.write(call{text: "truncate", route: "collections/truncate", grpc: func(ctx context.Context, api stub) (any, error) {
+		return api.TruncateCollection(ctx, &milvuspb.TruncateCollectionRequest{CollectionName: m.name})
+	}}, deleteMatching, func(o *outcome) error {
+		m.deleteMatching(o, filter{})
+		return nil
+	})
 }
 
 // growAndShrink fills the collection and seals it, shrinks it until it has no sealed

@@ -25,6 +25,10 @@ const internalPath = "github.com/parcelbright/tidewater/internal/"
 // change to a message must be deliberate. testdata/wire.golden has a line for each kind of message, each
 // failure code, each struct that package protocol exports, and each struct that those contain.
 func TestMessagesMatchTheGoldenFile(t *testing.T) {
+	golden.Lines(t, "testdata/wire.golden", describeMessages(t))
+}
+
+func describeMessages(t *testing.T) []string {
 	w := wire{}
 	kinds := map[string]string{} // by number
 	for _, path := range []string{"cluster/protocol", "cluster/replicarpc", "base/failure"} {
@@ -58,7 +62,7 @@ func TestMessagesMatchTheGoldenFile(t *testing.T) {
 	for _, name := range []string{"Forwarded", "Outcome"} {
 		w.describe(loadPackage(t, "cluster/shardclient").Scope().Lookup(name).Type())
 	}
-	golden.Lines(t, "testdata/wire.golden", slices.Collect(maps.Values(w)))
+	return slices.Collect(maps.Values(w))
 }
 
 // loadPackage returns what a package under internal/ exports.

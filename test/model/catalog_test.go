@@ -281,14 +281,19 @@ func TestACatalogWriteThatFailsHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	nodes, first, _ := startWithRow(t, 1)
 	gateway := nodes.WithRole(meta.GatewayRole)[0]
-	setFailpoint(t, gateway, "blob/write", "fail")
-	for _, err := range []error{first.create("d"), first.setMetric("c", "IP"), first.drop("c")} {
-		requireOutcome(t, "outcome unknown", err)
+	requireChanges := func(outcome string) {
+		t.Helper()
+		for _, err := range []error{first.create("d"), first.setMetric("c", "IP"), first.drop("c")} {
+			requireOutcome(t, outcome, err)
+		}
 	}
+	setFailpoint(t, gateway, "blob/write/catalog", "fail")
+	requireChanges("outcome unknown")
+	setFailpoint(t, gateway, "blob/write/audit", "fail") // The audit log is written first, so nothing is tried.
+	requireChanges("refused")
+	setFailpoint(t, gateway, "blob/write/audit", "")
 	setFailpoint(t, gateway, "blob/read", "fail")
-	for _, err := range []error{first.create("d"), first.setMetric("c", "IP"), first.drop("c")} {
-		requireOutcome(t, "refused", err)
-	}
+	requireChanges("refused")
 }
 
 // A gateway that had searched by cell, and held unsealed rows, used to crash on a view with no cells.

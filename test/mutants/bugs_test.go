@@ -16,9 +16,19 @@ const (
 	drops     = "simulated drops"
 	bans      = "simulated bans"
 	edits     = "simulated edits"
+	offers    = "simulated offers"
+	feed      = "the simulated change feed"
+	versions  = "simulated versioned deletes"
 	stateless = "simulated stateless gateways"
+	stalls    = "simulated stalls"
+	wakings   = "simulated wakings"
+	handBacks = "simulated hand-backs"
+	thefts    = "simulated stolen time"
+	searches  = "simulated searches"
 	stories   = "stories" // the simulator's, for what its seeds seldom reach
 	tickets   = "the story of tickets"
+	window    = "the simulated window"
+	layer     = "the simulated layer of operations"
 	// otherRule stands for a rule that has no number. Any failure catches its bugs.
 	otherRule = 0
 )
@@ -30,16 +40,16 @@ var (
 	earlyAck     = in("storage/raftlog/write.go", "d.held[n].write <= d.synced", "true")
 	loseEvicted  = in("role/indexer/compact.go", "Block: evicted}", "}; _ = evicted")
 	noQuorum     = in("role/stream/shard/leader.go", "probes := l.takeProbes()", "probes := l.takeProbes(); l.grant(probes)")
-	oldBarrier   = in("cluster/shardclient/snapshot.go", "h.began > arrived", "h.began > arrived-20*time.Millisecond")
+	oldBarrier   = in("cluster/shardclient/snapshot.go", "if h.began > arrived", "if h.began > arrived-20*time.Millisecond")
 	noToken      = in("cluster/shardclient/snapshot.go", "h.time < want.Token", "false")
 	noLeaseWait  = in("role/stream/shard/lease.go", "t.time > safe &&", "t.time > safe && false &&")
-	noProof      = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+protocol.Notice", "protocol.Notice > 0")
+	noProof      = in("cluster/shardclient/snapshot.go", "arrived < h.unrevoked+notice(h.waived)", "true")
 	oneVoucher   = in("cluster/shardclient/vouch.go", "2*agreed > first.electorate.Voters", "agreed > 0")
 	trustDisk    = in("storage/raftlog/open.go", "r.restart()\n\treturn nil", "r.restart(); r.recovery.inquiry = nil; r.startRaft(); return nil")
 	showReplaced = in("cluster/readreplica/finish.go", "sealed && fate.Changed", "sealed && false")
 	reviveByEdit = in("role/stream/shard/edit.go", "range change.Deletes {", "range change.Deletes[:0] {")
 	loseEdit     = in("role/stream/shard/edit.go", "range change.Rows.Keys {", "range change.Rows.Keys[:0] {")
-	overlap      = edit{"cluster/readreplica/finish.go", "result, err = shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err = shard.Read(floor,"}
+	overlap      = edit{"cluster/readreplica/finish.go", "result, err := shard.Read(mask.frontier,", "floor, _ := shard.Bounds(); result, err := shard.Read(floor,"}
 )
 
 var bugs = []bug{
@@ -58,6 +68,7 @@ var bugs = []bug{
 		in("api/milvus/rest_entities.go", "return commonpb.ConsistencyLevel(level), nil", "_ = level; return commonpb.ConsistencyLevel_Eventually, nil")},
 	{2, "join a barrier that began 20 ms ago", simulator, oldBarrier},
 	{2, "answer without a quorum", stories, noQuorum},
+	{2, "take a barrier's time from a grant that preceded it", simulator, in("cluster/shardclient/barrier.go", "g.Probe < b.began", "g.Probe < m.began")},
 
 	{3, "ignore a bound under the default", "tight-bounds",
 		in("api/milvus/options.go", "o.bound = time.Duration(ms) * time.Millisecond", "o.bound = max(o.bound, time.Duration(ms)*time.Millisecond)")},
@@ -94,17 +105,21 @@ var bugs = []bug{
 	{6, "a restored region misses the deletes since its checkpoint", "query-images",
 		in("role/query/sealed/advance.go", "changed.Time > r.at.through", "p.row() >= r.originals.reopenedRows() && changed.Time > r.at.through")},
 	{6, "a filter that names no key spares a row", "time-tick-stall",
-		in("api/milvus/delete_filter.go", "d.deleteKeys(ctx, live, at)", "d.deleteKeys(ctx, live[map[bool]int{false: min(1, len(live))}[whole]:], at)")},
+		in("api/ops/delete_filter.go", "d.deleteKeys(ctx, live, at)", "d.deleteKeys(ctx, live[map[bool]int{false: min(1, len(live))}[whole]:], at)")},
 	{6, "acknowledge a delete at once", simulator, noLeaseWait},
 	{6, "a new leader does not wait", simulator, in("role/stream/shard/leader.go", ", leased: now.Elapsed + leaseWait", "")},
 	{6, "lease before the log has the gateway", simulator, in("role/stream/shard/lease.go", "g.standing == registered &&", "")},
 	{6, "leave a gateway out of the log", simulator,
 		in("role/stream/shard/leader.go", "e.joined, p.joined = append(e.joined, g.id), append(p.joined, g)", "p.joined = append(p.joined, g)")},
-	{6, "use a lease before its feed", simulator, in("cluster/shardclient/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
+	{6, "use a lease before its replication stream", simulator, in("cluster/shardclient/link.go", "l.offer.Leased && l.have() >= l.offer.Newest", "l.offer.Leased")},
 	{6, "count a lease from its arrival", simulator, in("cluster/shardclient/link.go", "l.offer = l.grant", "l.offer = l.grant; l.offer.Probe = now")},
 	{6, "use a lease that is vouched for, and over", simulator, in("cluster/shardclient/snapshot.go", "leased := now < h.leased &&", "leased :=")},
 	{6, "use a lease with no proof that it stands", simulator, noProof},
 	{6, "use a lease with no proof that it stands", "stranded-gateway", noProof},
+	{6, "give no short notice", stalls, in("role/stream/shard/revoke.go", "now.Elapsed + shortNoticeWait", "now.Elapsed")},
+	{6, "give the short notice without a waiver", stalls, in("role/stream/shard/revoke.go", "max(g.have, g.waived)", "hlc.Max")},
+	{6, "keep the long notice despite a waiver", stalls, in("cluster/shardclient/barrier.go", "waived: m.waives(), ", "")},
+	{6, "let a short notice outlast the next lease", stalls, in("role/stream/shard/lease.go", "g.shortNoticeEnds = 0", "")},
 	{6, "give no notice", simulator, in("role/stream/shard/revoke.go", "now.Elapsed+noticeWait", "now.Elapsed")},
 	{6, "give notice before the revocation commits", simulator, in("role/stream/shard/leader.go", "g.revocable = false", "g.revocable = false; l.giveNotice(now, g)")},
 	{6, "vouch despite an applied revocation", simulator, in("role/stream/shard/revoke.go", "x.time > ask.Since", "false")},
@@ -115,20 +130,26 @@ var bugs = []bug{
 	{6, "acknowledge a delete at once", "stuttering-gateways", noLeaseWait},
 	{otherRule, "keep to a relay that has stopped", "lost-relays", in("net/transport/strand.go", "} else if via != s.via {", "} else if s.via == \"\" {")},
 	{6, "count a voucher from its arrival", simulator, in("cluster/shardclient/vouch.go", "voucher{from, v.Asked,", "voucher{from, now,")},
-	{6, "ask about revocations after the feed", simulator, in("cluster/shardclient/vouch.go", "Since: l.since", "Since: l.have()")},
+	{6, "ask about revocations after the replication stream", simulator, in("cluster/shardclient/vouch.go", "Since: l.since", "Since: l.have()")},
 	{6, "confirm a change of definition once it commits", drops, in("role/stream/shard/leader.go", "var held []waiter", "endFences(p.fences, true); p.fences = nil; var held []waiter")},
-	{6, "leave the epoch out of the feed", drops, in("role/stream/shard/feed.go", ", Epoch: l.epoch", "")},
+	{6, "leave the epoch out of the replication stream", drops, in("role/stream/shard/replication.go", ", Epoch: l.epoch", "")},
 	{6, "answer after hearing of a drop", drops, in("cluster/shardclient/machine.go", "m.close(ErrDropped)", "")},
 	{1, "take writes after a drop", drops, in("role/stream/shard/admit.go", "if l.dropping() {", "if false {")},
+	{otherRule, "stay loyal to a leader that a candidate has unseated", wakings, in("storage/raftlog/replica.go", "r.heedCandidate(e.raft)", "")},
+	{otherRule, "hand a lead back to a leader whose link is slow", handBacks, in("role/stream/shard/spread.go", " && c.transit.excess() < delayedTransit", "")},
+	{otherRule, "give a lead back to a host that steals time", thefts, in("role/stream/shard/spread.go", " && !l.suffersMoreTheft(c)", "")},
+	{6, "date a query before it arrived", searches, in("cluster/shardclient/snapshot.go", "arrived -= want.Waited", "arrived -= 3 * want.Waited")},
 	{9, "ask nobody to vouch", simulator, in("cluster/shardclient/barrier.go", "m.doubted = now", "m.doubted = 0")},
 	{9, "revoke when no gateway is ahead", simulator, in("role/stream/shard/revoke.go", "reached > t.overdue", "reached >= 0")},
 
 	{7, "report the wall clock as the snapshot", "handoff-races",
-		in("cluster/reader/answer.go", "answer.Snapshot = max(at.Time, v.Frontier)", "answer.Snapshot = hlc.At(time.Now())")},
+		in("cluster/reader/snapshot.go", "return max(s.Time, v.Frontier)", "return hlc.At(time.Now())")},
 	{7, "show a sealed row that was replaced", simulator, showReplaced},
+	{7, "lose a backup's reply", simulator, in("cluster/fanout/machine.go", "append(parent.replies, f.replies...)", "append(parent.replies, f.replies[1:]...)")},
+	{7, "merge past the end of a part that was cut short", simulator, in("data/read/collector.go", "if cutShort &&", "if false && cutShort &&")},
 	{7, "count growing rows that were deleted after the snapshot", simulator, in("cluster/readreplica/finish.go", "if q.Through != nil {", "if false {")},
 	{7, "show a sealed row that was replaced", "handoff-races", showReplaced},
-	{7, "skip a gap in the feed", simulator, in("cluster/shardclient/link.go", "feed.After > have", "feed.After > have && feed.After == feed.Floor")},
+	{7, "skip a gap in the replication stream", simulator, in("cluster/shardclient/link.go", "piece.After > have", "piece.After > have && piece.After == piece.Floor")},
 
 	{8, "tag a whole call by its first row", "handoff-races", in("cluster/reader/route.go", "Assign(rows.Row(i).Vector,", "Assign(rows.Row(0).Vector,")},
 	{8, "trust the tag of a rewritten region", "handoff-races", in("cluster/readreplica/views.go", "if found ||", "if found || true ||")},
@@ -161,12 +182,17 @@ var bugs = []bug{
 	}},
 	{5, "refuse a write while an earlier copy is in doubt", stateless, in("cluster/shardclient/forward.go", "f.doubts == 0 ||", "true ||")},
 	{otherRule, "let each replica name its copy of a write", stateless, in("cluster/shardclient/forward.go", "cmp.Or(w.Retry.Name, name)", "cmp.Or(w.Retry.Name)")},
+	{11, "let a delete overtake a waiting insert of its key", window, in("role/stream/shard/queue.go", "s.expedited || taken", "taken")},
 	{11, "leave a write's time on the way out of its age", stories, in("cluster/shardclient/forward.go", "min(f.Started, now)", "now")},
 	{11, "leave a gateway's suspension out of a write's age", stories, in("cluster/shardclient/forward.go", "missed > 0", "missed > 0 && false")},
 	{otherRule, "redeem another replica's ticket", tickets, in("cluster/shardclient/ticket.go", " || h.issuer != t.Issuer", "")},
 	{otherRule, "ignore a ticket's lifetime", tickets, in("cluster/shardclient/ticket.go", "if t.Life != 0 {", "if false {")},
 	{otherRule, "tell no log of a change of index", "catalog-changes", in("api/milvus/collection.go", "c.Epoch++", "")},
 
+	{11, "publish while a shard's records are being uploaded", offers,
+		in("role/coordinator/planner/offers.go", "(c.uploading || !c.written())", "c.uploading")},
+	{otherRule, "drop changes that the feed has yet to serve", feed, in("role/coordinator/planner/archive.go", "r.Through > a.view.Floor || ", "")},
+	{otherRule, "serve changes above the floor", feed, in("storage/archive/archive.go", "min(run.Through, r.View.Floor)", "run.Through")},
 	{15, "ignore the bans that are not committed yet", bans, in("role/stream/shard/bancheck.go", "if l.proposals[i].bans != nil {", "if false {")},
 	{15, "take rows before the sealed bans are loaded", bans, in("role/stream/shard/bancheck.go", "if l.bans.incomplete &&", "if false &&")},
 	{15, "start from a snapshot without its bans", bans, in("role/stream/shard/state.go", "mark.time != lastBan.time", "mark.time != lastBan.time && false")},
@@ -182,11 +208,17 @@ var bugs = []bug{
 	{16, "an edit trusts a snapshot that is trimmed", edits, in("role/stream/shard/edit.go", "if !ok {", "if !ok && false {")},
 	{16, "replicas apply a staged edit as it was sent", edits, in("role/stream/shard/staging.go", "amendment.applyTo(w)", "w")},
 	{16, "a conditional insert ignores old deletes", edits, in("role/stream/shard/edit.go", "remembered || recorded", "remembered && recorded")},
+	{16, "a delete of a deleted key lowers its version", versions, in("role/stream/shard/versions.go", "max(v.Value, last)", "min(v.Value, last)")},
+	{16, "an edit wins a tie with a versioned delete", versions, in("data/schema/versions.go", "attr).Int > Attr(", "attr).Int >= Attr(")},
 
 	{6, "forward no takedown to a successor", "aliases", in("role/gateway/forward.go", "target.ID == def.Naming.Successor || ", "")},
 
+	{otherRule, "a revocation does not wait out the leases", layer, in("api/ops/users.go", "accessLease+leaseDrift)", "accessLease/2)")},
+	{otherRule, "date a lease from the store's answer", layer, in("api/ops/shared_read.go", "s.succeeded.Store(&a.began)", "s.succeeded.Store(new(time.Now()))")},
+	{otherRule, "each gateway allows a whole quota", layer, in("cluster/admission/quota.go", "others > 0 &&", "others < 0 &&")},
+	{otherRule, "a takedown's read meets a quota", layer, in("api/ops/charge.go", " || c.Op.Kind != kindOf[unit]", "")},
 	{otherRule, "ignore a range's far end", "time-tick-stall", in("api/milvus/bounds.go", "if !o.radius.set {", "if true {")},
-	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "clear(r.ids); l.proposedEpoch, l.elected =")},
+	{otherRule, "forget retry IDs at an election", simulator, in("role/stream/shard/leader.go", "l.proposedEpoch, l.elected =", "r.ids = idTable{}; l.proposedEpoch, l.elected =")},
 	{otherRule, "answer without a quorum", simulator, noQuorum},
 	{otherRule, "stamp by the wall clock alone", simulator, in("role/stream/shard/admit.go", "e.time.Next(wall)", "hlc.At(wall)+hlc.Timestamp(len(p.waiters))")},
 }

@@ -36,7 +36,9 @@ func (b bug) simulated() bool {
 // simulations has the simulator's test for each of its checkers.
 var simulations = map[string]string{
 	simulator: "TestSeeds", stories: "TestStories", tickets: "TestStories/stateless-tickets", drops: "TestDrops", bans: "TestBans",
-	stateless: "TestStatelessGateways", edits: "TestEdits",
+	stateless: "TestStatelessGateways", edits: "TestEdits", window: "TestADeleteOvertakesNoInsertOfItsOwnKey", offers: "TestOffers", stalls: "TestAStalledGateway",
+	wakings: "TestALeaderMayWake", feed: "TestChangeFeed", handBacks: "TestABusyLead", thefts: "TestALeadLeaves", versions: "TestVersionedDeletes",
+	layer: "TestOperations", searches: "TestAQueryThatSearchesFirst",
 }
 
 func TestEveryPromiseHasABugOnRealProcesses(t *testing.T) {
@@ -107,7 +109,7 @@ func (b bug) isNamedIn(failure string) bool {
 
 var (
 	scenarioFailure = regexp.MustCompile(`BROKEN .*|\S+ crashed;.*`)
-	seedFailure     = regexp.MustCompile(`seed \d+ at .*|^panic: .*|--- FAIL: TestStories/\S+`)
+	seedFailure     = regexp.MustCompile(`seed \d+ at .*|the slowest .* may take .*|^panic: .*|--- FAIL: TestStories/\S+`)
 )
 
 // runScenario returns what the fault suite has to say against a program with the bug.

@@ -54,7 +54,7 @@ func (s *site) metrics() string {
 
 func TestEachPromiseHasAnAlertAndEachAlertARemedy(t *testing.T) {
 	rules, _ := os.ReadFile(rulesFile)
-	runbook, _ := os.ReadFile("../../docs/operations.md")
+	runbook, _ := os.ReadFile("../../docs/operate/alerts.md")
 	for promise := 1; promise <= 10; promise++ {
 		if !strings.Contains(string(rules), fmt.Sprintf(`promise: "%d"`, promise)) {
 			t.Errorf("promise %d has no alert", promise)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/client"
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 )
@@ -75,7 +76,8 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 	}
 
 	s.setFailpoint(coordinator, "collect", "")
-	began := time.Now()
+	textMarks, began := s.takeDownTexts()
+	marks = append(marks, textMarks...)
 	_, err = c.Delete(t.Context(), "the key of the old row", "the key of the new row")
 	s.check(err)
 	_, err = busy.Delete(t.Context(), -1)
@@ -89,6 +91,12 @@ func TestADeletedRowLeavesEveryFileInTime(t *testing.T) {
 		return files
 	})
 	t.Log("last seen after", last)
+	for collection, key := range map[string]string{"listings": "the key of the old row", "busy": "-1"} {
+		s.eventually("the audit log to say so of "+collection, func() bool {
+			found, err := admin.NewClient(s.WithRole("gateway")[0].StatusURL, s.caller).AuditKeys(t.Context(), admin.AuditRequest{Collection: collection, Keys: []string{key}})
+			return err == nil && len(found[0].Takedowns) == 1 && !found[0].Takedowns[0].Erased.IsZero()
+		})
+	}
 	if left, err := c.Count(t.Context(), client.Options{Level: client.Strong}); err != nil || left.Count != 3000 {
 		t.Fatalf("%d other rows are left: %v", left.Count, err)
 	}

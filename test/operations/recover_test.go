@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // laggingShard is a collection of one shard, one of whose replicas lacks its last writes.
@@ -26,6 +27,11 @@ func startLagging(t *testing.T, seal bool, otherCollections ...string) laggingSh
 }
 
 func startLaggingWith(t *testing.T, readReplica string, seal bool, otherCollections ...string) laggingShard {
+	return startLaggingAfter(t, func(laggingShard) {}, readReplica, seal, otherCollections...)
+}
+
+// startLaggingAfter calls prepare while the collection is still empty.
+func startLaggingAfter(t *testing.T, prepare func(laggingShard), readReplica string, seal bool, otherCollections ...string) laggingShard {
 	if testing.Short() {
 		t.Skip("waits for nodes to be listed as dead")
 	}
@@ -34,6 +40,7 @@ func startLaggingWith(t *testing.T, readReplica string, seal bool, otherCollecti
 	var err error
 	s.c, err = client.Create[int64](t.Context(), s.client, client.Spec{Name: "listings", Dim: 4, Shards: 1})
 	s.check(err)
+	prepare(s)
 	s.fill(s.c, 3)
 	_, replicas := s.placed()
 	s.leader = s.leaderOf("listings/0")
@@ -140,6 +147,10 @@ func TestForcingALaggingReplicaKeepsTheTakedownsThatAGatewaySaw(t *testing.T) {
 			s.awaitReady(s.Nodes...)
 			s.check(s.c.Flush(t.Context()))
 			s.expect("listings", want)
+			rescued := func(x admin.Takedown) bool { return x.Action == audit.Recovery }
+			if takedowns := s.audit("listings", 1).Takedowns; !slices.ContainsFunc(takedowns, rescued) {
+				t.Errorf("the audit log lacks the rescued delete, and has %+v", takedowns)
+			}
 		})
 	}
 }

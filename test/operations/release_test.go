@@ -99,3 +99,52 @@ func TestAReleaseNeedsItsRecords(t *testing.T) {
 	s.run("restore", "a", place, "--as", "b", "--release-deleted-in", "b")
 	s.expect("b", all.less(1))
 }
+
+// Bug 1900: a delete by filter from before the restore was taken for one made since.
+func TestOnlyALaterFilterStopsTheReleaseOfARowThatTheNameKeepsDown(t *testing.T) {
+	t.Parallel()
+	s, first, place := start(t, small), t.TempDir(), t.TempDir()
+	all := s.fill(s.create("a"), 10)
+	s.run("backup", "a", first)
+	s.delete("a", 1, 2)
+	s.restoreAs("a", first, "b", all.less(1, 2))
+	s.drop("a")
+	s.check(second(s.open("b").DeleteWhere(t.Context(), "id > 0 and id < 3")))
+	s.check(s.client.Rename(t.Context(), "b", "old"))
+
+	// The rebuild is related to the copy by its name, and to the original by nothing.
+	s.fill(s.create("b"), 10)
+	s.run("backup", "b", place)
+	s.restoreHolding("b", place, "a", all.less(1, 2), 0, 1, 2)
+	s.check(second(s.open("old").DeleteWhere(t.Context(), "id > 1 and id < 3")))
+	s.release("b", place, "a", all.less(2), 1, 2)
+}
+
+// Bug 1920: a row was listed as deleted by a filter that was older than the row, and in the backup's own history.
+func TestAFilterInTheBackupsOwnHistoryHoldsNoRow(t *testing.T) {
+	t.Parallel()
+	s, first, place := start(t, small), t.TempDir(), t.TempDir()
+	all := s.fill(s.create("a"), 10)
+	s.delete("a", 1, 2)
+	s.drop("a")
+	s.fill(s.create("a"), 1)
+	s.run("backup", "a", first)
+	s.delete("a", 0) // A copy keeps its filters only if it holds some row.
+	s.restoreAs("a", first, "b", rows{})
+	s.check(second(s.open("b").DeleteWhere(t.Context(), "id > 0 and id < 3")))
+	s.drop("b")
+	s.restoreAs("a", first, "b", rows{})
+	s.drop("a")
+	s.fill(s.open("b"), 10)
+
+	// Back under their first name, the rows meet deletes that their backup knows nothing of.
+	s.run("backup", "b", place)
+	s.run("restore", "b", place, "--as", "a")
+	s.expect("a", all.less(1, 2))
+	listed := s.run("restore", "b", place, "--as", "a", "--list-held")
+	if strings.Count(listed, "deleted in a ") != 2 || strings.Contains(listed, "deleted in b ") {
+		t.Errorf("only the deletes in a should hold the rows, but the list is:\n%s", listed)
+	}
+	s.run("restore", "b", place, "--as", "a", "--release-deleted-in", "a")
+	s.expect("a", all)
+}

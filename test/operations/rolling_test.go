@@ -3,15 +3,19 @@ package operations
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/parcelbright/tidewater/client"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/lab/local"
 	"github.com/parcelbright/tidewater/internal/lab/local/localtest"
@@ -74,6 +78,7 @@ func TestARollingUpgradeCanBeUndoneUntilTheVersionIsRaised(t *testing.T) {
 	c := s.create("listings")
 	filled := s.fill(c, 3000)
 	stop := s.churn(c, 3000)
+	stopReaders := s.checkTakedowns(s.create("checked"), 4)
 	shows := func(want string, args ...string) {
 		t.Helper()
 		if !strings.Contains(s.run(args...), want) {
@@ -85,10 +90,18 @@ func TestARollingUpgradeCanBeUndoneUntilTheVersionIsRaised(t *testing.T) {
 	s.refuses(s.Nodes[0].Name, "cluster-version", "--raise")
 	s.restartWith(next, s.Nodes[0])
 	s.create("made_by_the_next_release")
+	s.check(c.Compact(t.Context()))
+	written := strings.Join(s.holding([]byte("\x04next")), " ")
+	for _, kind := range []string{".wal", ".delta", ".base"} {
+		if !strings.Contains(written, kind) {
+			t.Fatalf("set-up: no %s file has the next release's extension, so going back proves nothing", kind)
+		}
+	}
 	shows(fmt.Sprintf("The active version is %d. Every live node supports %d", compat.Newest, compat.Newest+1), "cluster-version")
 
 	s.restartWith(current, s.Nodes...)
 	s.create("made_after_going_back")
+	s.check(c.Compact(t.Context()))
 
 	// One node sleeps through the rest of the upgrade.
 	sleeper := s.WithRole("index")[0]
@@ -116,8 +129,46 @@ func TestARollingUpgradeCanBeUndoneUntilTheVersionIsRaised(t *testing.T) {
 	}
 	s.restartWith(next, sleeper)
 
+	stopReaders()
 	s.check(c.Flush(t.Context()))
 	s.expect("listings", filled.at(math.MaxUint64, stop()))
+}
+
+// checkTakedowns has several clients each list a row, find it, take it down and look for it at every level that promises
+// its absence, again and again until stop. No call may fail.
+func (s *site) checkTakedowns(c *client.Collection[int64], clients int64) (stop func()) {
+	running, cancel := context.WithCancel(s.t.Context())
+	round := func(ctx context.Context, r client.Row[int64]) error {
+		expect := func(hits int, level client.Level) error {
+			found, err := c.Search(ctx, r.Vector, 1, client.Options{Level: level, Filter: fmt.Sprint("id == ", r.Key)})
+			if err == nil && len(found.Hits) != hits {
+				return fmt.Errorf("a search at level %v has %d hits, not %d", level, len(found.Hits), hits)
+			}
+			return err
+		}
+		return errors.Join(second(c.Insert(ctx, r)), expect(1, client.Strong), expect(1, client.Session),
+			second(c.Delete(ctx, r.Key)), expect(0, client.Bounded), expect(0, client.Session), expect(0, client.Strong))
+	}
+	var group sync.WaitGroup
+	var rounds atomic.Int64
+	for range clients {
+		group.Go(func() {
+			for running.Err() == nil {
+				key := rounds.Add(1)
+				if err := round(context.Background(), row(key, 0)); err != nil {
+					s.t.Errorf("key %d: %v", key, err)
+					return
+				}
+			}
+		})
+	}
+	stop = sync.OnceFunc(func() {
+		cancel()
+		group.Wait()
+		s.t.Logf("%d rows were listed and taken down", rounds.Load())
+	})
+	s.t.Cleanup(stop)
+	return stop
 }
 
 // restartWith restarts nodes with another program, one at a time.

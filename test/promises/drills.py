@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pymilvus import MilvusClient
 from pymilvus.grpc_gen import milvus_pb2 as pb
 
 import loads, programs, secured
+import connect
 from apis import Failed, Raw, post
 from clients import Relay
 from faults import BINARY, eventually
@@ -52,7 +52,7 @@ class Drills:
     def rest(self, route, name, gateway=None, headers={}, timeout=20, **body):
         address = self.random.choice(self.k.gateways) if gateway is None else self.k.gateways[gateway]
         headers = {"client-request-unixmsec": str(int(time.time() * 1000)), **headers}
-        return post(http.client.HTTPConnection(address, timeout=timeout), route, {"collectionName": name, **body}, headers)
+        return post(connect.http_connection(address, timeout), route, {"collectionName": name, **body}, headers)
 
     def must(self, route, name, **body):
         reply = self.rest(route, name, **body)
@@ -259,7 +259,7 @@ class Drills:
     def resent(self, call, applied, meanwhile):
         """pymilvus makes a call whose reply is lost. Once it has applied, somebody else acts. Then the connection breaks, and pymilvus resends the call."""
         relay = Relay(*self.k.gateways)
-        sdk = MilvusClient("http://" + relay.address, dedicated=True, timeout=5)
+        sdk = connect.sdk(relay.address, timeout=5)
         call(sdk, True)
         with ThreadPoolExecutor() as pool:
             with relay.losing_replies():
@@ -446,7 +446,7 @@ class Drills:
         port = max(int(node["addr"].split(":")[1]) for node in self.k.nodes.values()) + 4
         changes = {like: name, old["addr"]: f"127.0.0.1:{port}", old["dir"]: old["dir"] + "-new"}
         self.k.nodes[name] = {**old, "name": name, "addr": changes[old["addr"]], "dir": changes[old["dir"]], "pid": None,
-                              "status_url": f"http://127.0.0.1:{port + 1}/status", "argv": [changes.get(word, word) for word in old["argv"]]}
+                              "status_url": f"{connect.scheme()}127.0.0.1:{port + 1}/status", "argv": [changes.get(word, word) for word in old["argv"]]}
         self.k.nodes[name]["pid"] = self.k.spawn(self.k.nodes[name]["argv"], name).pid
         return name
 

@@ -5,6 +5,7 @@ import json, os, subprocess, time, uuid
 import numpy as np
 from pymilvus import DataType, MilvusClient
 
+import connect
 from model import mix, scores
 
 FILTERS = [(lambda n: f"small == {n % 7}", lambda r, n: r["small"] == n % 7), (lambda n: f"weight < {n / 8}", lambda r, n: r["weight"] < n / 8),
@@ -47,7 +48,7 @@ class Keeper:
             g, sent = self.r.randrange(len(self.c.config["gateways"])), time.monotonic()
             try:
                 if g not in self.sdks:
-                    self.sdks[g] = MilvusClient("http://" + self.c.config["gateways"][g], dedicated=True, timeout=2)
+                    self.sdks[g] = connect.sdk(self.c.config["gateways"][g])
                 reply = act(self.sdks[g])
                 self.note(op, api="pymilvus", gateway=g, sent=sent, **facts)
                 return reply

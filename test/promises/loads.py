@@ -7,6 +7,7 @@ import grpc
 import numpy as np
 from pymilvus.grpc_gen import common_pb2 as common, milvus_pb2 as pb, schema_pb2 as schema
 
+import connect
 from apis import LEVELS, TIMEOUT, pairs
 from faults import eventually
 
@@ -23,7 +24,7 @@ class Listings:
         normal, weights = self.rng.standard_normal, np.arange(1, 2001) ** -0.7
         self.centres, self.spreads, self.weights = normal((2000, 24)), self.rng.uniform(0.63, 1.17, (2000, 1)), weights / weights.sum()
         self.layers = (normal((24, 256)) / 24 ** 0.5).astype("f4"), (normal((256, DIM)) / 16).astype("f4")
-        self.channels = [grpc.insecure_channel(address, [("grpc.enable_retries", 0), ("grpc.use_local_subchannel_pool", 1), ("grpc.primary_user_agent", "promise-check")])
+        self.channels = [connect.channel(address, [("grpc.enable_retries", 0), ("grpc.use_local_subchannel_pool", 1), ("grpc.primary_user_agent", "promise-check")])
                          for address in drills.k.gateways]
         self.vectors = self.draw(LOADED)
 
@@ -76,7 +77,7 @@ class Listings:
             message = None if future.exception() else future.result()
             then(Reply(seconds, message and message.status.code, message))
         send = self.channels[gateway].unary_unary("/milvus.proto.milvus.MilvusService/" + method, type(request).SerializeToString, REPLIES[method].FromString)
-        send.future(request, timeout=TIMEOUT, metadata=[("client-request-unixmsec", str(int(time.time() * 1000)))]).add_done_callback(ended)
+        send.future(request, timeout=TIMEOUT, metadata=[("client-request-unixmsec", str(int(time.time() * 1000))), *connect.grpc_metadata()]).add_done_callback(ended)
 
     def call(self, gateway, method, request):
         replies, done = [], threading.Event()

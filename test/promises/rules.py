@@ -4,7 +4,7 @@ from collections import namedtuple
 Rule = namedtuple("Rule", "promise drill saw demand holds falsehoods")
 
 # What docs/security.md allows each token. A call that is not listed here needs an admin.
-READS = ("Search", "Query", "Describe", "Has", "Show", "List", "Get", "Connect", "CheckHealth", "AllocTimestamp", "entities/query", "/status", "/metrics")
+READS = ("Search", "HybridSearch", "RunAnalyzer", "Query", "Describe", "Has", "Show", "List", "Get", "Connect", "CheckHealth", "AllocTimestamp", "entities/query", "/status", "/metrics")
 WRITES = ("Insert", "Upsert", "Delete", "LoadCollection", "LoadPartitions", "Flush", "GetFlushState", "entities/insert", "entities/upsert", "entities/delete", "collections/flush", "collections/load")
 
 

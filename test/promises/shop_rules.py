@@ -1,12 +1,17 @@
 """Judges the record of the clients in shops.py. A key is listed once, so its history is a listing, some edits and perhaps a takedown."""
 import collections
+import datetime
 import math
 
+import hybrid
 from shops import EDITED
 
 UNKNOWN_LIFE = 40  # An edit whose outcome is unknown is taken to apply within this many seconds, or never.
-TAKEDOWNS = {"delete": "P40 shop", "ban": "P104 shop", "drop partition": "P131", "truncate": "P130", "expiry": "P133"}
+TAKEDOWNS = {"delete": "P40 shop", "delete by filter": "P46 shop", "ban": "P104 shop", "drop partition": "P131", "truncate": "P130", "expiry": "P133"}
+ACTIONS = {"drop partition": "drop of a partition"}  # as the audit log calls them, where that differs
+COPIED_BAN = "ban", "applies a ban from another collection or cluster"
 READS = ["search by ID", "grouped search", "strictly grouped search", "ordered search", "ordered query", "facets", "search iterator", "retained page"]
+EVERY_READ = READS + hybrid.KINDS
 # A run fails unless each of its shops puts these rules to the test.
 EXPECTED = {
     "edits": ["P121 revival", "P121 reply", "P121 fields", "P124 once", "P124 resent", "P125", "P135", "P136", *(f"P134 {kind}" for kind in READS)],
@@ -97,15 +102,17 @@ def judge_read(verdict, call, lives, switches):
     for key in {*shown, *call["covers"]}:
         life = lives[key]
         if life.gone(call):
-            promises = [TAKEDOWNS.get(life.how, "P5 shop")] + ["P121 revival"] * life.edited + [f"P134 {kind}"] * (kind in READS)
+            promises = [TAKEDOWNS.get(life.how, "P5 shop")] + ["P121 revival"] * life.edited + [f"P134 {kind}"] * (kind in EVERY_READ)
             promises += ["P127"] * (life.takedown.sent < switched)
             for promise in promises:
                 verdict.judge(promise, key not in shown and key != call.get("like"), f"key {key} was used after its {life.how} at {life.takedown.acknowledged}", call)
         elif call.get("complete") and life.live(call):
-            verdict.judge("P136" if kind in READS else "P33 shop", key in shown, f"key {key}, listed at {life.listing.acknowledged}, is missing", call)
-    if kind in READS:
+            verdict.judge("P141" if kind in hybrid.KINDS else "P136" if kind in READS else "P33 shop", key in shown, f"key {key}, listed at {life.listing.acknowledged}, is missing", call)
+    if kind in EVERY_READ:
         right = len(set(shown)) == len(shown) == call.get("count", len(shown)) and (shown == sorted(shown) or "ordered" not in kind)
         verdict.judge("P136", right, "rows are repeated, miscounted or out of order", call)
+    for key in shown if "found_once" in call else []:  # A takedown that overlaps the call may hide a row from just one search.
+        verdict.judge("P142", key not in call["found_once"] or lives[key].takedown.sent < call["ended"], f"key {key}'s title and price disagree", call)
     oldest = max((s["generation"] for s in switches if s["outcome"] == "ok" and s["ended"] < call["sent"]), default=0)
     newest = max((s["generation"] for s in switches if s["sent"] < call["ended"]), default=0)
     if switches and (found := {row["generation"] for row in call.get("rows", [])}):
@@ -113,6 +120,28 @@ def judge_read(verdict, call, lives, switches):
     for key, row in zip(shown, call.get("rows", [])):
         if lives[key].edited:
             judge_row(verdict, call, key, row, lives[key])
+
+
+def judge_audit(verdict, call, calls, life):
+    """A delete or a ban is known by its reason. A truncate or a drop is owed a record only if it found the row."""
+    recorded = {(record["action"], record["reason"]) for record in call["records"]}
+    takedowns = [c for c in calls if c["op"] == "shop takedown" and call["key"] in c["keys"] and c["outcome"] not in ("refused", "unsent")]
+    causes = [((ACTIONS.get(c["how"], c["how"]), c.get("reason", "")), c) for c in takedowns if c["sent"] < call["ended"]]
+    for cause, takedown in causes:
+        if takedown["outcome"] == "ok" and takedown["ended"] < call["sent"] and life.listing.acknowledged < takedown["sent"] and not call["warnings"]:
+            verdict.judge("P122 complete", cause in recorded, f"the audit of key {call['key']} lacks {cause}, acknowledged at {takedown['ended']}", call)
+    banned = any(takedown["how"] == "ban" for _, takedown in causes)
+    copied = banned and any(c["op"] == "shop forward" and c["sent"] < call["ended"] for c in calls)
+    for cause in recorded:
+        verdict.judge("P122 true", cause in dict(causes) or (copied and cause == COPIED_BAN), f"the audit of key {call['key']} has {cause}, which nobody did", call)
+    for record in call["records"]:
+        takedown = dict(causes).get((record["action"], record["reason"]))
+        if takedown and record["reason"]:
+            hidden = datetime.datetime.fromisoformat(record["hidden"]).timestamp() - call["wall_minus_monotonic"]
+            latest = takedown["ended"] + UNKNOWN_LIFE * (takedown["outcome"] != "ok")
+            verdict.judge("P122 when", takedown["sent"] - 1 < hidden < latest + 1, f"{record} is not from the time of its call", call)
+            if call["token"]:
+                verdict.judge("P122 who", record["caller"].startswith(call["token"] + " at "), f"{record} does not name the caller's token", call)
 
 
 def judge_shop(verdict, calls):
@@ -125,6 +154,10 @@ def judge_shop(verdict, calls):
             continue
         if call["op"] == "shop read":
             judge_read(verdict, call, lives, switches)
+        if call["op"] == "shop audit" and call.get("closing"):
+            verdict.judge("P122 complete", not call["warnings"], "records may be missing after the last fault", call)
+        if call["op"] == "shop audit":
+            judge_audit(verdict, call, calls, lives[call["key"]])
         if "session" in call:
             verdict.judge("P135", paged[call["session"]].isdisjoint(call["shown"]), "a page repeats a row", call)
             paged[call["session"]].update(call["shown"])
@@ -144,5 +177,7 @@ def judge(verdict, config, calls):
     for mine in shops.values():
         judge_shop(verdict, mine)
     for work in config.get("shops", []):
-        unjudged = [promise for promise in EXPECTED[work] if not verdict.judged[promise]]
+        further = ["P141", "P142", *(f"P134 {kind}" for kind in hybrid.KINDS)] * (work == "edits" and config.get("hybrid", False))
+        further += ["P122 complete", "P122 true", "P122 when"] * config.get("audit", False)
+        unjudged = [promise for promise in EXPECTED[work] + further if not verdict.judged[promise]]
         verdict.judge("harness", not unjudged, f"no call tested {unjudged}")

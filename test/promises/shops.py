@@ -3,8 +3,8 @@
 A key is listed once and never again, so any row that is shown after its takedown has come back.
 Keys come in batches, and each has a bit of its own, so a facet's sum tells which rows it counted."""
 import datetime
-import http.client
 import itertools
+import json
 import math
 import time
 import uuid
@@ -13,6 +13,8 @@ from contextlib import contextmanager, suppress
 
 from pymilvus import DataType, MilvusClient
 
+import connect
+import hybrid
 from apis import Failed, post
 
 BATCH = 32
@@ -54,11 +56,18 @@ class Shop:
         self.relays = [relay(address) for address in c.config["gateways"]]
         self.sdks, self.pool = {}, ThreadPoolExecutor(16)
         self.numbers, self.batches = itertools.count(1), itertools.count()
+        self.hybrid = c.config.get("hybrid", False)
+        self.field = {"anns_field": "vector"} if self.hybrid else {}
+        self.prices = {}  # that edits have sent, by batch
+        self.audited, self.taken_down = c.config.get("audit", False), []
+
+    def row(self, key, **fields):
+        return whole_row(key, **fields) | (hybrid.fields(key, key // BATCH) if self.hybrid else {})
 
     def sdk(self, address):
         if address not in self.sdks:
             try:
-                self.sdks[address] = MilvusClient("http://" + address, dedicated=True, timeout=2)
+                self.sdks[address] = connect.sdk(address)
             except Exception as error:
                 raise Failed(repr(error), "unsent") from error
         return self.sdks[address]
@@ -76,6 +85,8 @@ class Shop:
             entry.update(outcome="refused" if message.startswith("refused") else "unknown", error=message[:300])
         entry["ended"] = time.monotonic()
         self.c.note(entry)
+        if op == "takedown" and self.audited:
+            self.taken_down.append(facts["keys"][0])
         return entry
 
     def insist(self, op, act, **facts):
@@ -86,7 +97,7 @@ class Shop:
 
     def rest(self, address, route, **body):
         headers = {"client-request-unixmsec": str(int(time.time() * 1000))}
-        reply = post(http.client.HTTPConnection(address, timeout=TIMEOUT), route, {"collectionName": self.name, **body}, headers)
+        reply = post(connect.http_connection(address, TIMEOUT), route, body if "jobId" in body else {"collectionName": self.name, **body}, headers)
         if reply["code"] != 0:
             raise Failed(reply["message"], reply.get("outcome", "unknown"), reply["code"])
         return reply["data"]
@@ -96,6 +107,8 @@ class Shop:
             pending.result()
 
     def pause(self):
+        if self.taken_down:
+            self.audit(self.r.choice([self.taken_down[-1], self.r.choice(self.taken_down)]))
         if self.c.stop.wait(self.r.choice(self.c.config["shop_pauses"])):
             raise Over
 
@@ -105,6 +118,8 @@ class Shop:
         for field in "batch", "bit", "seller", "price", "stock", "version", "revision", "generation":
             schema.add_field(field, DataType.INT64)
         schema.add_field("tags", DataType.ARRAY, element_type=DataType.INT64, max_capacity=4096)
+        if self.hybrid:
+            hybrid.add_fields(schema)
         if expiring:
             schema.add_field("ends", DataType.TIMESTAMPTZ, nullable=True)
         options = {"properties": {"ttl_field": "ends"}} if expiring else {}
@@ -118,30 +133,44 @@ class Shop:
     def list_batches(self, count, partition="", **fields):
         batches = [next(self.batches) for _ in range(count)]
         keys = [key for batch in batches for key in keys_of(batch)]
-        self.insist("list", self.insert([whole_row(key, **fields) for key in keys], partition_name=partition, client_request_id=retry_id()), keys=keys)
+        self.insist("list", self.insert([self.row(key, **fields) for key in keys], partition_name=partition, client_request_id=retry_id()), keys=keys)
         return batches
 
     def take_down(self, keys):
+        why = {"reason": f"case {next(self.numbers)}"} if self.audited else {}
+
         def delete(s):
-            s.delete(self.name, ids=keys, timeout=TIMEOUT)
+            s.delete(self.name, ids=keys, timeout=TIMEOUT, **({"client_request_id": "reason:" + why["reason"]} if why else {}))
 
         def ban(address):
-            self.rest(address, "bans/create", id=keys, reason="counterfeit")
+            self.rest(address, "bans/create", id=keys, reason=why.get("reason", "counterfeit"))
         if self.r.random() < 0.75:
-            self.call("takedown", delete, how="delete", keys=keys)
+            self.call("takedown", delete, how="delete", keys=keys, **why)
         else:
-            self.call("takedown", ban, api="rest", how="ban", keys=keys)
+            self.call("takedown", ban, api="rest", how="ban", keys=keys, **why)
         self.look(keys[0] // BATCH, like=keys[0])
+
+    def audit(self, key, **facts):
+        def act(address):
+            status = self.c.config["gateway_status"][self.c.config["gateways"].index(address)]
+            with connect.open_url(status.replace("/status", f"/admin/v1/audit?collection={self.name}&key={key}"), timeout=TIMEOUT) as reply:
+                found = json.load(reply)
+            return {"records": found["takedowns"], "warnings": found.get("warnings")}
+        token = connect.authority() and connect.TOKEN_NAME
+        self.call("audit", act, api="rest", key=key, token=token, wall_minus_monotonic=time.time() - time.monotonic(), **facts)
 
     def edit(self, keys, fields, via=None, timeout=TIMEOUT, **facts):
         """A partial update. It appends to the tags, and has a write condition if it has a version."""
         rows, options, body = [{"id": key, **fields} for key in keys], {}, {}
         if "vector" in fields:
-            rows = [whole_row(key) for key in keys]
+            rows = [self.row(key) for key in keys]
         elif "tags" in fields:
             options, body = {"field_ops": {"tags": "array_append"}}, {"fieldOps": [{"fieldName": "tags", "op": "ARRAY_APPEND"}]}
         elif "version" in fields:
             options, body = {"write_condition": NEWEST | {"on_missing": "skip"}}, {"writeCondition": NEWEST | {"onMissing": "skip"}}
+        if self.hybrid and "price" in fields:
+            rows = [row | {"title": hybrid.title(row["id"] // BATCH, fields["price"])} for row in rows]
+            self.prices.setdefault(keys[0] // BATCH, []).append(fields["price"])
         if "retry_id" in facts:
             options["client_request_id"] = facts["retry_id"]
 
@@ -165,14 +194,22 @@ class Shop:
         keys, level = keys_of(batch), self.r.choice(["Strong", "Bounded", "Bounded"])
         like = self.r.choice(keys) if like is None else like
         anywhere = {"collection_name": self.name, "consistency_level": level, "timeout": 3}
-        within, near = anywhere | {"filter": f"batch == {batch}"}, {"data": [vector(like)]}
+        within, near = anywhere | {"filter": f"batch == {batch}"}, {"data": [vector(like)]} | self.field
+        if self.hybrid and self.r.random() < 0.7:
+            kind = self.r.choice(hybrid.KINDS)
+            read = hybrid.read(kind, batch, BATCH, anywhere, vector(like))
+            self.call("read", lambda s: shown(read(s)), kind=kind, level=level, covers=keys, complete=True)
+            if batch in self.prices:
+                price = self.r.choice(self.prices[batch][-3:])
+                self.call("read", lambda s: hybrid.compare(s, price, BATCH, anywhere), kind="comparison", level=level, covers=keys)
+            return
 
         def facets(s):
             groups = list(s.query(**within, group_by_fields=["seller"], output_fields=["seller", "count(*)", "sum(bit)"]))
             return {"shown": [key for group in groups for key in keys if group["sum(bit)"] >> key % BATCH & 1], "count": sum(g["count(*)"] for g in groups)}
         kind, facts, act = self.r.choice([
             ("search", {}, lambda s: shown(s.search(**anywhere, **near, limit=BATCH)[0])),
-            ("search by ID", {"like": like, "complete": True}, lambda s: shown(s.search(**within, ids=[like], limit=BATCH)[0])),
+            ("search by ID", {"like": like, "complete": True}, lambda s: shown(s.search(**within, **self.field, ids=[like], limit=BATCH)[0])),
             ("grouped search", {}, lambda s: shown(s.search(**anywhere, **near, limit=5, group_by_field="seller", group_size=3)[0])),
             ("strictly grouped search", {"complete": True},
              lambda s: shown(s.search(**within, **near, limit=5, group_by_field="seller", group_size=7, strict_group_size=True)[0])),
@@ -185,7 +222,7 @@ class Shop:
     @contextmanager
     def paging(self, batch):
         """Reads the first page of a search before the body, and the others after it."""
-        search = {"collection_name": self.name, "data": [vector(batch * BATCH)], "filter": f"batch == {batch}", "consistency_level": "Bounded", "timeout": 3}
+        search = {"collection_name": self.name, "data": [vector(batch * BATCH)], "filter": f"batch == {batch}", "consistency_level": "Bounded", "timeout": 3} | self.field
         kind, session, pages = self.r.choice(["search iterator", "retained page"]), uuid.uuid4().hex, None
         address, offsets = self.r.choice(self.c.config["gateways"]), itertools.count(0, 12)
 
@@ -213,6 +250,7 @@ class Shop:
         """Reads every key that this shop has used."""
         for first in range(0, next(self.batches), 50):
             self.get(list(range(first * BATCH, (first + 50) * BATCH)), closing=True)
+        self.together(*[lambda key=key: self.audit(key, closing=True) for key in self.r.sample(self.taken_down, min(64, len(self.taken_down)))])
 
 
 def race_edits(shop, keys):
@@ -286,11 +324,25 @@ def change_model(shop, generation, batches):
         shop.insist("forward", lambda s: s.alter_collection_properties(old, {"tidewater.forward_takedowns_to": new}, timeout=TIMEOUT))
         keys = shop.insist("scan", lambda s: shown(s.query(old, "id >= 0", output_fields=["id"], consistency_level="Strong", timeout=TIMEOUT)))["shown"]
         time.sleep(0.3)
-        rows = [whole_row(key, generation=generation) for key in keys]
+        rows = [shop.row(key, generation=generation) for key in keys]
         shop.insist("copy", lambda s: {"count": s.upsert(new, rows, write_condition=NEWEST, timeout=TIMEOUT)["upsert_count"]}, offered=len(rows))
+        shop.insist("rewrite", rewrite(old))
         shop.insist("switch", lambda s: s.alter_alias(new, shop.name, timeout=TIMEOUT), generation=generation)
         for address in shop.c.config["gateways"]:
             shop.get(keys_of(batches[-1]), "Bounded", address)
+        shop.together(copy_late, lambda: shop.call("takedown", delete_rewritten, how="delete by filter", keys=rewritten))
+        shop.get(keys_of(owed))
+
+    def rewrite(name):
+        rows = [shop.row(key, generation=generation - (name == old), version=1, stock=-generation) for key in rewritten]
+        return lambda s: {"count": s.upsert(name, rows, write_condition=NEWEST, timeout=TIMEOUT)["upsert_count"]}
+
+    def copy_late():
+        time.sleep(shop.r.random() * shop.r.choice([0.03, 1]))
+        shop.insist("copy", rewrite(new))
+
+    def delete_rewritten(s):
+        s.delete(shop.name, filter=f"stock == {-generation}", timeout=TIMEOUT)
 
     def moderate():
         while not moving.done():
@@ -304,6 +356,8 @@ def change_model(shop, generation, batches):
             shop.take_down([shop.r.choice(keys_of(shop.r.choice(batches)))])
             time.sleep(0.01)
     shop.create(new)
+    [owed] = shop.list_batches(1, generation=generation - 1)
+    rewritten = keys_of(owed)[:-2]  # Their copies are still under way at the switch, and only their new values match the filter.
     moving = shop.pool.submit(move)
     shop.together(moderate, take_down, moving.result)
 
@@ -332,7 +386,7 @@ def drop_partition(shop, name):
 
     def insert():
         for key in keys_of(late)[:8]:
-            outcomes.append(shop.call("list", shop.insert([whole_row(key)], partition_name=name), keys=[key])["outcome"])
+            outcomes.append(shop.call("list", shop.insert([shop.row(key)], partition_name=name), keys=[key])["outcome"])
 
     def drop():
         time.sleep(shop.r.random() * 0.03)

@@ -6,7 +6,7 @@ from threading import Condition
 
 from record import PROFILES
 
-# These profiles judge latency or have five times the load. They get three cores, and the others get two.
+# These profiles judge latency or have five times the load. They get four cores. The others get three, since with TLS two are often too slow to be timed.
 DEMANDING = {"timing", "zones", "slow", "slow-bulk", "busy", "callers", "loads"}
 # These have a fault that lasts for minutes, so they start first.
 LONG = {"long-outage", "long-no-meta", "clocks", "erasure", "loads", "programs"}
@@ -29,7 +29,7 @@ def main(profiles, seed, seconds):
     total = len(free)
 
     def run(profile):
-        run_seed, wanted = seed or random.randrange(1, 1_000_000), min(total, 3 if profile in DEMANDING else 2)
+        run_seed, wanted = seed or random.randrange(1, 1_000_000), min(total, 4 if profile in DEMANDING else 3)
         record, log = records / f"{profile}-{run_seed}", records / f"{profile}-{run_seed}.log"
         with changed:
             changed.wait_for(lambda: len(free) >= wanted)
@@ -52,7 +52,7 @@ def main(profiles, seed, seconds):
 
     # Clusters that share a network could choose the same ports, so without namespaces they take turns.
     isolated = subprocess.run("unshare -Urn nft add table inet t", shell=True, capture_output=True).returncode == 0
-    with ThreadPoolExecutor(max(1, total // 2) if isolated else 1) as pool:
+    with ThreadPoolExecutor(max(1, total // 3) if isolated else 1) as pool:
         passed = list(pool.map(run, sorted(profiles or PROFILES, key=lambda profile: profile not in LONG)))
     print(f"{sum(passed)} of {len(passed)} runs kept every promise. To record the results in the journal: test/promises/run results {records}")
     return all(passed)

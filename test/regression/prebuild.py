@@ -19,6 +19,8 @@ def go_programs(sdk: str) -> None:
         go_program(sdk, "clients_own.go", flags=["-race"])
     else:
         go_program(sdk, f"iterate_and_delete_{sdk}.go")
+    if sdk == "gosdk":
+        go_program(sdk, "load_gosdk.go")
 
 
 with ThreadPoolExecutor(16) as pool:

@@ -219,7 +219,7 @@ def test_reads_of_a_large_collection_without_the_store(up):
 @bug(87)
 def test_get_with_a_slow_store(up):
     """A collection has outgrown the query nodes' cache of vectors, and each read of the object store takes 3 s.
-    A get takes as long as the store does, as docs/operations.md says, and does not fail."""
+    A get takes as long as the store does, as the manual says, and does not fail."""
     up.__self__.env["TIDEWATER_VECTOR_CACHE_MB"] = "0"
     k = up()
     client = k.client()

@@ -207,3 +207,26 @@ def test_export_outlasts_a_brief_outage_of_the_store(up, tmp_path):
     time.sleep(2)
     k.failpoint(["gateway-1"], "blob/write", "")
     assert "Exported 2000 rows" in export.result().stdout
+
+
+@bug(543)
+def test_a_delta_that_only_the_store_has_damaged_is_mended(s3, up):  # noqa: F811
+    """One bit of a delta is flipped as it is stored. The query nodes get a sound copy from its writer, so none of them meets the damage.
+    It is found all the same, and the file is replaced while they still have its rows."""
+    k = up(gateways=1, store=s3.url)
+    client, damaged = sealed_rows(k), []
+
+    class Rotting(dict):
+        def setdefault(self, name, data):
+            if not damaged and name.endswith(".delta"):
+                damaged.append(name)
+                data = flipped(data, len(data) - 100)
+            return super().setdefault(name, data)
+
+    with s3.lock:
+        s3.objects = Rotting(s3.objects)
+    client.insert("c", [row(key) for key in range(2000, 2100)])
+    client.flush("c", timeout=30)
+    assert damaged, "set-up: no file was damaged"
+    mended = lambda: "mending a damaged" in (k.dir / "logs/meta-1.log").read_text()
+    assert eventually(mended, 30), "nobody noticed the damage"

@@ -46,17 +46,23 @@ def test_each_silent_replica_needs_its_own_proof(up, second_is):
         k.kill(second)
 
 
+def force_until_fenced(k, write_delay):
+    """Kills two replicas, starts a forced recovery whose writes are slow, and returns once it has fenced the log."""
+    client, (*stopped, _) = one_sealed_row(k)
+    for node in stopped:
+        k.kill(node)
+    k.failpoint(["meta-1"], "blob/write", f"sleep {write_delay}")
+    command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
+    fenced = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/[0-9]*"))
+    assert eventually(fenced, 50, every=0.01), "set-up: the command recorded nothing"
+    return client, stopped, command
+
+
 @bug(878)
 def test_replicas_that_start_between_the_two_proofs(up):
     """The record has two copies, and the command's writes are slow, so the replicas are back before it looks again."""
     k = up()
-    client, (*stopped, _) = one_sealed_row(k)
-    for node in stopped:
-        k.kill(node)
-    k.failpoint(["meta-1"], "blob/write", "sleep 2s")
-    command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
-    fenced = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/[0-9]*"))
-    assert eventually(fenced, 50, every=0.01), "set-up: the command recorded nothing"
+    client, stopped, command = force_until_fenced(k, "2s")
     for node in stopped:
         k.start(node)
     k.failpoint(["meta-1"], "blob/write", "")
@@ -68,13 +74,7 @@ def test_replicas_that_start_between_the_two_proofs(up):
 def test_replicas_that_fall_silent_between_the_two_proofs(up):
     """As above, but their ports no longer refuse the command's connections, as if their machines had been switched off."""
     k = up()
-    client, (*stopped, _) = one_sealed_row(k)
-    for node in stopped:
-        k.kill(node)
-    k.failpoint(["meta-1"], "blob/write", "sleep 3s")
-    command = background(k.cli, "force-recover", "--accept-data-loss", node="meta-1", check=False)
-    fenced = lambda: any(int(file.name.split("-")[0]) for file in (k.dir / "store/logs").rglob("members/[0-9]*"))
-    assert eventually(fenced, 50, every=0.01), "set-up: the command recorded nothing"
+    client, stopped, command = force_until_fenced(k, "3s")
     set_links(k, ["meta-1"], stopped, "fail")
     k.failpoint(["meta-1"], "blob/write", "")
     done = command.result()

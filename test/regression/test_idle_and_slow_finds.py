@@ -144,10 +144,10 @@ def test_row_written_while_a_first_ttl_is_being_set(up, case):
     k = up()
     create(client := k.client(1))
     assert live(k) == [], "set-up: the first gateway cannot read"
-    k.failpoint(["gateway-1"], "blob/write", "" if case == "control" else "sleep 6s")
+    k.failpoint(["gateway-1"], "blob/write/catalog", "" if case == "control" else "sleep 6s")
     change = background(rest, k, 0, "collections/alter_properties", collectionName="c", properties={TTL: "6"})
     time.sleep(4.5)
-    k.failpoint(["gateway-1"], "blob/write", "")
+    k.failpoint(["gateway-1"], "blob/write/catalog", "")
     written = time.monotonic()
     client.insert("c", [row(1)])
     assert change.result()["code"] == 0, "set-up: the TTL was not set"

@@ -47,7 +47,7 @@ def test_iterator_keeps_a_row_that_left_a_partition_as_its_drop_began(up, during
     create(client := (k := up()).client())
     client.create_partition("c", "shop")
     client.insert("c", [row(1), row(2), row(4)]), client.insert("c", [row(3), row(5)], partition_name="shop")
-    k.failpoint(["gateway-2"], "blob/write", "sleep 3s")
+    k.failpoint(["gateway-2"], "blob/write/catalog", "sleep 3s")
     begin = lambda: client.query_iterator("c", batch_size=1, filter="id < 5")
     pages = None if during else begin()
     drop = background(k.client(1).drop_partition, "c", "shop", timeout=60)
@@ -55,7 +55,7 @@ def test_iterator_keeps_a_row_that_left_a_partition_as_its_drop_began(up, during
     pages = pages or begin()
     client.upsert("c", [row(3)], partition_name="_default")
     assert ids(client) == [1, 2, 3, 4, 5], "set-up: the drop took effect before the row had moved"
-    k.failpoint(["gateway-2"], "blob/write", "")
+    k.failpoint(["gateway-2"], "blob/write/catalog", "")
     drop.result()
     seen = []
     while page := pages.next():

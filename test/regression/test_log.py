@@ -341,7 +341,7 @@ def logs_hold(k, nodes, text):
 @bug(70)
 def test_returning_replica_whose_peers_have_moved(up):
     """A stream node dies and is replaced, a row is deleted, and the shard's other two replicas are moved by a drain. The node returns.
-    It catches up, as operations.md says: within 30 s its log of the deleted row is gone, and a drain of it ends."""
+    It catches up: within 30 s its log of the deleted row is gone, and a drain of it ends."""
     k = up(stream=6)
     client = k.client()
     create(client)
@@ -761,7 +761,7 @@ def test_dead_replica_is_replaced_beside_a_node_with_one_bad_folder(up):
 
 @bug(194)
 def test_drop_of_a_collection_whose_replicas_always_panic(up):
-    """Every replica of a shard panics whenever it starts. The operator follows docs/operations.md for a drop
+    """Every replica of a shard panics whenever it starts. The operator follows docs/operate/recovery.md for a drop
     that finds a shard stalled: force-recover, and drop it again. The collection is then gone."""
     up.__self__.env["TIDEWATER_EXIT_ON_PANIC"] = "0"
     k = up()

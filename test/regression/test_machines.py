@@ -131,7 +131,7 @@ def test_node_survives_a_disk_that_another_program_keeps_full(lone, tmp_path):
 @bug(58)
 def test_full_disk_does_not_end_a_node_that_runs_etcd(up):
     """A node has the meta role beside another, as the first three machines of docs/deployment.md do. Something else
-    fills its disk for ten seconds. Work resumes with no restart (docs/operations.md, Full disks): the process
+    fills its disk for ten seconds. Work resumes with no restart (docs/operate/disks-and-overload.md): the process
     lives, and its gateway answers."""
     small_disk = lambda folder: ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=300m tmpfs "$0" && exec "$@"', folder]
     if not attempt(subprocess.run, [*small_disk(os.environ["REGRESSION_CACHE"]), "true"], check=True, capture_output=True):

@@ -29,8 +29,8 @@ def test_filters_and_upserts_change_their_meaning_at_the_raise(up, monkeypatch):
         client = k.client()
         assert eventually(lambda: keys_in(client, "uk"), 60), "set-up: the cluster does not answer"
         passing = sorted(each["id"] for each in client.query("c", "a != 2", consistency_level="Strong"))
-        shown = json.loads(k.page("gateway-1", "/console/search?" + urlencode({"collection": "c", "like": "1", "filter": "a != 2"})))
-        assert sorted(int(hit["key"]) for hit in shown["hits"]) == passing, f"a query finds {passing}, and the console {shown}"
+        shown = json.loads(k.page("gateway-1", "/console/rows?" + urlencode({"collection": "c", "like": "1", "filter": "a != 2"})))
+        assert sorted(int(hit["key"]) for hit in shown["rows"]) == passing, f"a query finds {passing}, and the console {shown}"
         client.upsert("c", [upserted])
         return passing, keys_in(client, "uk")
 

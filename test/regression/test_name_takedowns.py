@@ -136,6 +136,7 @@ def test_what_is_no_takedown_stops_no_switch(up):
     fill(client, "v1", keys=range(1, 5))
     client.create_alias("v1", "c")
     client.delete("c", ids=[1])  # before v2 is created
+    client.insert("c", [row(1, seller=1)])
     fill(client, "v2", keys=range(1, 7))
     k.cli("ban", "c", "2", "--reason", "counterfeit")
     k.cli("unban", "c", "2", "--reason", "appeal")

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from conftest import bug, eventually, row
+from conftest import bug, create, eventually, row
 from scenarios import rest_call
 from test_name_takedowns import fill, keys_in, layouts, refused, switch
 
@@ -59,6 +59,24 @@ def test_a_fast_clock_at_a_collections_creation_hides_no_takedown(up, layout):
     other = k.client(1)
     other.delete("c", ids=[1]), other.insert("v2", [row(1, seller=1)])
     assert eventually(lambda: time.time() > created + 8)
+    assert refused(reply := switch(k, "v2", 1), "1"), f"the switch undid a takedown: {reply}"
+
+
+@bug(1221)
+@layouts
+def test_fast_clocks_of_a_gateway_and_of_other_logs_hide_no_takedown(up, layout):
+    """The nodes that hold another collection's log are fast from before its creation."""
+    k = up(stream=6, **{"read-replica": layout})
+    client, other = k.client(), k.client(1)
+    create(client, "v1"), client.create_alias("v1", "c")
+    k.failpoint(["gateway-1", *(fast := set(k.streams) - set(k.replicas("v1/0")))], "clock", "shift 4s")
+    create(other, "ahead"), other.insert("c", [row(1)])
+    assert set(k.replicas("ahead/0")) == fast, "set-up: the collections share a node"
+    k.rest("entities/upsert", {"collectionName": "ahead", "data": [row(1)]}), k.rest("entities/upsert", {"collectionName": "c", "data": [row(1)]})
+    k.rest("collections/create", {"collectionName": "v2", "dimension": 4})
+    created = time.time()
+    other.delete("c", ids=[1]), other.insert("v2", [row(1)])
+    assert eventually(lambda: time.time() > created + 4)
     assert refused(reply := switch(k, "v2", 1), "1"), f"the switch undid a takedown: {reply}"
 
 

@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 
-from conftest import bug, create, eventually, row
+from conftest import attempt, bug, create, eventually, row
 from scenarios import await_release, rest_call, restart
 from test_second_restores_finds import drop
 
@@ -86,3 +86,60 @@ def test_the_steps_for_bans_that_no_replica_has(up):
         assert eventually(lambda: refused(k) == [1, 3], 60), f"{when}, the keys that are refused are {refused(k)}"
         assert eventually(lambda: rest_call(k, "bans/list", collectionName="c")["code"] == 0), f"{when}, the bans cannot be listed"
         restart(k, *k.streams)
+
+
+@bug(1302)
+@pytest.mark.parametrize("name", ["c", "renamed"])
+def test_other_bans_that_are_synced_under_a_dropped_name_hide_no_loss(up, tmp_path, name):
+    k, true, other = up(), tmp_path / "true", tmp_path / "other"
+    client = sealed_bans(k)
+    k.cli("bans", "sync", true, "c")
+    create(client, "other"), create(client, "next")
+    k.cli("ban", "other", *map(str, range(10, 20)), "--reason", "stolen")
+    k.cli("bans", "sync", other, "other")
+    (other / "bans/other").rename(other / "bans" / name)
+    if name != "c":
+        client.rename_collection("c", name)
+        (true / "bans/c").rename(true / "bans" / name)
+    for file in list(k.dir.glob("store/bans/c/*.[ab]")):
+        file.unlink()
+    drop(k, name)
+    take_name = lambda: rest_call(k, "collections/rename", collectionName="next", newCollectionName=name)
+    done = k.cli("bans", "sync", other, name, check=False)
+    assert done.returncode and "has lost a file" in done.stdout, f"the sync took other bans for the lost ones: {done.stdout}"
+    assert "has lost a file" in str(reply := take_name()), f"the name moved without its bans: {reply}"
+    k.cli("bans", "sync", true, name)
+    assert take_name()["code"] == 0 and refused(k, name) == [1, 3], "the lost bans did not free the name"
+
+
+@bug(1302)
+def test_new_bans_hide_no_loss_from_the_names_next_collection(up, tmp_path):
+    k = up(**{"read-replica": "local"})
+    create(client := k.client(), shards=1)
+    k.cli("ban", "c", "1", "--reason", "counterfeit")
+    client.flush("c", timeout=60)
+    first = list(k.dir.glob("store/bans/c/*.[ab]"))
+    k.cli("ban", "c", "3", "--reason", "counterfeit")
+    client.flush("c", timeout=60)
+    k.cli("bans", "sync", tmp_path / "place", "c")
+    drop(k, "c")
+    for file in first:
+        file.unlink()
+    create(client, shards=1)
+    assert eventually(lambda: "bans_unreadable" in k.cli("status", check=False).stdout, 60), "set-up: the loss does not show"
+    k.cli("ban", "c", "10", "11", "--reason", "stolen")
+    client.flush("c", timeout=60)
+    assert "has lost a file" in str(reply := rest_call(k, "bans/list", collectionName="c")), f"new bans hid the loss: {reply}"
+    k.cli("bans", "sync", tmp_path / "place", "c")
+    assert eventually(lambda: rest_call(k, "entities/upsert", collectionName="c", data=[row(0)])["code"] == 0, 60), "the sync repaired nothing"
+    assert refused(k) == [1, 3], f"the keys that are refused are {refused(k)}"
+
+
+@bug(1302)
+def test_ledger_that_has_lost_every_file_stops_the_names_next_collection(up):
+    client = sealed_bans(k := up())
+    drop(k, "c")
+    for file in list(k.dir.glob("store/bans/c/*.[ab]")):
+        file.unlink()
+    create(client, shards=1)
+    assert not attempt(client.upsert, "c", [row(1)], timeout=3), "a key whose ban was lost was written"

@@ -1,4 +1,4 @@
-"""Random sequential histories of writes, deletes, backups, drops and restores, with no faults, judged by docs/operate/backup-and-restore.md.
+"""Random sequential histories of writes, deletes, backups, drops and restores, with no faults, judged by journal/handoff/restore-rule.md.
 
 RESTORE_SEEDS=100-199 plays those seeds instead of the usual ones. A history that fails is shrunk before it is reported.
 """

@@ -3,14 +3,30 @@ import fcntl, itertools, json, os, queue, select, socket, subprocess, sys, threa
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from signal import SIGCONT, SIGSTOP
+from unittest import mock
 
 import grpc
 import pytest
 from pymilvus import Collection, DataType, connections, utility
+from pymilvus.client.grpc_handler import GrpcHandler
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2 as milvus, milvus_pb2_grpc
 
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import background, live_keys, metric, node_sdk, rows_within, stub_of, upsert_request
+
+
+def reconnecting_surely(register=GrpcHandler._internal_register):
+    """About once in 400 on busy cores, pymilvus's new channel is given the connection that has just broken, and it gives the call up
+    without resending it. That Connect reaches no server, so repeating it plays the same scenario as the other 399."""
+    def repeated(*args, **kwargs):
+        try:
+            return register(*args, **kwargs)
+        except grpc.RpcError as error:
+            if not error.details().startswith("Stream removed"):
+                raise
+            time.sleep(0.05)
+            return register(*args, **kwargs)
+    return mock.patch.object(GrpcHandler, "_internal_register", repeated)
 
 
 class Relay:
@@ -37,7 +53,7 @@ class Relay:
     def lose_reply(self, call, meanwhile):
         """Makes the call, withholds its reply during `meanwhile`, then breaks the connection: the SDK resends."""
         self.mute = True
-        with ThreadPoolExecutor() as pool:
+        with reconnecting_surely(), ThreadPoolExecutor() as pool:
             pending = pool.submit(attempt, call)
             meanwhile()
             assert not pending.done(), "set-up: the call ended before its connection broke"

@@ -3,12 +3,16 @@ import json
 import time
 
 import grpc
-from pymilvus import Collection
+from pymilvus import Collection, DataType
 from pymilvus.grpc_gen import milvus_pb2_grpc
 
-from conftest import bug, create, ids, row
+from conftest import attempt, bug, create, ids, row
 from scenarios import upsert_request
+from test_converted_copies_finds import begin_with_field
 from test_definitions import create_listings, retry_id, sent_to_a_paused_gateway
+from test_import_takedowns import auto_id_feed, save, total
+from test_late_copies import switch_after_a_takedown
+from test_market_finds import FORWARD, switch_is_refused
 from test_retries import orm
 
 
@@ -65,3 +69,29 @@ def test_pages_by_offset_around_an_insert(up):
     first = page(0)
     client.insert("c", [row(1, vector=[1, 1, 0, 0])])
     assert page(1) != first, f"both pages have {first}"
+
+
+@bug(1325)
+def test_late_plain_copy_after_forwarding_has_ended(up):
+    switch_after_a_takedown(client := up(gateways=1).client())
+    client.drop_collection_properties("v1", [FORWARD])
+    attempt(client.upsert, "v2", [row(1, version=1)])
+    assert ids(client) == [2], "a late copy undid a takedown"
+
+
+@bug(1326)
+def test_stale_plain_copy_of_a_row_that_lost_a_dynamic_field(up):
+    begin_with_field(client := up(gateways=1).client(), "state", None, {"datatype": DataType.VARCHAR, "max_length": 20})
+    client.upsert("c", [row(1, version=1, state="reserved")])
+    client.upsert("c", [row(1, version=1)])
+    client.upsert("v2", [row(1, version=1, state="reserved")])
+    assert switch_is_refused(client, 1), "the switch brought back a value that had been removed"
+
+
+@bug(1334)
+def test_changed_row_with_an_auto_id_after_its_takedown(up, tmp_path):
+    client, file = auto_id_feed(k := up(), tmp_path / "rows.jsonl", 1)
+    k.cli("import", "c", file)
+    client.delete("c", filter="n == 0")
+    k.cli("import", "c", save(file, [{"vector": [1, 2, 3, 0], "n": 0, "title": "mended"}]), check=False)
+    assert total(client) == 0, "a mended row undid its takedown"

@@ -312,6 +312,28 @@ def test_recall_under_ip_with_a_few_long_rows(up):
     assert np.mean([target - value for (_, target), value in got.items()]) <= 0.015, f"recall by limit and target was {got}"
 
 
+@bug(1340)
+def test_long_rows_that_arrive_after_calibration_are_found(up):
+    """Under IP, 200,000 unit rows are searched 500 times. Then come one row that is 20 times as long, and later 200 that are three times
+    as long. Each lot is searched at once, and again when it is sealed. The searches find 99% of the long rows that they should (promise 12)."""
+    listings, k = Listings(seed=3), up(gateways=1)
+    client, rows = k.client(), unit(listings.usual(200_000))
+    client.create_collection("c", dimension=64, metric_type="IP", timeout=30)
+    k.load("c", rows)
+    settle(client)
+    search(client, unit(listings.usual(500)), 10)
+    for count, length in [(1, 20), (200, 3)]:
+        new, queries = length * unit(listings.usual(count)), unit(listings.usual(200))
+        insert(client, len(rows), new)
+        rows, found = np.vstack([rows, new]), {"growing": search(client, queries, 10)}
+        client.flush("c", timeout=60)
+        found["sealed"] = search(client, queries, 10)
+        best = np.argpartition(-(queries @ rows.T), 9)[:, :9]  # The tenth may be too close to call.
+        for state, answers in found.items():
+            hits = [key in answer for keys, answer in zip(best, answers) for key in keys if key >= 200_000]
+            assert np.mean(hits) >= 0.99, f"with {count} {state} rows of length {length}, {sum(hits)} of {len(hits)} were found"
+
+
 @bug(42)
 def test_relisting_is_found_by_its_own_vector_under_ip(up):
     """Under IP, all rows have unit length, so each is its own best match. 300 sealed listings are listed again, each with a vector

@@ -62,7 +62,7 @@ def test_first_ttl_counts_from_when_it_is_set_after_a_failed_attempt(up, tried):
     assert live(k) == [1], "set-up: the first gateway cannot read"
     if tried:
         operator = k.client(0)
-        k.failpoint(["gateway-1"], "blob/write", "sleep 2s")
+        k.failpoint(["gateway-1"], "blob/write/catalog", "sleep 2s")
         assert not attempt(operator.alter_collection_properties, "c", {TTL: 6}, timeout=3), "set-up: the call did not time out"
         k.kill("gateway-1")
     client.insert("c", [row(2)])

@@ -19,7 +19,7 @@ def save(k, what):
 
 
 def roll_back(k, folders):
-    """If only the store is put back, this follows operations.md: move the nodes' folders aside, start, and recover the shards."""
+    """If only the store is put back, this follows recovery.md: move the nodes' folders aside, start, and recover the shards."""
     stop_all(k)
     for folder in k.dir / "store", *(node["dir"] for node in k.nodes.values()):
         shutil.rmtree(folder)

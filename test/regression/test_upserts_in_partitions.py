@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from conftest import attempt, bug, create, ids, row
+from test_import_takedowns import deleted, left_out, save
 
 
 def keys_in(client, partition):
@@ -60,3 +61,24 @@ def test_upsert_undoes_no_move_that_overtakes_its_read(up, rows):
     assert found == [moved[::2], moved[1::2]], f"of the moved keys {moved}, the two partitions have {found}"
     other.drop_partition("c", "uk")
     assert ids(other) == moved, f"the drop left the keys {ids(other)}"
+
+
+@bug(1300)
+@pytest.mark.parametrize("layout", ["local", "remote"])
+def test_import_undoes_no_move_that_overtakes_its_read(up, layout):
+    """Gateway 1 sleeps between its read and its write. Key 100 is down, and 101 is banned."""
+    with_partitions(k := up(gateways=2, **{"read-replica": layout}))
+    other, rows = k.client(1), [row(key) for key in range(102)]
+    other.insert("c", rows, partition_name="uk")
+    other.delete("c", ids=[100]), k.cli("ban", "c", "101", "--reason=stolen")
+    k.failpoint(["gateway-1"], "upsert/read", "sleep 1s")
+    with ThreadPoolExecutor() as pool:
+        importing = pool.submit(left_out, k, "c", save(k.dir / "rows.jsonl", rows), node="gateway-1")
+        moved = []
+        while not importing.done() and len(moved) < 100:
+            other.upsert("c", [row(len(moved))], partition_name="de")
+            moved.append(len(moved))
+            time.sleep(0.1)
+    assert importing.result() == {**deleted(100), "101": "banned"}, "the wrong keys were named"
+    found = [keys_in(other, name) for name in ("de", "uk", "_default")]
+    assert found == [moved, list(range(len(moved), 100)), []], f"of the moved keys {moved}, the partitions have {found}"

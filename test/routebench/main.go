@@ -65,6 +65,7 @@ func main() {
 		effort, err := strconv.ParseFloat(field, 64)
 		check(err)
 		b.route(effort)
+		b.widen(effort)
 	}
 }
 
@@ -96,7 +97,7 @@ func (b *bench) route(effort float64) {
 		probes = b.tables[0].Route(query, effort, probes[:0])
 		for _, row := range b.Neighbours[i] {
 			home := b.tables[0].Nearest(row)
-			if sought++; slices.ContainsFunc(probes, func(p ivf.Probe) bool { return p.Region == home.Region && p.Cell == home.Cell }) {
+			if sought++; includes(probes, home) {
 				found++
 			}
 		}
@@ -108,6 +109,35 @@ func (b *bench) route(effort float64) {
 	}
 	n := float64(len(b.Queries))
 	fmt.Printf("%6.0f  %.4f  %5.0f  %7.1f  %6.1f\n", effort, found/sought, cells/n, regions/n, took)
+}
+
+// widen measures second rounds of twice the cells, for the hardest sixth of the queries.
+func (b *bench) widen(effort float64) {
+	table, firsts, hardest := b.tables[0], make([][]ivf.Probe, len(b.Queries)), make([]int, len(b.Queries))
+	for i, query := range b.Queries {
+		firsts[i], hardest[i] = table.Route(query, effort, nil), i
+	}
+	slices.SortFunc(hardest, func(i, j int) int { return len(firsts[j]) - len(firsts[i]) })
+	hardest = hardest[:len(hardest)/6]
+	var probes []ivf.Probe
+	routeAgain := func(t *ivf.Table, i int) { probes = t.RouteWide(b.Queries[i], 2*len(firsts[i]), nil, probes[:0]) }
+	took := b.time(len(hardest)/8, func(t *ivf.Table, call int) { routeAgain(t, hardest[8*call]) })
+	var found, sought, cells float64
+	for _, i := range hardest {
+		routeAgain(table, i)
+		for _, row := range b.Neighbours[i] {
+			home := table.Nearest(row)
+			if sought++; includes(firsts[i], home) || includes(probes, home) {
+				found++
+			}
+		}
+		cells += float64(len(probes))
+	}
+	fmt.Printf("  wide  %.4f  %5.0f  %7s  %6.1f\n", found/sought, cells/float64(len(hardest)), "", took)
+}
+
+func includes(probes []ivf.Probe, cell ivf.Probe) bool {
+	return slices.ContainsFunc(probes, func(p ivf.Probe) bool { return p.Region == cell.Region && p.Cell == cell.Cell })
 }
 
 const passes = 6

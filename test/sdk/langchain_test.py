@@ -8,6 +8,7 @@ import unittest
 from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_milvus import BM25BuiltInFunction, Milvus
+from langchain_milvus.utils.sparse import BaseSparseEmbedding
 from pymilvus import MilvusException
 
 for noisy in "pymilvus", "langchain_milvus":  # they log each expected refusal
@@ -21,6 +22,14 @@ IDS = ["a", "b", "c"]
 
 def texts(documents):
     return sorted(document.page_content for document in documents)
+
+
+class Letters(BaseSparseEmbedding):
+    def embed_query(self, query):
+        return {ord(letter): 1.0 for letter in query}
+
+    def embed_documents(self, texts):
+        return [self.embed_query(text) for text in texts]
 
 
 class LangChain(unittest.TestCase):
@@ -72,7 +81,32 @@ class LangChain(unittest.TestCase):
         self.assertCountEqual(texts(store.similarity_search("red bike", expr=f"seller == {seller!r}")),
                               [d.page_content for d in DOCUMENTS if d.metadata["seller"] == seller])
 
-    def test_refusals(self):
-        for options in [dict(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])]:
-            with self.assertRaisesRegex(MilvusException, "refused.*not supported"):
-                self.store(**options).add_documents(DOCUMENTS, ids=IDS)
+    def test_hybrid(self):
+        store = self.store(builtin_function=BM25BuiltInFunction(), vector_field=["dense", "sparse"])
+        store.add_documents(DOCUMENTS, ids=IDS)
+        for ranker in {}, dict(ranker_type="rrf", ranker_params={"k": 100}), dict(ranker_type="weighted", ranker_params={"weights": [0.1, 0.9]}):
+            self.assertEqual(texts(store.similarity_search("a SOFA", k=1, **ranker)), ["blue sofa"])
+        self.assertEqual(texts(store.similarity_search("sofa", expr="price < 100")), ["green lamp", "red bike"])
+        self.assertTrue(store.delete(["b"]))
+        self.assertEqual(texts(store.similarity_search("sofa")), ["green lamp", "red bike"])
+
+    def test_sparse_embedding_with_default_parameters(self):  # See bug 1140.
+        for name, embedding, fields in ("lc_sparse", Letters(), "sparse"), ("lc_both", [EMBEDDING, Letters()], ["dense", "sparse"]):
+            store = Milvus(embedding, collection_name=name, connection_args={"uri": URIS[0]}, vector_field=fields)
+            store.add_documents(DOCUMENTS, ids=IDS)
+            self.assertEqual(texts(store.similarity_search("green lamp", k=1)), ["green lamp"])
+
+    def test_default_parameters_of_every_index(self):
+        store = self.store()
+        store.add_documents(DOCUMENTS, ids=IDS)
+        for index, defaults in store.default_search_params.items():
+            with self.subTest(index):
+                self.assertEqual(texts(store.similarity_search("blue sofa", k=1, param={"params": defaults["params"]})), ["blue sofa"])
+        self.assertRaisesRegex(MilvusException, "exatc", store.similarity_search, "blue sofa", param={"params": {"exatc": True}})
+
+    def test_keywords_alone_and_two_embeddings(self):
+        for name, embedding, options in [("lc_words", None, dict(builtin_function=BM25BuiltInFunction(), vector_field="sparse")),
+                                         ("lc_two", [EMBEDDING, DeterministicFakeEmbedding(size=8)], dict(vector_field=["one", "two"]))]:
+            store = Milvus(embedding, collection_name=name, connection_args={"uri": URIS[0]}, **options)
+            store.add_documents(DOCUMENTS, ids=IDS)
+            self.assertEqual(texts(store.similarity_search("green lamp", k=1)), ["green lamp"])

@@ -4,7 +4,7 @@ const assert = require('node:assert/strict');
 const { readFileSync } = require('node:fs');
 const { after, test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
-const { DataType, MilvusClient } = require('@zilliz/milvus2-sdk-node');
+const { DataType, FunctionType, MilvusClient, RRFRanker, WeightedRanker } = require('@zilliz/milvus2-sdk-node');
 
 const gateways = process.env.TIDEWATER_GATEWAYS.split(',');
 const client = new MilvusClient({ address: gateways[0] });
@@ -185,4 +185,45 @@ test('an iterator that predates an insert sends what a later one with a limit do
   const late = await history(look, () => recorded.queryIterator({ ...options, limit: 4 }));
   assert.equal(early.length, 6);
   assert.deepEqual(early, late);
+});
+
+test('keywords, sparse vectors and hybrid search', async t => {
+  const c = await create(t, 'node_hybrid', {
+    consistency_level: 'Strong',
+    fields: [
+      { name: 'id', data_type: DataType.Int64, is_primary_key: true },
+      { name: 'photo', data_type: DataType.FloatVector, dim: 2 },
+      { name: 'price', data_type: DataType.Int32 },
+      { name: 'title', data_type: DataType.VarChar, max_length: 99, enable_analyzer: true, enable_match: true, analyzer_params: { type: 'english' } },
+      { name: 'words', data_type: DataType.SparseFloatVector, is_function_output: true },
+      { name: 'tags', data_type: DataType.SparseFloatVector },
+    ],
+    functions: [{ name: 'bm25', type: FunctionType.BM25, input_field_names: ['title'], output_field_names: ['words'], params: {} }],
+    index_params: [
+      { field_name: 'photo', index_type: 'AUTOINDEX', metric_type: 'L2' },
+      { field_name: 'words', index_type: 'SPARSE_INVERTED_INDEX', metric_type: 'BM25' },
+      { field_name: 'tags', index_type: 'SPARSE_WAND', metric_type: 'IP', params: { drop_ratio_build: 0.2 } },
+    ],
+  });
+  await ok(client.insert({ ...c, data: [
+    { id: 1, photo: [0, 0], price: 900, title: 'Brompton M6L folding bike', tags: { 7: 0.5 } },
+    { id: 2, photo: [1, 0], price: 120, title: 'Folding bikes, a pair', tags: { 7: 2, 9: 1 } },
+    { id: 3, photo: [2, 0], price: 40, title: 'Bike rack, folds flat', tags: { 9: 1 } },
+  ] }));
+  const found = async options => (await ok(other.search({ ...c, limit: 3, ...options }))).results;
+  assert.deepEqual(ids(await found({ data: ['brompton bike'], anns_field: 'words' })), [1, 2, 3]);
+  assert.deepEqual(await found({ data: [{ 7: 1 }], anns_field: 'tags', output_fields: ['tags'] }),
+    [{ score: 2, id: '2', tags: { 7: 2, 9: 1 } }, { score: 0.5, id: '1', tags: { 7: 0.5 } }]);
+  assert.deepEqual(ids((await ok(other.query({ ...c, filter: "PHRASE_MATCH(title, 'folding bike')" }))).data), [1, 2]);
+
+  const data = [{ data: [2, 0], anns_field: 'photo', params: { ef: 10 } }, { data: 'm6l', anns_field: 'words' }, { data: { 7: 1 }, anns_field: 'tags' }];
+  assert.deepEqual(ids(await found({ data })), [1, 2, 3]);
+  assert.deepEqual((await found({ data, rerank: RRFRanker(1) })).map(hit => hit.score.toFixed(3)), ['1.083', '0.833', '0.500']);
+  assert.deepEqual(ids(await found({ data, rerank: WeightedRanker([1, 0, 0.1]) })), [3, 2, 1]);
+  const near100 = { name: 'price', type: FunctionType.RERANK, input_field_names: ['price'], params: { reranker: 'decay', function: 'exp', origin: 100, scale: 100 } };
+  assert.deepEqual(ids(await found({ data, rerank: near100 })), [2, 3, 1]);
+  assert.deepEqual(ids(await found({ data: ['brompton bike'], anns_field: 'words', rerank: near100 })), [2, 3, 1]);
+
+  await ok(client.delete({ ...c, filter: "TEXT_MATCH(title, 'brompton')" }));
+  assert.deepEqual((await found({ data, output_fields: ['price'] })).map(hit => hit.price), [120, 40]);
 });

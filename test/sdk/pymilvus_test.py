@@ -228,8 +228,8 @@ class Pymilvus(unittest.TestCase):
         self.refused("several fields", client.search, self.name, [vector], search_params={"params": {"group_by_fields": "id,n"}})
         self.refused("partition", client.search, self.name, [vector], partition_names=["p"])
         self.refused("CreateResourceGroup", client.create_resource_group, "group")
-        self.refused("HybridSearch", client.hybrid_search, self.name, [AnnSearchRequest([vector], "vector", {}, 1)], RRFRanker())
-        self.refused("insertRate", client.create_collection, "py_rate", dimension=2, properties={"collection.insertRate.max.mb": 1})
+        self.refused("anns_field", client.hybrid_search, self.name, [AnnSearchRequest([vector], "other", {}, 1)], RRFRanker())
+        self.refused("deleteRate", client.create_collection, "py_rate", dimension=2, properties={"collection.deleteRate.max.mb": 1})
         self.refused("database", MilvusClient(URIS[0], db_name="elsewhere").list_collections)
         self.assertEqual(self.count(), 1)
 

@@ -20,11 +20,12 @@ import (
 
 // Where "make test" installs the SDKs.
 const (
-	python  = "../../.tools/venv/bin/python"
-	nodeSDK = "node_modules/@zilliz/milvus2-sdk-node"
-	goSDK   = "../../.tools/goclient.test"
-	oldGo   = "../../.tools/oldgo"
-	javaSDK = "../../.tools/java"
+	python      = "../../.tools/venv/bin/python"
+	llamaPython = "../../.tools/llamaindex/bin/python"
+	nodeSDK     = "node_modules/@zilliz/milvus2-sdk-node"
+	goSDK       = "../../.tools/goclient.test"
+	oldGo       = "../../.tools/oldgo"
+	javaSDK     = "../../.tools/java"
 )
 
 // -vectordbbench shows that VectorDBBench runs unmodified; it has found no bug in the server, and no other gain was
@@ -44,6 +45,10 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, python, "-m", "unittest", "-v", "pages_test")
 	})
+	t.Run("hybrid", func(t *testing.T) {
+		t.Parallel()
+		run(t, gateways, python, "-m", "unittest", "-v", "hybrid_test")
+	})
 	t.Run("node", func(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, "node", "--test", "node.test.js")
@@ -56,6 +61,11 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		run(t, gateways, python, "-m", "unittest", "-v", "langchain_test")
 	})
+	t.Run("llamaindex", func(t *testing.T) {
+		require(t, llamaPython)
+		t.Parallel()
+		run(t, gateways, llamaPython, "-m", "unittest", "-v", "llamaindex_test")
+	})
 	t.Run("curl", func(t *testing.T) {
 		t.Parallel()
 		testREST(t, gateways, "http")
@@ -65,7 +75,10 @@ func TestStockClients(t *testing.T) {
 		t.Parallel()
 		testRESTUnderLoad(t, gateways)
 	})
-	for name, document := range map[string]string{"readme": "README.md", "guide to pages": "docs/guide/pages.md", "guide to retries": "docs/guide/retries.md"} {
+	for name, document := range map[string]string{
+		"readme": "README.md", "guide to pages": "docs/guide/pages.md", "guide to retries": "docs/guide/retries.md",
+		"guide to hybrid search": "docs/guide/hybrid-search.md",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			example, want := documented(t, document, "python", `(?m)^print\(.*# (.*\n)`)

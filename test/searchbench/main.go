@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -22,6 +23,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
@@ -45,6 +47,7 @@ var (
 	seed        = flag.Uint64("seed", 1, "of the synthetic rows and queries")
 	metricName  = flag.String("metric", "L2", "L2, IP or COSINE")
 	k           = flag.Int("k", 10, "neighbours a query")
+	nodes       = flag.Int("nodes", 1, "query nodes, each of which finds the best rows of its own regions")
 	queries     = flag.Int("queries", 2000, "held-out queries")
 	rowsPerCell = flag.Int("cell", ivf.RowsPerCell, "mean rows a cell")
 	regionRows  = flag.Int("region", 40_000, "mean rows a region")
@@ -93,6 +96,8 @@ type searcher struct {
 	byOwner [][]uint32
 	owners  []int
 	routing time.Duration
+	hits    []rabitq.Hit
+	work    rabitq.Work
 }
 
 func (s *searcher) search(query []float32, nprobe float64) []rabitq.Hit {
@@ -111,17 +116,33 @@ func (s *searcher) scan(query []float32) []rabitq.Hit {
 		}
 		s.byOwner[p.Region] = append(s.byOwner[p.Region], p.Cell)
 	}
-	s.cells.Reset(query, s.metric, *k)
+	s.hits, s.work = s.hits[:0], rabitq.Work{}
+	for node := range *nodes {
+		s.scanNode(query, node)
+	}
+	slices.SortFunc(s.hits, func(a, b rabitq.Hit) int { return cmp.Compare(a.Distance, b.Distance) })
+	return s.hits[:min(*k, len(s.hits))]
+}
+
+// scanNode does one query node's share of a search.
+func (s *searcher) scanNode(query []float32, node int) {
+	s.cells.Reset(query, s.metric, read.Collector{Limit: *k}.FirstAsk().Limit)
 	for _, r := range s.owners {
-		s.cells.Scan(s.indexes[r], s.byOwner[r], func(uint32) bool { return true })
-		s.byOwner[r] = s.byOwner[r][:0]
+		if r%*nodes == node {
+			s.cells.Scan(s.indexes[r], s.byOwner[r], func(uint32) bool { return true })
+			s.byOwner[r] = s.byOwner[r][:0]
+		}
 	}
 	hits, err := s.cells.Finish(func(_ int, row uint32, dst []float32) error {
 		copy(dst, s.row(int(row)))
 		return nil
 	})
 	check(err)
-	return hits
+	s.hits = append(s.hits, hits...)
+	work := s.cells.Work()
+	s.work.Scanned += work.Scanned
+	s.work.Reranked += work.Reranked
+	s.work.Read += work.Read
 }
 
 // measure runs every query three times, and reports the median pass.
@@ -134,7 +155,7 @@ func (c *catalogue) measure(nprobe float64) {
 		start := threadTime()
 		for q := range *queries {
 			copy(answers[q**k:], s.search(c.queries[q**dim:][:*dim], nprobe))
-			work := s.cells.Work()
+			work := s.work
 			regions, cells = regions+len(s.owners), cells+len(s.probes)
 			scanned, reranked, read = scanned+work.Scanned, reranked+work.Reranked, read+work.Read
 		}

@@ -121,7 +121,7 @@ func (s *secured) testPeers(t *testing.T) {
 	anonymous := &tls.Config{InsecureSkipVerify: true}
 	impostor := anonymous.Clone()
 	impostor.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &s.elsewhere.Peer().Certificates[0], nil
+		return s.elsewhere.NodeCertificate(), nil
 	}
 	for _, n := range s.Nodes {
 		offsets := []int{0}

@@ -23,7 +23,7 @@ import (
 
 var (
 	duration = flag.Duration("duration", 90*time.Second, "how long to churn, at full pace; a slow machine takes longer over the same rows")
-	horizon  = flag.Duration("horizon", 10*time.Second, "the cluster's horizon; with one longer than the run, the test must fail")
+	horizon  = flag.Duration("horizon", 10*time.Second, "the cluster's horizon, and its audit log's retention; with one longer than the run, the test must fail")
 )
 
 const (
@@ -45,8 +45,10 @@ func TestSpaceLevelsOffUnderChurn(t *testing.T) {
 		t.Skip("it churns for a minute and a half")
 	}
 	cluster := localtest.Start(t, local.Options{Meta: 1, Gateways: 1, Query: 2, Index: 1, Env: []string{"TIDEWATER_SEAL=5000,1s"}})
-	if out, err := exec.Command(cluster.Nodes[0].Argv[0], "horizon", horizon.String(), "--node", cluster.Dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	for _, setting := range [][]string{{"horizon"}, {"audit-log", "retention"}} {
+		if out, err := exec.Command(cluster.Nodes[0].Argv[0], append(setting, horizon.String(), "--node", cluster.Dir)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
 	}
 	db, err := client.Dial(cluster.Gateways...)
 	if err != nil {

@@ -20,6 +20,16 @@ func (h *history) rebuild() {
 	h.copyFrom(from, h.create(h.newName()))
 }
 
+// copyOldRows fills a spare collection by plain writes from a file, which may be older than that collection.
+func (h *history) copyOldRows() {
+	spares := slices.DeleteFunc(h.spares(), func(c *collection) bool { return c.declared || c.successor != nil })
+	if len(spares) > 0 && len(h.files) > 0 {
+		batch := maps.Clone(pick(h, h.files).rows)
+		maps.DeleteFunc(batch, func(key int64, _ row) bool { return h.everBanned(key) })
+		h.write(pendingCopy{to: pickRecent(h, spares), rows: batch})
+	}
+}
+
 // declareSuccessor begins a change of model, as docs/guide/aliases.md has it.
 func (h *history) declareSuccessor() {
 	_, from := h.served()

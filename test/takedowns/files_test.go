@@ -7,7 +7,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 )
 
 // file is an export, or a feed that the application wrote. It is imported any number of times, however old it is.
@@ -24,10 +27,31 @@ func (h *history) export() {
 	name, c := h.served()
 	want := h.step("export %s", name)
 	f := file{name: fmt.Sprintf("step%d.parquet", h.now), from: name, rows: c.rows.asOf(h.now), read: h.now}
-	h.mustRun("export", name, f.name)
+	h.exportFrom(time.Now(), name, f.name, len(f.rows))
 	h.files = append(h.files, f)
 	h.succeeded["export"]++
 	h.settle(want)
+}
+
+var exportTime = regexp.MustCompile(`Exported (\d+) rows?, .*\(timestamp (\d+)\)`)
+
+// exportFrom exports until the snapshot is no older than a time. An export is as of its collection's last tick,
+// which can precede the last steps in other collections, and the model orders it after them.
+func (h *history) exportFrom(earliest time.Time, name, file string, rows int) {
+	h.eventually(func() error {
+		h.check(os.RemoveAll(filepath.Join(h.folder, file)))
+		out, status := h.run("export", name, file)
+		printed := exportTime.FindStringSubmatch(out)
+		if status != 0 || printed == nil || printed[1] != strconv.Itoa(rows) {
+			h.t.Fatalf("every export should have %d rows, and give its time", rows)
+		}
+		snapshot, err := strconv.ParseUint(printed[2], 10, 64)
+		h.check(err)
+		if at := hlc.Timestamp(snapshot).Time(); !at.After(earliest) {
+			return fmt.Errorf("the export is as of %v, which is not after %v", at, earliest)
+		}
+		return nil
+	})
 }
 
 // writeFeed saves some of a name's rows, and new listings.

@@ -32,7 +32,9 @@ func (h *history) drop(c *collection) {
 	h.check(h.clients[0].Drop(h.ctx(), c.name))
 	delete(h.holders, c.name)
 	h.abandonCopies(c)
-	h.abandonCopies(c.successor) // The guide has the original outlast them.
+	if c.successor != h.holders[alias] || !c.names[alias] { // Nothing could tell them from listings.
+		h.abandonCopies(c.successor)
+	}
 	h.settle(want)
 }
 

@@ -35,7 +35,7 @@ var round = slices.Concat(
 	slices.Repeat([]func(*history){(*history).deleteKeys, (*history).deleteSeller, (*history).edit, (*history).restore, (*history).landCopy}, 2),
 	[]func(*history){
 		(*history).ban, (*history).rebuild, (*history).declareSuccessor, (*history).readCopy, (*history).backUp,
-		(*history).release, (*history).export, (*history).writeFeed, (*history).dropServed,
+		(*history).release, (*history).export, (*history).writeFeed, (*history).dropServed, (*history).copyOldRows, (*history).bulkImport,
 	},
 )
 
@@ -44,7 +44,7 @@ var needed = map[string]int{
 	"listing": 10, "relisting": 3, "edit": 3, "delete by key": 3, "delete by filter": 3, "ban": 2, "copy": 3,
 	"switch": 3, "rename": 2, "move to a successor": 1, "move to a plain rebuild": 1, "move to a restored copy": 1,
 	"backup": 2, "restore": 2, "release": 1, "export": 2,
-	"import of an export": 2, "import with --as-of": 1, "import with no time": 1, "forced recovery": 1,
+	"import of an export": 2, "import with --as-of": 1, "import with no time": 1, "bulk import": 1, "forced recovery": 1,
 }
 
 func TestNoTakedownIsUndoneAndNoLiveRowIsLost(t *testing.T) {

@@ -12,7 +12,7 @@ class Disk(enum.Enum):
 
     AVOIDED = "memory"  # if the machine has plenty
     USED = "disk"
-    TIMED = "quiet disk"  # No job that merely uses the disk starts until these have ended.
+    TIMED = "quiet disk"  # These run one at a time, and no job that merely uses the disk starts until they have ended.
 
 
 def by_exit_status(output: str) -> tuple[str, str]:

@@ -48,11 +48,11 @@ class Placement:
 
     def start(self) -> list[tuple[Job, list[int]]]:
         """Takes the jobs that can start now from those that wait, and returns each with its cores."""
-        disk_is_timed = any(job.disk == Disk.TIMED for job in [*self.waiting, *(job for s in self.sets for job in s.jobs)])
+        disk_is_timed = self.disk_is_taken() or any(job.disk == Disk.TIMED for job in self.waiting)
         started, passed_over = [], []
         blocked: list[Job] = []
         for job in self.waiting:
-            held_back = job.disk == Disk.USED and disk_is_timed
+            held_back = (job.disk == Disk.USED and disk_is_timed) or (job.disk == Disk.TIMED and self.disk_is_taken())
             chosen = None if held_back else self.find_set(job, blocked)
             if chosen:
                 chosen.jobs.append(job)
@@ -63,6 +63,10 @@ class Placement:
                 blocked.append(job)
         self.waiting = passed_over
         return started
+
+    def disk_is_taken(self) -> bool:
+        """Whether a running job must have the disk to itself."""
+        return any(job.disk == Disk.TIMED for s in self.sets for job in s.jobs)
 
     def same_kind(self, a: Job, b: Job) -> bool:
         return a.shares == b.shares and self.width(a) == self.width(b)

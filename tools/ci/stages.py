@@ -5,7 +5,7 @@ import subprocess
 import cases
 import gotests
 from job import ROOT, Disk, Job
-from runner import usable_cores
+from runner import memory_folder, usable_cores
 
 STAGES = ("lint", "test", "race", "faults", "fuzz", "promises", "regression")
 # `make check` runs these in place of lint and test.
@@ -31,9 +31,10 @@ def jobs(stage: str, go: gotests.GoTests, patterns: list[str], words: list[str])
         return [Job(stage, "all", ["make", stage], cores=max(4, len(usable_cores()) // 2), shares=False, disk=Disk.USED)]
     if stage in ("test", "race"):
         return [job for package in gotests.packages(patterns) for job in go.jobs(stage, package, words)]
-    if stage == "faults":  # It runs a cluster for every four cores, and times them, so it gets the machine to itself.
+    if stage == "faults":  # It times one cluster after another, so it gets the disk to itself, and twice the cores that one needs.
+        cores = 8 if memory_folder() else len(usable_cores())  # Neighbours with no folder in memory would use that disk.
         return [Job(stage, "quick", [*go.command("test/faults"), "-test.timeout=120m", "-suite", "quick", *binary], ROOT / "test/faults",
-                    cores=len(usable_cores()), shares=False, disk=Disk.TIMED, timeout=7260)]
+                    cores=cores, shares=False, disk=Disk.TIMED, timeout=7260)]
     if stage == "fuzz":
         return [Job(stage, name, [*go.command("test/fuzz"), "-test.v", "-duration", "1m", "-seed", str(seed), *binary], ROOT / "test/fuzz",
                     cores=6, shares=False, disk=Disk.TIMED) for name, seed in (("fixed-seed", 6), ("commit-seed", commit_seed()))]

@@ -30,7 +30,9 @@ class PlacementTest(unittest.TestCase):
                     if len(together) > 1:
                         self.assertTrue(job.shares)
                         self.assertLessEqual(sum(map(load, together)), MAX_UTILIZATION * max(3, job.cores) + 1e-9)
-                self.assertFalse({Disk.USED, Disk.TIMED} <= {job.disk for job, _ in running.values()})
+                on_disk = [job.disk for job, _ in running.values() if job.disk != Disk.AVOIDED]
+                if Disk.TIMED in on_disk:
+                    self.assertEqual(on_disk, [Disk.TIMED])
                 job, _ = running.pop(rng.choice(sorted(running)))
                 placement.finish(job)
                 ended.append(job.name)

@@ -221,3 +221,29 @@ func (s isa) scoreInt8Blocks(name string, bits int) {
 	})
 	finish()
 }
+
+func (s isa) codeDots() {
+	s.function("codeDots", "func(out, v []float32, codes []int8, stride int)")
+	out, rows, v, n, code := base("out"), length("out"), base("v"), length("v"), base("codes")
+	stride, row := Load(Param("stride"), GP64()), counter()
+	loop("rows", row, rows, 1, func() {
+		sums, i := make([]vec, 32/s.lanes), counter()
+		for j := range sums {
+			sums[j] = s.zero()
+		}
+		loop("elements", i, n, 32, func() {
+			for j, sum := range sums {
+				x := s.vec()
+				VPMOVSXBD(at(code, i, 1).Offset(j*s.lanes), x)
+				VCVTDQ2PS(x, x)
+				VFMADD231PS(at(v, i, 4).Offset(j*s.bytes()), x, sum)
+			}
+		})
+		for _, sum := range sums[1:] {
+			VADDPS(sum, sums[0], sums[0])
+		}
+		VMOVSS(s.reduce(VADDPS, sums[0]), at(out, row, 4))
+		ADDQ(stride, code)
+	})
+	finish()
+}

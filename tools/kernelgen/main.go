@@ -23,6 +23,7 @@ func main() {
 		set.quantize()
 		set.encodeSum()
 		set.codeDot()
+		set.codeDots()
 		set.codeL2()
 		set.addCode()
 		set.codesL2()
@@ -42,6 +43,7 @@ func main() {
 	within()
 	prefetch("prefetch", PREFETCHT0)
 	prefetch("prefetchEarly", PREFETCHT1)
+	prefetchEach()
 	Generate()
 }
 

@@ -199,3 +199,15 @@ func (s scanner) narrowSums(block, next reg.Register) []vec {
 	}
 	return sums
 }
+
+func prefetchEach() {
+	TEXT("prefetchEach", NOSPLIT, "func(list []*byte, offset int)")
+	Pragma("noescape")
+	list, n, i, offset := base("list"), length("list"), counter(), Load(Param("offset"), GP64())
+	loop("each", i, n, 1, func() {
+		p := GP64()
+		MOVQ(at(list, i, 8), p)
+		PREFETCHT1(at(p, offset, 1))
+	})
+	RET()
+}

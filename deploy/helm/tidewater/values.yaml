@@ -4,7 +4,7 @@ imagePullSecrets: []
 
 # The object store, as s3://BUCKET?endpoint=URL. Required.
 store: ""
-# A Secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+# A Secret with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Or add credentials=iam to the store's URL, and name a service account that has a role.
 storeSecret: ""
 serviceAccountName: ""
 

@@ -34,6 +34,9 @@ func (r banRequest) note(ctx context.Context) (ban.Note, error) {
 
 // Ban deletes and bans keys, which must be of the collection's type, and returns the ban's ID.
 func (c Client) Ban(ctx context.Context, collection string, keys []schema.Key, reason string) (ban.ID, error) {
+	if err := ban.CheckReason(reason); err != nil { // JSON would alter one that is not UTF-8.
+		return 0, err
+	}
 	request := banRequest{collection, keys, []ban.ID{ban.NewID()}, reason}
 	return request.IDs[0], persist(ctx, func(ctx context.Context) error { return c.call(ctx, "ban", request, nil, nil) })
 }
@@ -56,6 +59,9 @@ func (s *Server) ban(ctx context.Context, r banRequest, _ reply) error {
 
 // Unban lifts those bans of some keys that have one of the IDs, and returns each key's bans as they then stand.
 func (c Client) Unban(ctx context.Context, collection string, keys []schema.Key, ids []ban.ID, reason string) (bans [][]ban.Ban, err error) {
+	if err := ban.CheckReason(reason); err != nil {
+		return nil, err
+	}
 	err = persist(ctx, func(ctx context.Context) error {
 		return c.call(ctx, "unban", banRequest{collection, keys, ids, reason}, &bans, nil)
 	})

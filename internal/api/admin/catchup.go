@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -154,6 +155,10 @@ func (s *Server) endCatchUp(ctx context.Context, def *catalog.Collection) error 
 	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
 	defer cancel()
 	s.Gateway.AdmitReads(def.ID)
+	late, err := s.recentDeletes(ctx, def.ID, def.Origin.Opened)
+	if err != nil && !s.State.Catalog().Closed(def.ID) {
+		return err
+	}
 	return s.Gateway.Alter(ctx, def.Name, func(newest *catalog.Collection) error {
 		if newest.ID != def.ID {
 			return errDroppedDuringRestore
@@ -162,8 +167,18 @@ func (s *Server) endCatchUp(ctx context.Context, def *catalog.Collection) error 
 			return errCaughtUp
 		}
 		newest.Origin.CatchUp = nil
+		if len(late.Changes) > 0 {
+			s.noteSettled(newest, late.Through)
+		}
 		return nil
 	})
+}
+
+// noteSettled keeps a standby from opening a restored collection without the deletes that were replayed in it up to some time.
+func (s *Server) noteSettled(def *catalog.Collection, at hlc.Timestamp) {
+	if s.Gateway.Allows(compat.Retained) {
+		def.Naming.Settled = max(def.Naming.Settled, at)
+	}
 }
 
 // checkCatchingUp fails with errCaughtUp if the restore may have ended, so that some

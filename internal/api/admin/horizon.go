@@ -8,22 +8,22 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-type horizonRequest struct {
+type durationRequest struct {
 	Set *time.Duration // nil only asks
 }
 
 // Horizon returns how long the cluster remembers deletes and calls.
 func (c Client) Horizon(ctx context.Context) (horizon time.Duration, err error) {
-	err = c.call(ctx, "horizon", horizonRequest{}, &horizon, nil)
+	err = c.call(ctx, "horizon", durationRequest{}, &horizon, nil)
 	return horizon, err
 }
 
 // SetHorizon changes the horizon. What has already expired does not come back.
 func (c Client) SetHorizon(ctx context.Context, horizon time.Duration) error {
-	return c.call(ctx, "horizon", horizonRequest{&horizon}, nil, nil)
+	return c.call(ctx, "horizon", durationRequest{&horizon}, nil, nil)
 }
 
-func (s *Server) horizon(ctx context.Context, r horizonRequest, out reply) error {
+func (s *Server) horizon(ctx context.Context, r durationRequest, out reply) error {
 	if r.Set == nil {
 		if err := s.State.Refresh(ctx); err != nil {
 			return err

@@ -48,7 +48,7 @@ type ImportStart struct {
 
 // Remembered returns the time since which every takedown is on record.
 func (s ImportStart) Remembered() hlc.Timestamp {
-	return s.Now.Add(-min(s.Horizon, s.Now.Time().Sub(time.Unix(1, 0))))
+	return catalog.Remembered(s.Now, s.Horizon)
 }
 
 // LeftOut says which of a batch's rows were not written.
@@ -101,7 +101,7 @@ func (x *Importer) hasTakedown(key schema.Key) bool {
 	if len(x.takenDown) == 0 {
 		return false
 	}
-	other, exists := gateway.KeyOfOtherType(key, x.keyType)
+	other, exists := key.OfOtherType(x.keyType)
 	return x.takenDown[takedown.DigestOf(key)] || exists && x.takenDown[takedown.DigestOf(other)]
 }
 

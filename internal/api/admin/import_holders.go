@@ -23,7 +23,7 @@ func hasUnknownPast(current *catalog.Catalog, def *catalog.Collection, after hlc
 	movesForgotten := len(def.Naming.Predecessors) > 0 && len(current.Moves) > 0 && current.Moves[0].At > after
 	otherKeys := func(d catalog.Drop) bool { return d.KeyType != 0 && d.KeyType != def.Schema.Key.Type }
 	retyped := def.Created() > after && slices.ContainsFunc(current.DropsOf(def.Name), otherKeys)
-	return clientsAfter(def, after) > after || movesForgotten || retyped || slices.ContainsFunc(current.Moves, movedSince)
+	return def.ClientsAfter(after) > after || movesForgotten || retyped || slices.ContainsFunc(current.Moves, movedSince)
 }
 
 // earlierTakedowns sends the takedowns since a time in the collections that then had one of holder's names, or that it was restored from.
@@ -32,82 +32,20 @@ func (s *Server) earlierTakedowns(ctx context.Context, holder *catalog.Collectio
 	if err != nil {
 		return err
 	}
-	for _, def := range all {
-		if def.ID == holder.ID || def.Restoring() || s.hasUnmarkedPurges(def) {
+	for _, t := range current.EarlierHolders(holder, all, after, s.ClusterID) {
+		if s.hasUnmarkedPurges(t.Holder) {
 			continue
 		}
-		served := s.servedBefore(current, def, holder, after)
-		if served.Through <= served.After || def.DroppedAt() != 0 && def.DroppedAt() <= after {
-			continue
-		}
-		reading, err := s.readTakedowns(ctx, takedownsRequest{def.ID, clientsAfter(def, after)}, takedownsIn(served, send))
+		served := takedown.Interval{After: t.After, Through: t.Through}
+		reading, err := s.readTakedowns(ctx, takedownsRequest{t.Holder.ID, t.After}, takedownsIn(served, send))
 		if err == nil {
-			err = checkWhole(def, reading, served)
+			err = checkWhole(t.Holder, reading, served)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// servedBefore returns the time, from after on, for which def served the clients that holder now does. It is empty if there was none.
-func (s *Server) servedBefore(current *catalog.Catalog, def, holder *catalog.Collection, after hlc.Timestamp) takedown.Interval {
-	served := takedown.Interval{After: hlc.Max}
-	if origin := holder.Origin; origin != nil && origin.Root == def.Root(s.ClusterID) {
-		id := def.ID.In(s.ClusterID)
-		if id == origin.Parent || id == origin.Root {
-			served = takedown.Interval{After: after, Through: origin.Opened}
-		}
-	}
-	for _, name := range slices.Concat([]string{holder.Name}, holder.Naming.Aliases, holder.Naming.AllAliases, holder.Naming.FormerNames) {
-		moves, leftIn := movesBefore(current, holder, name)
-		if !holder.HasName(name) && uint64(def.ID) > leftIn {
-			continue
-		}
-		var until hlc.Timestamp
-		for _, move := range moves {
-			if move.From == def.ID {
-				until = max(move.At, move.Left)
-			}
-		}
-		moveForgotten := until == 0 && holder.HasName(name) && len(current.Moves) > 0 && (Relative{}).Named(def).HasHadName(name)
-		if def.HasName(name) {
-			until = def.DroppedAt()
-			if until > after {
-				until = hlc.Max
-			}
-		} else if moveForgotten {
-			until = current.Moves[0].At
-		}
-		if until > after {
-			served = takedown.Interval{After: min(served.After, current.ServedSince(def, name, after)), Through: max(served.Through, until)}
-		}
-	}
-	return served
-}
-
-// movesBefore returns a name's moves before holder gave it up, and the version of the catalog in which it did, if that is known.
-// The takedowns until then concern an import, since the name may come back. That move would check only the later ones.
-func movesBefore(current *catalog.Catalog, holder *catalog.Collection, name string) (_ []catalog.Move, leftIn uint64) {
-	moves := current.MovesOf(name)
-	if holder.HasName(name) {
-		return moves, 0
-	}
-	for i, move := range slices.Backward(moves) {
-		if move.From == holder.ID {
-			return moves[:i], move.Version
-		}
-	}
-	return nil, 0
-}
-
-// clientsAfter moves a time past the deletes that a collection's restore replayed.
-func clientsAfter(def *catalog.Collection, after hlc.Timestamp) hlc.Timestamp {
-	if def.Origin != nil {
-		return max(after, def.Origin.Opened)
-	}
-	return after
 }
 
 // takedownsIn passes on the takedowns of an interval.

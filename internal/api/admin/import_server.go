@@ -49,15 +49,11 @@ type earlierRequest struct {
 	After      hlc.Timestamp
 }
 
-// importEarlier sends the takedowns that the collection's leaders may not know of. It needs the object
-// store only if there may be some, or if the data is the oldest that the collection has had.
+// importEarlier sends the takedowns that the collection's leaders may not know of. It needs the object store only if there may be some.
 func (s *Server) importEarlier(ctx context.Context, r earlierRequest, out reply) error {
 	def, err := s.importedInto(ctx, r.Collection)
 	if err == nil && def.NamedIn() < r.NamedIn {
 		return errStaleDefinition
-	}
-	if err == nil {
-		err = s.Gateway.NoteImportedData(ctx, def, r.After)
 	}
 	if err != nil || !hasUnknownPast(s.State.Catalog(), def, r.After) {
 		return err

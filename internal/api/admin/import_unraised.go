@@ -114,7 +114,7 @@ func (s *Server) importDeletes(ctx context.Context, r importDeletesRequest, out 
 	if s.hasUnmarkedPurges(def) {
 		return out.answer(0)
 	}
-	wanted := takedown.Interval{After: clientsAfter(def, r.After), Through: hlc.Max}
+	wanted := takedown.Interval{After: def.ClientsAfter(r.After), Through: hlc.Max}
 	reading, err := s.readLive(ctx, def, wanted.After, recent, takedownsIn(wanted, send))
 	if err == nil {
 		err = checkWhole(def, reading, wanted)

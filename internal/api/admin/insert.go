@@ -24,16 +24,18 @@ type insertRequest struct {
 	importedAs
 }
 
-// Insert writes valid rows under new auto IDs, unless a batch with the same name has been written within the horizon.
-func (x *Importer) Insert(ctx context.Context, def *catalog.Collection, rows *schema.Rows, name uint64) (left LeftOut, err error) {
+// insertWhole is Insert for a cluster below compat.Audited. It knows the rows only if they come as the same batch.
+func (x *Importer) insertWhole(ctx context.Context, def *catalog.Collection, rows *schema.Rows, name uint64) (left LeftOut, err error) {
 	request := insertRequest{Collection: def.ID, Rows: codec.Marshal(rows), importedAs: importedAs{x.Name, def}}
 	if x.unraised {
 		return left, x.insertUnnamed(ctx, request, rows.Len())
 	}
-	request.Batch, request.Retry = max(name%protocol.FingerprintLimit, 1), newRetry()
+	request.Batch, request.Retry = fingerprintOf(name), newRetry()
 	err = persist(ctx, func(ctx context.Context) error { return x.Client.call(ctx, "insert-once", request, &left, nil) })
 	return left, err
 }
+
+func fingerprintOf(name uint64) uint64 { return max(name%protocol.FingerprintLimit, 1) }
 
 // insertUnnamed is for a cluster below compat.Stamped. A second attempt would store the rows twice,
 // so it tries again only after the gateway has said that it is overloaded.
@@ -47,16 +49,25 @@ func (x *Importer) insertUnnamed(ctx context.Context, request insertRequest, row
 	})
 }
 
-func (s *Server) insert(ctx context.Context, r insertRequest, out reply) error {
-	def := s.State.Catalog().Get(r.Collection)
+// decodeNewRows returns a collection with auto IDs, and some rows for it.
+func (s *Server) decodeNewRows(id catalog.ID, encoded []byte) (*catalog.Collection, *schema.Rows, error) {
+	def := s.State.Catalog().Get(id)
 	if def == nil {
-		return failure.NotFound.Errorf("the collection has been dropped")
+		return nil, nil, failure.NotFound.Errorf("the collection has been dropped")
+	}
+	var rows schema.Rows
+	if err := codec.Unmarshal(encoded, &rows); err != nil || rows.Dim() != def.Schema.Dim || !def.Schema.AutoID {
+		return nil, nil, failure.Invalid.Errorf("these are not new rows of collection %q", def.Name)
+	}
+	return def, &rows, nil
+}
+
+func (s *Server) insert(ctx context.Context, r insertRequest, out reply) error {
+	def, rows, err := s.decodeNewRows(r.Collection, r.Rows)
+	if err != nil {
+		return err
 	}
 	ctx = gateway.Decoded(ctx, "", def)
-	var rows schema.Rows
-	if err := codec.Unmarshal(r.Rows, &rows); err != nil || rows.Dim() != def.Schema.Dim || !def.Schema.AutoID {
-		return failure.Invalid.Errorf("these are not new rows of collection %q", def.Name)
-	}
 	retry := shardclient.Retry{Fingerprint: rand.Uint64()} // which chooses the shard
 	if r.Batch != 0 {
 		retry = shardclient.Retry{ID: r.Retry.ID, Expiry: r.Retry.Expiry, Fingerprint: r.Batch}
@@ -65,7 +76,7 @@ func (s *Server) insert(ctx context.Context, r insertRequest, out reply) error {
 	return r.under(ctx, def, func(ctx context.Context) error {
 		free, err := gateway.ChooseKeys(ctx, s.Gateway, def, rows.Keys, retry)
 		if err == nil {
-			_, _, err = gateway.InsertNew(ctx, s.Gateway, def, rows, free, retry)
+			_, _, err = gateway.InsertNew(ctx, s.Gateway, def, *rows, free, retry)
 		}
 		if r.Batch != 0 && errors.Is(err, shardclient.ErrSuperseded) {
 			return out.answer(LeftOut{Repeated: rows.Len()})

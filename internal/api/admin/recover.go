@@ -107,11 +107,12 @@ func (s *Server) recoverShards(ctx context.Context, request recoverRequest, out 
 	var jobs []*shardRecovery
 	nodes, forces := &liveness{Node: s.Node}, &forceRecorder{state: s.State}
 	for _, collection := range s.State.Catalog().Collections {
+		fence := new(viewFence)
 		for i, placed := range collection.Shards {
 			if name := collection.ShardName(i); len(request.Shards) == 0 || slices.Contains(request.Shards, name) {
 				id := catalog.ShardID{Collection: collection.ID, Index: i}
 				jobs = append(jobs, &shardRecovery{Server: s, id: id, name: name, placed: placed.Members, nodes: nodes, forces: forces,
-					acceptLoss: request.AcceptLoss, destroyed: request.Destroyed})
+					fence: fence, acceptLoss: request.AcceptLoss, destroyed: request.Destroyed})
 			}
 		}
 	}
@@ -146,6 +147,7 @@ type shardRecovery struct {
 	holders    []transport.Addr // every member that the catalog or the record has named meanwhile
 	nodes      *liveness
 	forces     *forceRecorder
+	fence      *viewFence
 	acceptLoss bool
 	destroyed  []string
 }
@@ -157,6 +159,7 @@ type assessment struct {
 	reports  []raftlog.Report // theirs
 	force    protocol.Force   // the order to send, if the plan is to force
 	kept     hlc.Timestamp    // see catalog.Force
+	sealed   hlc.Timestamp    // the frontier of the newest view
 	summary  Recovery
 }
 
@@ -255,6 +258,11 @@ func (j *shardRecovery) place(ctx context.Context, node transport.Addr) error {
 // force records a new epoch, which fences every older log even if the best replica is lost a moment later, and then orders it.
 // It also records the interval whose deletes are given up, so that a restore can warn of it.
 func (j *shardRecovery) force(ctx context.Context, a assessment) error {
+	if a.summary.Loss != nil {
+		if err := j.fenceViews(ctx, a); err != nil {
+			return err
+		}
+	}
 	err := j.recordDestroyed(ctx, a.force.LogEpoch, a.summary.Destroyed)
 	if err == nil {
 		err = raftlog.RecordForce(ctx, j.Store, j.id.LogName(), a.force.LogEpoch, a.Best.Member)
@@ -350,7 +358,7 @@ func (j *shardRecovery) assess(ctx context.Context, callRoll bool) (a assessment
 		return a, err
 	}
 	a.weighLoss(best, newest.Frontier, longest, time.Now())
-	a.force.Shard, a.summary.SilentGateways = j.id, silent
+	a.force.Shard, a.sealed, a.summary.SilentGateways = j.id, newest.Frontier, silent
 	return a, nil
 }
 

@@ -30,7 +30,7 @@ const (
 )
 
 // errBehind means that the caller of FinishRestore must replay more deletes from the store.
-var errBehind = errors.New("the gateway's mirrors lack some deletes that have not been replayed")
+var errBehind = errors.New("the gateway's copy of the growing segments lacks some deletes that have not been replayed")
 
 var errStaleReplay = errors.New("the last replay of deletes is too old to open the collection on")
 
@@ -252,6 +252,7 @@ func (s *Server) leavePhase(ctx context.Context, f Finish, def *catalog.Collecti
 		}
 		newest.Origin.Phase, newest.Origin.Opened = next, logs.Through
 		if next == catalog.RestoreDone {
+			s.noteSettled(newest, logs.Through)
 			// The catalog is immutable, and later replays advance f's positions.
 			backedUp := f.Backup.Collection
 			newest.Origin.CatchUp = &catalog.CatchUp{

@@ -12,6 +12,8 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/parcelbright/tidewater/internal/api/feed"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -32,9 +34,13 @@ type Server struct {
 	cluster.Node
 	ClusterID string
 	Gateway   *gateway.Gateway // or nil
-	Replicas  func() int       // how many log replicas are here; nil without the stream role
+	Layer     ops.Layer
+	Replicas  func() int // how many log replicas are here; nil without the stream role
 	// EtcdMembers lists the embedded etcd's members. It is nil with an external etcd.
 	EtcdMembers []string
+
+	// ChangeFeed returns a feed.Page, whose rows only the public API can spell. It is nil without a Gateway.
+	ChangeFeed func(ctx context.Context, name string, r feed.Request) (any, error)
 
 	history catalog.History
 }
@@ -61,17 +67,21 @@ func (r reply) data(data []byte, done float64) error {
 	return r.out.Encode(chunk{Data: data, Done: done})
 }
 
-// Handler returns the routes under /admin/. Only an admin may be let through to it.
+// Handler returns the routes under /admin/.
 func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
+	handle := func(method, name string, serve http.HandlerFunc) {
+		mux.Handle(method+" "+root+version+"/"+name, s.Layer.Require(ops.CommandOp(name), serve))
+	}
 	route := func(name string, here bool, serve func(context.Context, *json.Decoder, reply) error) {
-		mux.HandleFunc("POST "+root+version+"/"+name, func(w http.ResponseWriter, r *http.Request) {
+		handle(http.MethodPost, name, func(w http.ResponseWriter, r *http.Request) {
 			out, err := reply{gob.NewEncoder(w)}, failure.NotServed.Errorf("%s is not a gateway", s.Name)
 			if here {
 				err = s.checkCaller(name, r)
 			}
 			if err == nil {
-				err = serve(r.Context(), json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)), out)
+				body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
+				err = s.run(r.Context(), body, func(ctx context.Context, body *json.Decoder) error { return serve(ctx, body, out) })
 			}
 			end := chunk{End: true}
 			if err != nil {
@@ -82,6 +92,7 @@ func (s *Server) Handler() http.Handler {
 	}
 	route("cluster-version", true, decoded(s.clusterVersion))
 	route("horizon", true, decoded(s.horizon))
+	route("audit-retention", true, decoded(s.auditRetention))
 	route("drain", true, decoded(s.drain))
 	route("recover", true, decoded(s.recoverShards))
 	route("recover-etcd", true, decoded(s.recoverEtcd))
@@ -97,6 +108,8 @@ func (s *Server) Handler() http.Handler {
 	route("import-earlier", s.Gateway != nil, decoded(s.importEarlier))
 	route("unlisted", s.Gateway != nil, decoded(s.unlisted))
 	route("insert-once", s.Gateway != nil, decoded(s.insert))
+	route("new-rows", s.Gateway != nil, decoded(s.newRows))
+	route("insert-named", s.Gateway != nil, decoded(s.insertNamed))
 	route("snapshot", s.Gateway != nil, decoded(s.snapshot))
 	route("relatives", s.Gateway != nil, decoded(s.relatives))
 	route("name-takedowns", s.Gateway != nil, decoded(s.nameTakedowns))
@@ -107,13 +120,23 @@ func (s *Server) Handler() http.Handler {
 	route("filters", s.Gateway != nil, decoded(s.filters))
 	route("writes", s.Gateway != nil, decoded(s.writes))
 	route("changes", s.Gateway != nil, decoded(s.changes))
+	route("change-feed", s.Gateway != nil, decoded(s.changeFeed))
 	route("release", s.Gateway != nil, decoded(s.release))
 	route("finish-restore", s.Gateway != nil, decoded(s.finishRestore))
 	route("resume-restore", s.Gateway != nil, decoded(s.resumeRestore))
 	route("resume-forwarding", s.Gateway != nil, decoded(s.resumeForwarding))
+	route("audit-keys", s.Gateway != nil, decoded(s.auditKeys))
+	route("export-audit", s.Gateway != nil, decoded(s.exportAudit))
+	route("promoted", s.Gateway != nil, decoded(s.promoted))
+	route("delete-lost", s.Gateway != nil, decoded(s.deleteLost))
+	route("export-deletes", s.Gateway != nil, decoded(s.exportDeletes))
+	route("carry-deletes", s.Gateway != nil, decoded(s.carryDeletes))
+	route("import-audit", s.Gateway != nil, decoded(s.importAudit))
 	for name, serve := range s.banRoutes() {
 		route(name, s.Gateway != nil, serve)
 	}
+	handle(http.MethodGet, "audit", servePlain(s.auditKey))
+	handle(http.MethodGet, "audit-log", servePlain(s.auditEvents))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "there is no "+r.URL.Path+": this node speaks version "+version+" of the operators' protocol", http.StatusNotFound)
 	})

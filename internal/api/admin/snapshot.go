@@ -101,9 +101,9 @@ func (s *Server) viewThrough(ctx context.Context, def *catalog.Collection, seale
 
 func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Expr, h *hold, out reply) error {
 	var rows schema.Rows
-	size, read := 0, 0
+	size, done := 0, 0.0 // the stored rows, live or dead, that the rows so far stand for
 	send := func() error {
-		err := out.data(codec.Marshal(&rows), float64(read)/float64(len(v.Regions)))
+		err := out.data(codec.Marshal(&rows), min(done/float64(max(v.StoredRows(), 1)), 1))
 		if rows, size = (schema.Rows{}), 0; err != nil {
 			return err
 		}
@@ -111,8 +111,13 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 	}
 	for regions := range slices.Chunk(v.Regions, regionsAtOnce) {
 		holdings, err := segment.Replay(ctx, s.Store, regions, v)
-		for _, holding := range holdings {
+		for at, holding := range holdings {
+			weight := float64(regions[at].Rows+regions[at].Added) / float64(max(holding.Len(), 1))
+			if holding.Len() == 0 {
+				done += weight
+			}
 			for i := 0; i < holding.Len() && err == nil; i++ {
+				done += weight
 				row := holding.Row(i)
 				if !visible.Match(row.Key, row.Attrs) {
 					continue
@@ -122,7 +127,6 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 					err = send()
 				}
 			}
-			read++
 		}
 		if err != nil {
 			return err
@@ -131,6 +135,7 @@ func (s *Server) sendRows(ctx context.Context, v *view.View, visible *filter.Exp
 	if rows.Len() == 0 {
 		return nil
 	}
+	done = float64(v.StoredRows())
 	return send()
 }
 
@@ -141,6 +146,9 @@ func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection,
 	defer cancel()
 	def, err := s.Gateway.Collection(ctx, name)
 	if err != nil {
+		return nil, 0, err
+	}
+	if err := s.Gateway.RefuseIfImporting(ctx, def); err != nil {
 		return nil, 0, err
 	}
 	now, err := s.Gateway.Now(ctx, def.ID)

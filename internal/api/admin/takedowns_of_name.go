@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -15,7 +14,7 @@ const deletionsPerChunk = 1 << 16
 
 type nameTakedownsRequest struct {
 	Name     string
-	BackedUp *catalog.Collection
+	BackedUp *catalog.Collection // for gateways of cluster version 36
 	Read     []catalog.ID
 }
 
@@ -29,17 +28,16 @@ func (c Client) NameTakedowns(ctx context.Context, name string, backedUp *catalo
 }
 
 func (s *Server) nameTakedowns(ctx context.Context, r nameTakedownsRequest, out reply) error {
-	if r.BackedUp == nil {
-		return failure.Invalid.Errorf("the request names no collection")
-	}
-	deletions, err := s.Gateway.TakedownsOfFreeName(ctx, r.Name, r.BackedUp, r.Read)
+	err := s.Gateway.TakedownsOfFreeName(ctx, r.Name, r.Read, func(deletions []takedown.Deletion) error {
+		for some := range slices.Chunk(deletions, deletionsPerChunk) {
+			if err := out.data(takedown.MarshalDeletions(some), 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return out.answer(err.Error())
-	}
-	for some := range slices.Chunk(deletions, deletionsPerChunk) {
-		if err := out.data(takedown.MarshalDeletions(some), 0); err != nil {
-			return err
-		}
 	}
 	return out.answer("")
 }

@@ -209,7 +209,7 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 	write := func(retry shardclient.Retry) error {
 		m.Retry = retry
 		return r.under(ctx, def, func(ctx context.Context) error {
-			_, skipped, err := s.upsert(ctx, r, m)
+			_, skipped, err := s.Gateway.WriteImported(ctx, def.ID, m, r.KeepPartitions)
 			switch {
 			case err != nil || len(skipped) == 0:
 				return err
@@ -233,13 +233,6 @@ func (s *Server) write(ctx context.Context, r writeRequest, out reply) error {
 		r.Retry.AsOf = r.AsOf
 	}
 	return r.writeImported(ctx, write)
-}
-
-func (s *Server) upsert(ctx context.Context, r writeRequest, m gateway.Mutation) (hlc.Timestamp, []schema.Key, error) {
-	if r.KeepPartitions {
-		return s.Gateway.Upsert(ctx, r.Collection, m, protocol.Condition{}, nil)
-	}
-	return s.Gateway.WriteIf(ctx, r.Collection, m, protocol.Condition{})
 }
 
 // writeImported gives a batch of an import the guard of any other upsert that may have been held up. It never

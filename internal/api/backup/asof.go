@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,13 +12,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
+	"github.com/parcelbright/tidewater/internal/storage/dataset"
 )
-
-// maxAsOfLead allows for the difference between the clock that dated the data and the cluster's.
-const maxAsOfLead = time.Minute
-
-// earliestAsOf tells a cluster's timestamp from a count of seconds, milliseconds or microseconds.
-var earliestAsOf = hlc.At(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC))
 
 // AsOf is when an import's data was read. The zero value says that this is not known.
 type AsOf struct {
@@ -42,19 +36,12 @@ func (a *AsOf) Type() string { return "time" }
 
 // Set parses "now", a time with its zone, or one of the cluster's timestamps.
 func (a *AsOf) Set(text string) error {
-	*a = AsOf{now: text == "now"}
-	if n, err := strconv.ParseUint(text, 10, 64); err == nil {
-		a.Time = hlc.Timestamp(n)
+	at, err := dataset.ParseAsOf(text)
+	*a = AsOf{Time: at}
+	if at == dataset.AsOfNow {
+		*a = AsOf{now: true}
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04:05Z0700"} {
-		if t, err := time.Parse(layout, text); err == nil && t.After(earliestAsOf.Time()) && t.Before(hlc.Max.Time()) {
-			a.Time = hlc.At(t)
-		}
-	}
-	if !a.now && a.Time < earliestAsOf {
-		return errors.New("give a time with its zone, such as 2027-01-31T02:00:00Z, or the timestamp that an export printed, or now")
-	}
-	return nil
+	return err
 }
 
 // begin settles when the data was read, and so which takedowns the import must not undo.
@@ -70,17 +57,17 @@ func (x Import) begin(ctx context.Context, importer *admin.Importer, def *catalo
 		x.AsOf.Time = start.Now
 	}
 	asOf := x.AsOf.Time
-	if asOf > max(start.Now, hlc.At(time.Now())).Add(maxAsOfLead) {
+	if asOf > max(start.Now, hlc.At(time.Now())).Add(dataset.MaxAsOfLead) {
 		return fmt.Errorf("--as-of is %s, but it is only %s in the cluster; check the time and its zone", inUTC(asOf), inUTC(start.Now))
 	}
 	if options.WithoutKeys {
-		return nil
+		return checkNoUnnamedRows(def, start, asOf)
 	}
 	columns, _ := x.Data.Columns() // A row that cannot be read is reported when it is imported.
 	importer.KeepPartitions = !slices.Contains(columns, schema.PartitionField)
 	if export := x.Data.OldestExport(); asOf == 0 && export.Time != 0 {
 		asOf = export.Time
-		sameRows := export.Cluster == start.Cluster && (export.Collection.ID == def.ID || export.Collection.HasName(x.Collection))
+		sameRows := export.Cluster == start.Cluster && export.IsOf(def.ID, x.Collection)
 		if sameRows && asOf < start.Remembered() {
 			return fmt.Errorf("the export is from %s, and the takedowns before %s are past the horizon, so it could bring back their rows; "+
 				"remove those rows, or accept that, and add --as-of %d", inUTC(asOf), inUTC(start.Remembered()), uint64(asOf))

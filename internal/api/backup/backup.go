@@ -82,6 +82,12 @@ func (j Job) backupOnce(ctx context.Context, store blob.Store) (*Manifest, error
 	if err := j.saveBans(ctx, d.Manifest, store); err != nil {
 		return nil, err
 	}
+	if err := j.saveDeleteVersions(ctx, d.Manifest, store); err != nil {
+		return nil, err
+	}
+	if err := j.saveAudit(ctx, d.Manifest, store); err != nil {
+		return nil, err
+	}
 	return d.Manifest, d.commit(ctx, store)
 }
 

@@ -19,7 +19,7 @@ import (
 func (p *Plan) readFilters(ctx context.Context) error {
 	for _, s := range p.sources.all {
 		isTarget := s.local && !s.Dropped && s.Name == p.target // Its gateway tests each row as it is released.
-		if !s.Restored || isTarget || s.GlobalID() == p.subject().GlobalID() {
+		if !s.Restored || isTarget || p.reflectsFilters(s.Relative) {
 			continue
 		}
 		if err := p.readFiltersOf(ctx, s); err != nil {
@@ -27,6 +27,12 @@ func (p *Plan) readFilters(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reflectsFilters reports whether a collection is the backed-up one, or had its name and was dropped before the backup. The
+// backup's rows were live under that name after those filters, which therefore hold none, just as that name's earlier deletes by key do not.
+func (m *Manifest) reflectsFilters(r admin.Relative) bool {
+	return r.GlobalID() == m.subject().GlobalID() || m.hasOwnName(collectionOf(r)) && m.position(r) == hlc.Max
 }
 
 func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
@@ -63,6 +69,10 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 	if err != nil || len(filters) == 0 {
 		return err
 	}
+	forName, err := p.heldOnlyForName(s.Since)
+	if err != nil {
+		return err
+	}
 	add, next := p.adder(s, collectionOf(s.Relative)), uint64(0)
 	return p.readRows(ctx, p.store, func(rows *schema.Rows) error {
 		first := next
@@ -71,7 +81,10 @@ func (p *Plan) readFiltersOf(ctx context.Context, s *source) error {
 			if !lacked.has(first + uint64(i)) {
 				continue
 			}
-			earliest := slices.IndexFunc(filters, func(f gateway.DeleteByFilter) bool { return f.Filter.Match(key, rows.Attrs[i]) })
+			earliest := slices.IndexFunc(filters, func(f gateway.DeleteByFilter) bool {
+				excused := forName.has(first+uint64(i)) && f.Time <= p.releasesByKeySince
+				return !excused && f.Filter.Match(key, rows.Attrs[i])
+			})
 			if earliest < 0 || arrived.before(first+uint64(i), filters[earliest].Time) {
 				continue
 			}
@@ -117,7 +130,7 @@ func (l *HeldList) erasedGaps(ctx context.Context, choice Choice) (gaps []admin.
 // and those that this one has as taken down anyway. It reports whether there are any, and whether this restore would load some.
 func (p *Plan) heldAt(opened hlc.Timestamp, loaded rowSet) (rows rowSet, found, loadsSome bool, err error) {
 	rows = newRowSet(p.keys.rows)
-	earlier := func(x deletion) bool { return x.time <= opened && !x.flags.has(known|banned) }
+	earlier := func(x deletion) bool { return x.mayHaveHeldAt(opened) }
 	takenDown := func(x deletion) bool { return p.holds(x) && p.isTakedownSince(x) }
 	err = p.deletes.each(func(r row, deletions []deletion) error {
 		if !loaded.has(r.number) && slices.ContainsFunc(deletions, earlier) && !slices.ContainsFunc(deletions, takenDown) {
@@ -127,4 +140,25 @@ func (p *Plan) heldAt(opened hlc.Timestamp, loaded rowSet) (rows rowSet, found, 
 		return nil
 	})
 	return rows, found, loadsSome, err
+}
+
+// mayHaveHeldAt reports whether a restore that opened at some time may have held a row for the delete.
+func (x deletion) mayHaveHeldAt(opened hlc.Timestamp) bool {
+	return x.time <= opened && !x.flags.has(known|banned)
+}
+
+// heldOnlyForName returns the rows that heldAt can find only through what the target's name keeps down. A restore reads
+// that after the filters, so it settles no filter's delete of these rows, and a release must not take an old one for new.
+func (p *Plan) heldOnlyForName(opened hlc.Timestamp) (rowSet, error) {
+	rows := newRowSet(p.keys.rows)
+	related := func(x deletion) bool {
+		return x.mayHaveHeldAt(opened) && len(p.sources.byID[x.in.id.In(x.in.cluster)]) > 0
+	}
+	err := p.deletes.each(func(r row, deletions []deletion) error {
+		if !slices.ContainsFunc(deletions, related) {
+			rows.add(r.number)
+		}
+		return nil
+	})
+	return rows, err
 }

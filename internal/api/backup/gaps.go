@@ -42,7 +42,7 @@ func (p *Plan) uncovered(s *source, missing takedown.Interval) []takedown.Interv
 }
 
 const (
-	lostReason      = "force-recover --accept-data-loss gave up a shard's writes in that interval; deletes that you have repeated since do count"
+	lostReason      = "a promotion or force-recover --accept-data-loss gave up a shard's writes in that interval; deletes that you have repeated since do count"
 	forgottenReason = "the cluster no longer knows of that collection, as happens when its store is rolled back, or long after a drop"
 )
 

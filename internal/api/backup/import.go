@@ -36,7 +36,7 @@ type Import struct {
 	// Created is told of a collection that was created, or in a dry run would be.
 	Created func(*catalog.Collection)
 	// LeftOut is told which rows of each batch were not written.
-	LeftOut func(admin.LeftOut)
+	LeftOut func(keyType schema.Type, left admin.LeftOut)
 	// Forgotten is told if the data is older than the record of takedowns, which begins at some time.
 	Forgotten func(before hlc.Timestamp)
 }
@@ -196,6 +196,9 @@ func (x Import) records(share *float64) record.Source {
 
 func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalog.Collection, options record.Options) (ResumePoint, error) {
 	progress := newImportProgress(def.ID, x.Skip)
+	if options.WithoutKeys && !x.DryRun {
+		progress.namer = newRowNamer(def, options.Defaults, x.AsOf.Time)
+	}
 	send := func(ctx context.Context, rows *schema.Rows) (left admin.LeftOut, err error) {
 		switch {
 		case x.DryRun:
@@ -211,7 +214,7 @@ func (x Import) write(ctx context.Context, importer *admin.Importer, def *catalo
 		if err != nil {
 			return err
 		}
-		x.LeftOut(left)
+		x.LeftOut(def.Schema.Key.Type, left)
 		share := progress.wrote()
 		x.Progress(progress.done.Rows, share)
 		return nil

@@ -51,6 +51,12 @@ type Manifest struct {
 	BanRecords map[string]int `json:",omitempty"`
 	// LostBans has those losses, for the caller of Backup. It is not stored.
 	LostBans []error `json:"-"`
+	// Audit has the collection's part of the audit log, in audit.Excerpts.
+	Audit []Part `json:",omitempty"`
+	// DeleteVersions has the collection's record of deletes, in lastwrite.Excerpts, if it has had versioned ones.
+	DeleteVersions []Part `json:",omitempty"`
+	// AuditWarnings says, for the caller of Backup, why that may lack some records. It is not stored.
+	AuditWarnings []string `json:"-"`
 	// Quiet is only in manifests of version 2. It has intervals in which the collection certainly had no delete, oldest first.
 	Quiet []takedown.Interval `json:",omitempty"`
 }
@@ -335,7 +341,7 @@ func parseManifest(name string, text []byte) (*Manifest, error) {
 // commit makes the backup one that can be restored. It reads every file back, since a place may
 // damage what it is given, or be unmounted part of the way through.
 func (m *Manifest) commit(ctx context.Context, store blob.Store) error {
-	parts := slices.Concat(m.Parts, m.Known)
+	parts := slices.Concat(m.Parts, m.Known, m.Audit, m.DeleteVersions)
 	for _, r := range m.Related {
 		parts = append(parts, r.Takedowns...)
 	}

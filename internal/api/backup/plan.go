@@ -52,6 +52,8 @@ type Plan struct {
 	ReplayedThrough map[string]hlc.Timestamp
 	// Uncounted, unless nil, says why Held and the stored list may lack the rows that were deleted as the collection opened.
 	Uncounted error
+	// AuditNotRestored, unless nil, says why the audit log may lack some of the backup's records.
+	AuditNotRestored error
 
 	records records
 	store   blob.Store
@@ -69,6 +71,8 @@ type Plan struct {
 	// erasedFilters is the same for those that are known to have had such deletes.
 	// Those of erasedOverLoaded may cover rows that a restore would load.
 	erasedFilters, erasedOverLoaded []admin.Gap
+	// releasesByKeySince is when the target opened, if the plan is that of a release by key alone, and otherwise 0.
+	releasesByKeySince hlc.Timestamp
 	// replacesOriginal says that the backup is of a copy, and the target has the name under which its rows were first written.
 	replacesOriginal bool
 }

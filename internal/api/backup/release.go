@@ -134,6 +134,9 @@ type Released struct {
 func (l *HeldList) Release(ctx context.Context, choice Choice) (Released, error) {
 	r := &release{HeldList: l, pending: newRowSet(l.plan.Rows), written: newRowSet(l.plan.Rows), checked: l.Target.Origin.Opened}
 	r.withdrawnAt = map[uint64]hlc.Timestamp{}
+	if len(choice.DeletedIn) == 0 {
+		l.plan.releasesByKeySince = l.Target.Origin.Opened
+	}
 	if err := l.plan.readDeletes(ctx); err != nil {
 		return Released{}, err
 	}
@@ -247,7 +250,8 @@ func (r *release) choose(choice Choice, bannedRows rowSet) error {
 	case err != nil:
 		return err
 	case len(unseen) > 0:
-		return fmt.Errorf("nothing was released, because the restore held no row with the key %v", slices.MinFunc(slices.Collect(maps.Keys(unseen)), schema.Key.Compare))
+		first := slices.MinFunc(slices.Collect(maps.Keys(unseen)), schema.Key.Compare)
+		return fmt.Errorf("nothing was released, because the restore held no row with the key %s", first.Spell(r.Target.Schema.Key.Type))
 	case len(unseenNames) > 0:
 		return fmt.Errorf("nothing was released, because no row is in doubt for a delete in %q; a row that was deleted since the backup, "+
 			"under the backup's own name, can be released only by its key", unseenNames[0])

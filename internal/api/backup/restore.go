@@ -36,7 +36,7 @@ func (j Job) Restore(ctx context.Context, p *Plan) error {
 	if err != nil {
 		return err
 	}
-	steps := []func(context.Context, *catalog.Collection, *Plan) error{j.installBans, j.storeSettled, j.loadKept, j.catchUpBans, j.finish, j.importLastBans}
+	steps := []func(context.Context, *catalog.Collection, *Plan) error{j.installBans, j.storeSettled, j.restoreAudit, j.loadKept, j.restoreDeleteVersions, j.catchUpBans, j.finish, j.importLastBans}
 	for i := 0; i < len(steps) && err == nil; i++ {
 		err = steps[i](ctx, def, p)
 	}

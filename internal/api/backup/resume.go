@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -58,6 +59,7 @@ type importProgress struct {
 	done ResumePoint // belongs to the writer
 
 	// These belong to the reader.
+	namer   *rowNamer // nil unless the rows get auto IDs
 	rows    int64
 	share   float64 // of the files
 	hash    *xxhash.Digest
@@ -71,7 +73,8 @@ type batchEnd struct {
 	point ResumePoint
 	share float64
 	rows  int
-	sum   uint64 // all the bits of the checksum
+	sum   uint64   // all the bits of the checksum
+	names []uint64 // from the namer
 }
 
 // newImportProgress seeds the checksum with the collection, since one that has taken its name lacks the rows that were done.
@@ -82,8 +85,12 @@ func newImportProgress(into catalog.ID, skip ResumePoint) *importProgress {
 // read takes the file's next batch, and passes to write the rows that are not skipped.
 func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error) error {
 	skipped := int(min(max(p.skip.Rows-p.rows, 0), int64(batch.Len())))
+	var names []uint64
 	for i := range batch.Len() {
 		p.add(batch.Row(i))
+		if p.namer != nil {
+			names = append(names, p.namer.next(batch.Row(i)))
+		}
 		if p.rows == p.skip.Rows && p.skip.Checked() && p.point() != p.skip {
 			return ErrFileChanged
 		}
@@ -95,7 +102,7 @@ func (p *importProgress) read(batch *schema.Rows, write func(*schema.Rows) error
 		return nil
 	}
 	p.mu.Lock()
-	p.unwritten = append(p.unwritten, batchEnd{p.point(), p.share, batch.Len() - skipped, p.hash.Sum64()})
+	p.unwritten = append(p.unwritten, batchEnd{p.point(), p.share, batch.Len() - skipped, p.hash.Sum64(), names[min(skipped, len(names)):]})
 	p.mu.Unlock()
 	return write(&schema.Rows{Keys: batch.Keys[skipped:], Vectors: batch.Vectors[skipped*batch.Dim():], Attrs: batch.Attrs[skipped:]})
 }
@@ -121,11 +128,12 @@ func (p *importProgress) end() error {
 	return nil
 }
 
-// nameOfNext names the oldest unwritten batch by its rows, by all those before it, and by when they were read.
-func (p *importProgress) nameOfNext(asOf hlc.Timestamp) uint64 {
+// nameOfNext names the oldest unwritten batch. The name of the whole depends on its rows, on all those before it, and on when they were read.
+func (p *importProgress) nameOfNext(asOf hlc.Timestamp) admin.Batch {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return xxhash.Sum64(fmt.Appendln(nil, p.unwritten[0].sum, p.unwritten[0].rows, uint64(asOf)))
+	next := p.unwritten[0]
+	return admin.Batch{Whole: xxhash.Sum64(fmt.Appendln(nil, next.sum, next.rows, uint64(asOf))), Rows: next.names, AsOf: asOf}
 }
 
 // wrote records that the oldest unwritten batch has been acknowledged, and returns the share that is now done.

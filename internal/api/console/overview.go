@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -35,6 +36,8 @@ const (
 type Overview struct {
 	Nodes       []Node       `json:"nodes"`
 	Collections []Collection `json:"collections"`
+	// ClusterVersion is the active one, which decides the formats that nodes write.
+	ClusterVersion compat.Version `json:"cluster_version"`
 }
 
 // Node is one member.
@@ -82,13 +85,18 @@ type Region struct {
 }
 
 func (c *Console) overview(ctx context.Context) Overview {
-	o := Overview{Nodes: c.survey(ctx), Collections: []Collection{}}
+	o := Overview{Nodes: c.survey(ctx), Collections: []Collection{}, ClusterVersion: c.node.State.Catalog().ClusterVersion}
 	for _, def := range c.node.State.Catalog().Collections {
 		if v := c.node.State.WholeView(ctx, def.ID); v != nil {
 			o.Collections = append(o.Collections, c.describe(ctx, o.Nodes, def, v))
 		}
 	}
 	return o
+}
+
+// isCharted reports whether a node has any of the charts' metrics.
+func isCharted(m meta.Member) bool {
+	return m.Has(meta.GatewayRole) || m.Has(meta.StreamRole) || m.Has(meta.MetaRole)
 }
 
 // survey asks the nodes how they are. It believes an answer over what etcd says.
@@ -105,7 +113,7 @@ func (c *Console) survey(ctx context.Context) []Node {
 		if *n = (Node{Member: m, State: "dead", Drained: c.node.State.Catalog().Drains(m.Addr)}); m.Alive {
 			n.State = "alive"
 		}
-		if len(members) > askAllUpTo && !m.Has(meta.GatewayRole) && !m.Has(meta.StreamRole) && !m.Has(meta.MetaRole) {
+		if len(members) > askAllUpTo && !isCharted(m) {
 			continue
 		}
 		ask := func() (Vitals, error) {

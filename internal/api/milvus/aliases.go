@@ -9,6 +9,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -31,6 +32,12 @@ func (r removal) call() gateway.CatalogCall {
 	return gateway.CatalogCall{ID: r.idempotencyKey(), Check: r.check}
 }
 
+// permitted has the layer judge the two collections of a call, once the gateway has found them.
+func permitted(ctx context.Context, call gateway.CatalogCall, permit func(c *ops.Call, from, to *catalog.Collection) error) gateway.CatalogCall {
+	call.Permit = func(from, to *catalog.Collection) error { return permit(ops.From(ctx), from, to) }
+	return call
+}
+
 // aliasAndCollection returns the full names in a request that has both.
 func aliasAndCollection(ctx context.Context, alias, collection string) (_, _ string, err error) {
 	return fullName(ctx, alias), fullName(ctx, collection), cmp.Or(schema.CheckName("collection alias", alias), schema.CheckName("collection", collection))
@@ -43,7 +50,7 @@ func (s *server) createAlias(ctx context.Context, r *milvuspb.CreateAliasRequest
 	}
 	return success, s.guardAddition(ctx, fmt.Sprintf("create alias %s %s", alias, collection), func(attempt addition) error {
 		check := func(_ uint64, earlier []catalog.Drop) error { return attempt.check(earlier) }
-		return s.gateway.CreateAlias(ctx, alias, collection, gateway.CatalogCall{Check: check})
+		return s.gateway.CreateAlias(ctx, alias, collection, permitted(ctx, gateway.CatalogCall{Check: check}, s.layer.PermitHeir))
 	})
 }
 
@@ -53,7 +60,7 @@ func (s *server) alterAlias(ctx context.Context, r *milvuspb.AlterAliasRequest) 
 		return nil, err
 	}
 	return success, s.guardRemoval(ctx, fmt.Sprintf("alter alias %s %s", alias, collection), func(attempt removal) error {
-		return s.gateway.AlterAlias(ctx, alias, collection, attempt.call())
+		return s.gateway.AlterAlias(ctx, alias, collection, permitted(ctx, attempt.call(), s.layer.PermitHeir))
 	})
 }
 
@@ -103,7 +110,7 @@ func (s *server) renameCollection(ctx context.Context, r *milvuspb.RenameCollect
 	}
 	from, to := fullName(ctx, r.OldName), catalog.JoinName(database, r.NewName)
 	return success, s.guardRemoval(ctx, fmt.Sprintf("rename %s %s", from, to), func(attempt removal) error {
-		return s.gateway.Rename(ctx, from, to, attempt.call())
+		return s.gateway.Rename(ctx, from, to, permitted(ctx, attempt.call(), s.layer.PermitHeir))
 	})
 }
 
@@ -124,10 +131,13 @@ func (s *server) alterSuccessor(ctx context.Context, r *milvuspb.AlterCollection
 		if err := schema.CheckName("collection", successor); err != nil {
 			return err
 		}
+		if err := s.layer.PermitFor(ops.From(ctx), ops.Delete, successor, s.gateway.CachedCatalog().Resolve(fullName(ctx, successor))); err != nil {
+			return err
+		}
 		successor = fullName(ctx, successor)
 	}
 	return s.guardRemoval(ctx, fmt.Sprintf("forward %s %s", r.CollectionName, successor), func(attempt removal) error {
-		return s.gateway.SetSuccessor(ctx, c.Collection.Name, successor, attempt.call())
+		return s.gateway.SetSuccessor(ctx, c.Collection.Name, successor, permitted(ctx, attempt.call(), s.layer.PermitSuccessor))
 	})
 }
 
@@ -155,16 +165,16 @@ func (s *server) filterIn(ctx context.Context, def *catalog.Collection, r *milvu
 	return next.inTarget(which)
 }
 
-// describedProperties adds successorProperty, which is stored as an ID, to the declared ones.
+// describedProperties adds successorProperty, which is stored as an ID, to the declared ones, if the caller may know of the successor.
 func (s *server) describedProperties(ctx context.Context, c *collection) []*commonpb.KeyValuePair {
 	if c.Naming.Successor == 0 {
 		return c.declared.Properties
 	}
-	successor := s.gateway.Catalog(ctx).NameOf(c.Naming.Successor)
-	if successor == "" {
+	successor := s.gateway.Catalog(ctx).Get(c.Naming.Successor)
+	if successor == nil || !s.layer.Has(ops.From(ctx), ops.Describe|ops.ShowCollections, successor) {
 		return c.declared.Properties
 	}
-	return append([]*commonpb.KeyValuePair{{Key: successorProperty, Value: localName(successor)}}, c.declared.Properties...)
+	return append([]*commonpb.KeyValuePair{{Key: successorProperty, Value: localName(successor.Name)}}, c.declared.Properties...)
 }
 
 // writeTarget is what a write's request says about where it goes.
@@ -179,7 +189,7 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	const maxMoves = 4
 	c, call, err := s.writable(ctx, to.name, to.namespace, to.partition)
 	defer call.leave()
-	forgetAttempt, partly := callOf(ctx).checkpoint(), false
+	mark, partly := ops.From(ctx).Mark(), false
 	for moves := 0; err == nil; {
 		var result *milvuspb.MutationResult
 		ctx = gateway.Decoded(ctx, c.fullName, c.Collection)
@@ -198,7 +208,7 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 			if errors.Is(err, failure.Unknown) {
 				ctx, partly = gateway.Resumed(ctx), true
 			}
-			forgetAttempt()
+			ops.From(ctx).Rewind(mark)
 			c, err = s.target(ctx, to.name, to.partition)
 		}
 	}
@@ -208,11 +218,11 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
 }
 
-// checkCurrent returns errRedefined if c has been replaced. It is for a refusal, which never reaches the logs.
+// checkCurrent returns ops.ErrRedefined if c has been replaced. It is for a refusal, which never reaches the logs.
 func (s *server) checkCurrent(ctx context.Context, c *collection) error {
 	current, err := s.described(ctx, c.Name)
 	if err == nil && (current.ID != c.ID || current.Epoch != c.Epoch) {
-		return errRedefined
+		return ops.ErrRedefined
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -52,7 +53,7 @@ func (c *collection) undeclared() *collection {
 		}
 	}
 	u.fields = slices.DeleteFunc(slices.Clone(c.fields), c.wasDynamic)
-	u.key, u.vector = u.field(c.key.Name), u.field(c.vector.Name)
+	u.key, u.vector = u.field(c.key.Name), u.field(c.Schema.Vector)
 	return &u
 }
 
@@ -88,7 +89,7 @@ func (s *server) hashFilterDelete(ctx context.Context, c *collection, r *milvusp
 		return hashOf(codec.Marshal(c.inTarget(which).Lenient())), nil
 	}
 	if options.banImplied {
-		options = deleteOptions{unchangedSince: options.unchangedSince}
+		options = deleteOptions{DeleteOptions: ops.DeleteOptions{UnchangedSince: options.UnchangedSince}}
 	}
 	if keys, _, sufficient := which.Keys(); sufficient && options == (deleteOptions{}) {
 		return hashTarget(c, hashKeys(c, keys)), nil // It needed no scan while the default partition was the only one.
@@ -127,14 +128,14 @@ func (s *server) sentDelete(ctx context.Context, options deleteOptions, request 
 		if err != nil || which == nil {
 			return sdkretry.Keyed, 0, cmp.Or(err, invalid("the filter is empty"))
 		}
-		options.unchangedSince, _ = conditionOf(ctx) // With a malformed one, no attempt has applied.
+		options.UnchangedSince, _ = conditionOf(ctx) // With a malformed one, no attempt has applied.
 		options := options
-		if options.ban == nil && c.Properties.DeletesAreBans {
-			options.ban, options.banImplied = &ban.Order{}, true
+		if options.Ban == nil && c.Properties.DeletesAreBans {
+			options.Ban, options.banImplied = &ban.Order{}, true
 		}
 		keys, _, sufficient := c.inTarget(which).Keys()
 		switch {
-		case sufficient && (options.unchangedSince != 0 || options.ban != nil && !options.banImplied):
+		case sufficient && (options.UnchangedSince != 0 || options.Ban != nil && !options.banImplied):
 			return sdkretry.Keyed, 0, errUnrecorded
 		case sufficient:
 			return sdkretry.Keyed, hashKeys(c, keys), nil

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
+
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -30,6 +33,27 @@ func TestAutoIDsOfADroppedCollection(t *testing.T) {
 	}
 	s.gateway = droppedMeanwhile{g}
 	if _, err := gateway.ChooseKeys(t.Context(), s.gateway, c.Collection, make([]schema.Key, 1), shardclient.Retry{}); !errors.Is(err, failure.NotFound) {
+		t.Errorf("the insert fails with %v, which invites a retry; want not found", err)
+	}
+}
+
+// droppedInTheLogs is a gateway that hears of a drop from the logs as it reserves auto IDs, before it has the catalog that records it.
+type droppedInTheLogs struct{ *stub }
+
+func (g droppedInTheLogs) TakeAutoIDs(context.Context, catalog.ID, int, int64) (int64, hlc.Timestamp, error) {
+	g.catalog.Collections = nil
+	return 0, 0, shardclient.ErrDropped
+}
+
+// Bug 1922.
+func TestAnInsertWhoseAutoIDsMeetADropInTheLogs(t *testing.T) {
+	g, s := newStub(t)
+	if _, err := s.createCollection(t.Context(), validCreate("auto", func(c *schemapb.CollectionSchema) { c.Fields[0].AutoID = true })); err != nil {
+		t.Fatal(err)
+	}
+	s.gateway = droppedInTheLogs{g}
+	_, err := s.insert(t.Context(), validInsert(func(r *milvuspb.InsertRequest) { r.CollectionName, r.FieldsData = "auto", r.FieldsData[1:] }))
+	if !errors.Is(err, failure.NotFound) {
 		t.Errorf("the insert fails with %v, which invites a retry; want not found", err)
 	}
 }

@@ -8,12 +8,10 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-	"google.golang.org/grpc/peer"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/auth"
@@ -26,26 +24,7 @@ const maxBansRead = 16384
 
 // note returns the record of who is making a call, and why.
 func (s *server) note(ctx context.Context, reason string) ban.Note {
-	caller := auth.CallerOf(ctx)
-	if from, overGRPC := peer.FromContext(ctx); overGRPC {
-		token, _ := s.guard.Identify(tokenOf(ctx))
-		caller = auth.DescribeCaller(token, from.Addr.String())
-	}
-	return ban.Note{Time: hlc.At(failpoint.Wall()), Caller: caller, Reason: reason}
-}
-
-// explainBanned keeps a batch with a banned key from being called refused if an earlier attempt at it may have
-// applied before the ban, since its other rows would then be stored. Retry is the guard with which it failed.
-func (s *server) explainBanned(ctx context.Context, c *collection, rows int, retry shardclient.Retry, err error) error {
-	banned, ok := errors.AsType[*shardclient.BannedError](err)
-	if !ok || errors.Is(err, failure.Unknown) || len(banned.Keys) == rows || retry.ResentSince.IsZero() && !retry.Unique {
-		return err
-	}
-	ask := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
-	if _, repeated := s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ask}); repeated != nil {
-		return failure.Unknown.Errorf("an identical call may have been applied before the ban, and this one was stopped: %w", banned)
-	}
-	return err
+	return ban.Note{Time: hlc.At(failpoint.Wall()), Caller: auth.CallerOf(ctx), Reason: reason}
 }
 
 type banRequest struct {
@@ -71,7 +50,7 @@ func (s *server) restBan(ctx context.Context, r banRequest) (_ restReply, err er
 	if err != nil {
 		return restReply{}, err
 	}
-	result, err := s.deleteWith(ctx, request, deleteOptions{ban: order})
+	result, err := s.deleteWith(ctx, request, deleteOptions{DeleteOptions: ops.DeleteOptions{Ban: order}})
 	return restReply{Data: record{
 		"banId": order.ID.String(), "banCount": result.GetDeleteCnt(), "timestamp": spellTimestamp(result.GetTimestamp()),
 	}}, err
@@ -98,10 +77,10 @@ func (s *server) deleteRequestOf(ctx context.Context, r banRequest) (*milvuspb.D
 
 // beginReadOfBans charges a call that reads the bans of so many keys. It waits for the object store, so it counts as a scan.
 func (s *server) beginReadOfBans(ctx context.Context, name string, keys int) (*collection, error) {
-	if err := callOf(ctx).moveTo(&s.budgets.Scans); err != nil {
+	if err := ops.From(ctx).BeginScan(); err != nil {
 		return nil, err
 	}
-	if err := callOf(ctx).reserveResult(int64(keys) * ban.MaxReason); err != nil {
+	if err := ops.From(ctx).ReserveResult(int64(keys) * ban.MaxReason); err != nil {
 		return nil, err
 	}
 	return s.described(ctx, name)
@@ -223,16 +202,16 @@ func (s speller) ban(b ban.Ban, key *schema.Key) ban.Description {
 }
 
 // bannedKeys returns the keys for which a write was refused, if bans are why it was.
-func bannedKeys(err error) []schema.Key {
+func (s speller) bannedKeys(err error) []any {
 	if banned, ok := errors.AsType[*shardclient.BannedError](err); ok {
-		return banned.Keys
+		return s.keyList(banned.KeyType, banned.Keys)
 	}
 	return nil
 }
 
-func (s speller) keyList(keys []schema.Key) []any {
+func (s speller) keyList(keyType schema.Type, keys []schema.Key) []any {
 	return convert(keys, func(key schema.Key) any {
-		if key.Str != "" {
+		if key.IsText(keyType) {
 			return key.Str
 		}
 		return s.spell(intValue(key.Int), schema.Int64)
@@ -240,7 +219,7 @@ func (s speller) keyList(keys []schema.Key) []any {
 }
 
 // keysJSON returns keys as a JSON array, for an error's details.
-func keysJSON(keys []schema.Key) string {
-	text, _ := json.Marshal(speller{}.keyList(keys)) // It cannot fail.
+func keysJSON(keys []any) string {
+	text, _ := json.Marshal(keys) // It cannot fail.
 	return string(text)
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/firstattempt"
@@ -198,7 +199,7 @@ func TestSaturatedGatewayStillTakesDeletes(t *testing.T) {
 
 func TestEncodedRefusalIsAnOrdinaryReply(t *testing.T) {
 	want, got := &milvuspb.MutationResult{}, &milvuspb.MutationResult{}
-	e := &endpoint{reply: want.ProtoReflect().Type()}
+	e := &endpoint{Op: ops.ClientOp("Insert"), reply: want.ProtoReflect().Type()}
 	want.Status = statusOf(admission.ErrSaturated, true)
 	if err := proto.Unmarshal(marshal(encoded(e.replyOf(admission.ErrSaturated))), got); err != nil || !proto.Equal(got, want) {
 		t.Errorf("got %v, %v; want %v", got, err, want)

@@ -1,15 +1,21 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc/mem"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 const (
@@ -19,70 +25,115 @@ const (
 	bufferGrowth = 4
 )
 
-// call is one gRPC or REST call's context, and its account with the budgets. Handlers
-// reach it with callOf.
-//
-// A nil *call has no limits, so that a handler can be called directly.
+// call is an ops.Call with what only gRPC and REST need. Handlers reach it with callOf.
 type call struct {
-	context.Context
-	cancel  context.CancelFunc
-	budgets *admission.Budgets
-	opened  time.Time // when a gRPC call's headers had arrived
-
-	request admission.Hold // for the request, and what is decoded or built from it
-	charged int64          // to request, before any cap that the budget applies
-	result  admission.Hold // for the rows of a read
-	names   int64          // bytes of the request's field names that the reply will repeat
-	pooled  *[]byte        // the request's first buffer, or nil
+	ops.Call
+	server  *server
+	batched bool // it is being prepared by a worker that other searches need
+	read    readNote
+	writes  shardclient.WriteTimer
+	age     *sdkretry.Age // of an action, until date takes it
+	pooled  *[]byte       // the request's first buffer, or nil
 }
 
-// setCaller says which token the call is charged to. It comes before any charge.
-func (c *call) setCaller(number int) { c.request.Caller, c.result.Caller = number, number }
-
-// init gives c a context that ends with parent, or after timeout if that is sooner.
-func (c *call) init(parent context.Context, timeout time.Duration, b *admission.Budgets) {
+// limit gives c a context that ends with parent, or after timeout if that is sooner.
+func (c *call) limit(parent context.Context, timeout time.Duration) (cancel context.CancelFunc) {
 	if deadline, ok := parent.Deadline(); ok && time.Until(deadline) <= timeout {
-		c.Context, c.cancel = context.WithCancel(parent) // It needs no timer of its own.
+		c.Context, cancel = context.WithCancel(parent) // It needs no timer of its own.
 	} else {
-		c.Context, c.cancel = context.WithTimeout(parent, timeout)
+		c.Context, cancel = context.WithTimeout(parent, timeout)
 	}
-	c.drawOn(b)
+	return cancel
 }
 
-// drawOn gives c its budgets.
-func (c *call) drawOn(b *admission.Budgets) {
-	c.budgets = b
-	c.result.Use(&b.Results)
+// drawOnServer says which caller's share of the server's budgets and limits the call takes. Without security there is only one.
+func (c *call) drawOnServer(caller int) {
+	c.DrawOn(c.server.budgets, caller)
+	if c.server.layer.Guard != nil {
+		c.Claim.Limiter = c.server.limiter
+	}
 }
 
 type callKey struct{}
 
 // Value implements context.Context.
 func (c *call) Value(key any) any {
-	if key == (callKey{}) {
+	switch key.(type) {
+	case callKey:
 		return c
+	case shardclient.WriteTimerKey:
+		return &c.writes
 	}
-	return c.Context.Value(key)
+	return c.Call.Value(key)
 }
 
+// callOf returns nil if a handler has been called directly.
 func callOf(ctx context.Context) *call {
 	c, _ := ctx.Value(callKey{}).(*call)
 	return c
 }
 
-// admit charges the call to a budget. The caller then passes a Transfer to c.request.Await. Until receive
-// returns, the call may be evicted, by a call of its Abort that must make any blocked read of the request return.
-func (c *call) admit(b *admission.Budget) error {
-	c.request.Use(b)
-	return c.request.Grow(admission.CallBytes)
+// perform completes a call from its decoded request, and has the layer run its handler.
+func perform[Request, Reply any](ctx context.Context, request Request, handle func(context.Context, Request) (Reply, error)) (reply Reply, err error) {
+	c := callOf(ctx)
+	if c.Op.OfUsers && c.server.layer.Guard == nil { // Nothing would enforce their rights.
+		return reply, unsupported("%s, in a cluster without --security,", c.Op.Name)
+	}
+	if err := c.setTarget(request); err != nil {
+		return reply, err
+	}
+	if c.Op.Attributed() {
+		c.Reasons, err = reasonsOf(ctx)
+		if err != nil {
+			return reply, err
+		}
+	}
+	if c.Op.Action {
+		c.dateAction()
+	}
+	err = c.server.layer.Run(ctx, func() string { return describeRequest(request) }, func(ctx context.Context) (err error) {
+		reply, err = handle(ctx, request)
+		return err
+	})
+	return reply, err
 }
 
-// receive reads a request of at most limit bytes. The body is valid until release.
+// setTarget notes what a request names. If it names no database, its metadata may.
+func (c *call) setTarget(request any) error {
+	c.Target = ops.Target{}
+	if c.Op.OfUsers {
+		request = nil
+	}
+	switch r := request.(type) {
+	case interface{ GetCollectionName() string }:
+		c.Collection = r.GetCollectionName()
+	case *milvuspb.RenameCollectionRequest:
+		c.Collection = r.OldName
+	case *milvuspb.FlushRequest:
+		c.Collection = cmp.Or(r.CollectionNames...)
+	}
+	if r, ok := request.(interface{ GetAlias() string }); ok {
+		c.Alias = r.GetAlias()
+	}
+	if r, ok := request.(interface{ GetDbName() string }); ok {
+		c.Database = r.GetDbName()
+	}
+	if c.Database == "" {
+		c.Database = header(c, "dbname")
+	}
+	if c.Database == "" || c.Database == catalog.DefaultDatabase {
+		return nil
+	}
+	return schema.CheckName("database", c.Database)
+}
+
+// receive reads a request of at most limit bytes. The body is valid until release. The call has been opened, and has passed
+// a Transfer to Request.Await. Until this returns it may be evicted, by an Abort that must make any blocked read return.
 //
 // The length that a client announces is not charged, since it need never send it. The
 // buffer grows only when the bytes that have arrived fill it, and it is what is charged.
 func (c *call) receive(source io.Reader, limit int) (body []byte, err error) {
-	c.request.Expect(limit)
+	c.Request.Expect(limit)
 	for len(body) < limit && err == nil {
 		if len(body) == cap(body) {
 			body, err = c.enlarge(body, limit)
@@ -95,12 +146,12 @@ func (c *call) receive(source io.Reader, limit int) (body []byte, err error) {
 			body = body[:len(body)+n]
 		}
 		if err == nil && len(body) < limit {
-			c.request.Advance()
+			c.Request.Advance()
 		} else if err != nil && err != io.EOF {
 			err = invalid("the request was cut short: %v", err)
 		}
 	}
-	if err := c.request.Resume(); err != nil {
+	if err := c.Request.Resume(); err != nil {
 		return nil, err
 	}
 	if err != nil && err != io.EOF {
@@ -116,8 +167,7 @@ func (c *call) enlarge(body []byte, limit int) ([]byte, error) {
 	for size > admission.CallBytes && size/bufferGrowth > len(body) {
 		size /= bufferGrowth
 	}
-	c.charged = admission.CallBytes + int64(size)
-	if err := c.request.Grow(c.charged); err != nil {
+	if err := c.ReserveBuffer(size); err != nil {
 		return nil, err
 	}
 	if body == nil {
@@ -127,78 +177,9 @@ func (c *call) enlarge(body []byte, limit int) ([]byte, error) {
 	return codec.Append(make([]byte, 0, size), body), nil
 }
 
-// reserve charges the call for more memory that its request is about to take. It also
-// fails if the caller has left, so that a long parse ends early.
-func (c *call) reserve(bytes int64) error {
-	if c == nil {
-		return nil
-	}
-	if c.Err() != nil {
-		return errEndedInParsing(c)
-	}
-	c.charged = max(c.charged, admission.CallBytes) + bytes
-	return c.request.Grow(c.charged)
-}
-
-func errEndedInParsing(ctx context.Context) error {
-	return failure.Unavailable.Errorf("the call ended before it had been parsed: %v", ctx.Err())
-}
-
-// reserveScratch charges the call, beside its request, for memory that one of its steps takes and
-// the next reuses. It is safe for concurrent use.
-func (c *call) reserveScratch(bytes int64) error {
-	if c == nil {
-		return nil
-	}
-	return c.request.Grow(c.charged + bytes)
-}
-
-// checkpoint returns a function that takes the call's account back to this point, so that a
-// request which is parsed again uses the memory that it has, and is not charged for it twice.
-func (c *call) checkpoint() (restore func()) {
-	if c == nil {
-		return func() {}
-	}
-	charged := c.charged
-	return func() { c.charged = charged }
-}
-
-// moveTo charges the call to another budget, and frees its place in the one that it had.
-func (c *call) moveTo(b *admission.Budget) error {
-	if c == nil || c.request.Budget() == b {
-		return nil
-	}
-	c.request.Use(b)
-	c.charged = max(c.charged, admission.ScanBytes)
-	return c.request.Grow(c.charged)
-}
-
-// reserveResult charges the call for total bytes of results. It is safe for concurrent use.
-func (c *call) reserveResult(total int64) error {
-	if c == nil || c.names+total <= admission.CallBytes {
-		return nil
-	}
-	return c.result.Grow(c.names + total)
-}
-
-// reserveNames charges the call's results for the names of its output fields, before any row is read.
-func (c *call) reserveNames(names []string) error {
-	if c == nil {
-		return nil
-	}
-	c.names = 0
-	for _, name := range names {
-		c.names += int64(len(name))
-	}
-	return c.reserveResult(0)
-}
-
 // release gives back the memory of the request and of its results.
 func (c *call) release() {
-	c.request.Release()
-	if c.result.Bytes() > 0 { // Nobody else changes it, since it is never evicted.
-		c.result.Release()
-	}
+	c.Release()
 	if c.pooled != nil {
 		mem.DefaultBufferPool().Put(c.pooled)
 		c.pooled = nil

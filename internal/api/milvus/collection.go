@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -32,10 +34,11 @@ type collection struct {
 	declared       *schemapb.CollectionSchema
 	level          commonpb.ConsistencyLevel
 	created        hlc.Timestamp
-	exact          bool // the vector's index is FLAT, which promises full recall
 
-	fields      []field // as declared, and then the dynamic field
-	key, vector *field
+	fields   []field // as declared, and then the dynamic field
+	key      *field
+	vector   *field // the one that places rows, or nil if they are placed by key
+	searched *field // by a search that names no field; nil if it must name one
 
 	// These are set only while it is being altered. See touch.
 	recordsTouches bool
@@ -49,7 +52,8 @@ type collection struct {
 
 // field says where one of a client's fields is in a row.
 type field struct {
-	schema.Field // only its ID and name are set for the vector
+	schema.Field // its Type is not set for the vector that places rows
+	*scorer      // nil unless it is a vector field
 	dataType     schemapb.DataType
 	attr         int          // its position in Schema.Attrs, or -1
 	fallback     schema.Value // its default value, or null
@@ -59,11 +63,17 @@ func (f *field) dynamic() bool { return f.Name == schema.DynamicField }
 
 // collection returns the definition for a call that goes on to the logs, which find out if it is stale.
 func (s *server) collection(ctx context.Context, name string) (*collection, error) {
+	if callOf(ctx).mustNotWait() {
+		return s.lookUp(ctx, name, knownCollection)
+	}
 	return s.lookUp(ctx, name, Gateway.Collection)
 }
 
 // described returns the definition for a call that is answered from the definition alone.
 func (s *server) described(ctx context.Context, name string) (*collection, error) {
+	if callOf(ctx).mustNotWait() {
+		return nil, ops.ErrMustWait
+	}
 	return s.lookUp(ctx, name, Gateway.Describe)
 }
 
@@ -73,6 +83,9 @@ func (s *server) lookUp(ctx context.Context, name string, find func(Gateway, con
 	}
 	full := fullName(ctx, name)
 	def, err := find(s.gateway, ctx, full)
+	if err := s.permit(ctx, name, def, err); err != nil {
+		return nil, err
+	}
 	if errors.Is(err, failure.NotFound) {
 		if full != name {
 			if _, err := s.collectionsInDatabase(ctx); err != nil {
@@ -91,6 +104,21 @@ func (s *server) lookUp(ctx context.Context, name string, find func(Gateway, con
 	aliased := *c
 	aliased.Name, aliased.fullName = name, full
 	return &aliased, nil
+}
+
+// permit fails unless a call may be told the result of looking up a name.
+func (s *server) permit(ctx context.Context, name string, def *catalog.Collection, lookUpErr error) error {
+	call := ops.From(ctx)
+	if call == nil || call.Principal.User() == "" {
+		return nil
+	}
+	if lookUpErr != nil && !errors.Is(lookUpErr, failure.NotFound) { // The error may describe the collection.
+		def = s.gateway.CachedCatalog().Resolve(call.FullName(name))
+	}
+	if callOf(ctx).mustNotWait() && !s.layer.Allows(call, def) {
+		return ops.ErrMustWait // It may have been granted since this catalog.
+	}
+	return s.layer.Permit(call, name, def)
 }
 
 func (s *server) collectionByID(ctx context.Context, id int64) (*collection, error) {
@@ -113,6 +141,9 @@ func (s *server) readable(ctx context.Context, name string) (*collection, error)
 		c, err = s.described(ctx, name) // This refusal never reaches the logs, so it needs a current definition.
 	}
 	for err == nil && c.TTLIsEnding() {
+		if callOf(ctx).mustNotWait() {
+			return nil, ops.ErrMustWait
+		}
 		err = s.gateway.AwaitTTL(ctx, c.ID)
 		if err == nil {
 			c, err = s.collection(ctx, name)
@@ -128,33 +159,57 @@ func (c *collection) errNotLoaded() error {
 	return coded{invalid("collection not loaded[collection=%s]", c.Name), notLoaded}
 }
 
-var errRedefined = gateway.DecodeAgainError(false)
+// resolved returns c as the layer of operations takes it.
+func (s *server) resolved(c *collection) ops.Collection {
+	return ops.Collection{Collection: c.Collection, CalledBy: c.fullName, Gateway: s.gateway}
+}
 
 // read answers a query that was built from c, unless c turns out to have been replaced.
 func (s *server) read(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
-	call := callOf(ctx)
-	if mayRunLong(&q.Requests[0]) {
-		if err := call.moveTo(&s.budgets.Scans); err != nil {
+	call := ops.From(ctx)
+	if anyMayRunLong(q.Requests) {
+		if err := call.BeginScan(); err != nil {
 			return gateway.Answer{}, err
 		}
 	}
-	q.Reserve = call.reserveResult
+	q.Reserve = call.ReserveResult
 	return s.readLive(ctx, c, q)
 }
 
 // readCurrent fails if c is no longer its collection's definition.
 func (s *server) readCurrent(ctx context.Context, c *collection, q gateway.Query) (gateway.Answer, error) {
+	call := callOf(ctx)
+	call.beginRead(c, &q)
 	answer, err := s.gateway.Read(ctx, c.ID, q)
-	if err == nil && answer.Epoch > c.Epoch {
-		return gateway.Answer{}, errRedefined
-	}
-	return answer, err
+	call.endRead(&answer)
+	return answer, cmp.Or(err, c.checkEpoch(&answer))
 }
 
-// mayRunLong reports whether a read is anything but an approximate search or a get.
+// checkEpoch fails if c had been replaced by the time of an answer.
+func (c *collection) checkEpoch(answer *gateway.Answer) error {
+	if answer.Epoch > c.Epoch {
+		return ops.ErrRedefined
+	}
+	return nil
+}
+
+func anyMayRunLong(requests []read.Request) bool {
+	for i := range requests {
+		if mayRunLong(&requests[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRunLong reports whether a read is anything but an approximate search, a search for a few terms, or a get.
 func mayRunLong(r *read.Request) bool {
 	_, byKey, _ := r.Filter.Keys()
-	return r.Filter.Costly() || !r.Approximate() && !byKey
+	return r.Filter.Costly() || !r.Approximate() && !byKey && !r.Field.Quick()
+}
+
+func isDropped(err error) bool {
+	return errors.Is(err, shardclient.ErrDropped) || errors.Is(err, gateway.ErrDropped)
 }
 
 // maxDrops is how often one call starts again because its collection was dropped.
@@ -164,13 +219,13 @@ const maxDrops = 4
 // and perhaps created anew. The gateway has been told of the change by then, so the next lookup finds it.
 // A read that is overtaken by one change after another goes on until its caller's deadline.
 func withCurrentDefinition[Reply any](ctx context.Context, read func() (Reply, error)) (Reply, error) {
-	forgetAttempt := callOf(ctx).checkpoint()
-	for drops := 0; ; forgetAttempt() {
+	call := ops.From(ctx)
+	mark := call.Mark()
+	for drops := 0; ; call.Rewind(mark) {
 		reply, err := read()
-		dropped := errors.Is(err, shardclient.ErrDropped) || errors.Is(err, gateway.ErrDropped)
-		if dropped && drops < maxDrops {
+		if isDropped(err) && drops < maxDrops {
 			drops++
-		} else if !errors.Is(err, errRedefined) || ctx.Err() != nil {
+		} else if !errors.Is(err, ops.ErrRedefined) || ctx.Err() != nil {
 			return reply, err
 		}
 	}
@@ -212,12 +267,6 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 	err := protojson.Unmarshal([]byte(def.Declared), c.declared)
 	c.declared.Name = c.Name // which differs if it was renamed, or restored under another name
 	showProperties(c.declared, def.Properties)
-	for _, x := range def.Indexes {
-		// An index of type FLAT makes every search exact. It is not the default because an exact search took about
-		// 0.7 s at 10M rows under load; FLAT itself was not measured. Choose it only if no search of the collection
-		// may miss a row. journal/search/exact-search.md covers the search, but does not name this type.
-		c.exact = c.exact || x.Field == def.Schema.Vector && x.Params["index_type"] == "FLAT"
-	}
 	if err = errors.Join(err, c.placeFields()); err != nil {
 		return nil, failure.Unavailable.Errorf("the catalog's definition of collection %q is damaged: %v", def.Name, err)
 	}
@@ -227,7 +276,7 @@ func newCollection(def *catalog.Collection) (*collection, error) {
 func (c *collection) placeFields() error {
 	s := &c.Schema
 	for _, declared := range c.declared.Fields {
-		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
+		f := field{Field: schema.Field{ID: s.VectorID, Name: declared.Name, Dim: s.Dim, Precision: s.Precision}, dataType: declared.DataType, attr: s.Attr(declared.Name)}
 		if f.attr >= 0 {
 			f.Field = s.Attrs[f.attr]
 			f.fallback, _ = defaultOf(declared, f.Field, s) // checked at creation
@@ -239,10 +288,11 @@ func (c *collection) placeFields() error {
 	if dynamic := s.DynamicAttr(); dynamic >= 0 {
 		c.fields = append(c.fields, field{Field: s.Attrs[dynamic], dataType: schemapb.DataType_JSON, attr: dynamic})
 	}
-	if c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector); c.key == nil || c.vector == nil {
+	c.key, c.vector = c.field(s.Key.Name), c.field(s.Vector)
+	if c.key == nil || c.vector == nil && !s.PlacedByKey() {
 		return errors.New("the key or the vector is missing")
 	}
-	return nil
+	return c.placeScorers()
 }
 
 // field returns the field with that name, or nil.
@@ -266,14 +316,16 @@ func (s *server) alter(ctx context.Context, name string, edit func(*collection) 
 		c.dateRemovals()
 		c.recordsTouches = s.gateway.Allows(compat.Fenced)
 		c.touch()
-		metric, before, released := c.Metric, c.Schema, c.releasedPartitions()
+		metrics, before, released := c.metricsByField(), c.Schema, c.releasedPartitions()
 		// 9c5d3a5 would take a collection with these notes for another than the one that it exported.
 		if err := edit(c); err != nil || !s.gateway.Allows(compat.Fenced) {
 			return err
 		}
 		now := hlc.At(failpoint.Wall())
-		if c.Metric != metric {
-			c.NoteRedefined(c.Schema.Vector, now)
+		for name, metric := range c.metricsByField() {
+			if was, existed := metrics[name]; existed && metric != was {
+				c.NoteRedefined(name, now)
+			}
 		}
 		if c.Schema.Timezone != before.Timezone {
 			c.NoteRedefined(zoneSubject, now)
@@ -304,6 +356,9 @@ func (s *server) editDefinition(ctx context.Context, name string, edit func(*col
 		return err
 	}
 	return s.gateway.Alter(ctx, fullName(ctx, name), func(def *catalog.Collection) error {
+		if err := s.layer.Permit(ops.From(ctx), name, def); err != nil { // The name may have passed to another since.
+			return err
+		}
 		def.Indexes, def.LastRemovals = maps.Collect(maps.All(def.Indexes)), maps.Collect(maps.All(def.LastRemovals)) // copies, never nil
 		c, err := newCollection(def)
 		if err != nil {

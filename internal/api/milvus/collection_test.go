@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 )
 
@@ -14,7 +15,7 @@ func TestAReadOutlastsAnyNumberOfRedefinitions(t *testing.T) {
 	attempts := 0
 	_, err := withCurrentDefinition(ctx, func() (int, error) {
 		if attempts++; attempts <= 100 {
-			return 0, errRedefined
+			return 0, ops.ErrRedefined
 		}
 		return 0, nil
 	})
@@ -22,7 +23,7 @@ func TestAReadOutlastsAnyNumberOfRedefinitions(t *testing.T) {
 		t.Errorf("after %d attempts: %v", attempts, err)
 	}
 	leave()
-	if _, err := withCurrentDefinition(ctx, func() (int, error) { return 0, errRedefined }); !errors.Is(err, errRedefined) {
+	if _, err := withCurrentDefinition(ctx, func() (int, error) { return 0, ops.ErrRedefined }); !errors.Is(err, ops.ErrRedefined) {
 		t.Errorf("after its caller had left: %v", err)
 	}
 }
@@ -30,18 +31,17 @@ func TestAReadOutlastsAnyNumberOfRedefinitions(t *testing.T) {
 // Otherwise a few reads that a stream of changes keeps overtaking would fill the budget.
 func TestAReadThatStartsAgainIsChargedOnce(t *testing.T) {
 	const parsedBytes = 1 << 20
-	c, budgets, attempts := new(call), admission.NewBudgets(), 0
-	c.init(t.Context(), maxCallTime, budgets)
-	defer c.cancel()
-	c.request.Use(&budgets.Reads)
+	_, s := newStub(t)
+	c, attempts := newCall(t.Context(), s, "Query"), 0
+	c.Request.Use(&s.budgets.Reads)
 	_, err := withCurrentDefinition(c, func() (int, error) {
 		attempts++
-		if err := c.reserve(parsedBytes); err != nil || attempts == 100 {
+		if err := c.Reserve(parsedBytes); err != nil || attempts == 100 {
 			return 0, err
 		}
-		return 0, errRedefined
+		return 0, ops.ErrRedefined
 	})
-	if err != nil || c.request.Bytes() != admission.CallBytes+parsedBytes {
-		t.Errorf("after %d attempts it holds %d bytes: %v", attempts, c.request.Bytes(), err)
+	if err != nil || c.Request.Bytes() != admission.CallBytes+parsedBytes {
+		t.Errorf("after %d attempts it holds %d bytes: %v", attempts, c.Request.Bytes(), err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -26,7 +27,7 @@ import (
 // A late or resent attempt cannot meet that, so such a write needs no guard and is never challenged.
 
 // conditionKey names the metadata, and the field of a REST request, that holds the session_ts.
-const conditionKey = "if_unchanged_since"
+const conditionKey = ops.ConditionName
 
 // conditionOf returns the snapshot on which a call is conditional, or zero.
 func conditionOf(ctx context.Context) (hlc.Timestamp, error) {
@@ -64,7 +65,8 @@ func spellTimestamp(t uint64) string { return strconv.FormatUint(t, 10) }
 // changedError reports the keys that a conditional write left alone.
 type changedError struct {
 	keys    []schema.Key // in order
-	applied int          // how many others it wrote or deleted
+	keyType schema.Type
+	applied int // how many others it wrote or deleted
 	at      hlc.Timestamp
 	// resent says that the call's own earlier attempt may be what changed the keys.
 	resent bool
@@ -74,7 +76,7 @@ type changedError struct {
 
 func (e *changedError) Error() string {
 	text := fmt.Sprintf("%d keys have changed since %s, or that snapshot is too old to tell or is not this collection's; read them again: %s",
-		len(e.keys), conditionKey, schema.NameKeys(e.keys))
+		len(e.keys), conditionKey, schema.NameKeys(e.keyType, e.keys))
 	if e.sticky {
 		text += "; this SDK sends its last condition with every call, so give a call that has none a retry ID"
 	}
@@ -101,21 +103,21 @@ func (e *changedError) outcome() (value, words string) {
 }
 
 // changedKeys returns the keys that a conditional write left alone, if that is why it failed.
-func changedKeys(err error) []schema.Key {
+func (s speller) changedKeys(err error) []any {
 	if changed, ok := errors.AsType[*changedError](err); ok {
-		return changed.keys
+		return s.keyList(changed.keyType, changed.keys)
 	}
 	return nil
 }
 
 // reportChanged returns the error of a conditional call that skipped some keys, or nil if there are none.
-func (c *writeCall) reportChanged(ctx context.Context, skipped []schema.Key, applied int, at hlc.Timestamp) error {
+func (c *writeCall) reportChanged(ctx context.Context, keyType schema.Type, skipped []schema.Key, applied int, at hlc.Timestamp) error {
 	if len(skipped) == 0 {
 		return nil
 	}
 	slices.SortFunc(skipped, schema.Key.Compare)
 	return &changedError{
-		keys: slices.Compact(skipped), applied: applied, at: at,
+		keys: slices.Compact(skipped), keyType: keyType, applied: applied, at: at,
 		resent: c.ID == [16]byte{} && usesSDK(ctx), sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID),
 	}
 }
@@ -133,9 +135,9 @@ func (c *writeCall) unguarded() shardclient.Retry {
 func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writeCall, m gateway.Mutation, upsert bool, content uint64, since hlc.Timestamp) (hlc.Timestamp, error) {
 	call.Identify(sdkretry.Keyed, codec.Mix(content+uint64(since)))
 	m.Retry = call.unguarded()
-	at, skipped, err := s.writeRows(ctx, c, m, upsert, protocol.Condition{UnchangedSince: since, FromClient: true})
+	at, skipped, err := s.resolved(c).WriteIf(ctx, m, upsert && c.target == nil, protocol.Condition{UnchangedSince: since, FromClient: true})
 	if err == nil && len(skipped) == 0 {
 		s.stickyIDs.Wrote(&call.Age, m.Rows.Keys)
 	}
-	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))
+	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, c.Schema.Key.Type, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -40,6 +41,9 @@ func allocTimestamp(context.Context, *milvuspb.AllocTimestampRequest) (*milvuspb
 func (s *server) checkHealth(ctx context.Context, _ *milvuspb.CheckHealthRequest) (*milvuspb.CheckHealthResponse, error) {
 	for _, c := range s.gateway.Catalog(ctx).Collections {
 		if _, err := s.gateway.Now(ctx, c.ID); err != nil && !errors.Is(err, failure.NotFound) {
+			if !s.layer.Allows(ops.From(ctx), c) {
+				err = failure.Unavailable.Errorf("a shard of another collection does not answer")
+			}
 			return &milvuspb.CheckHealthResponse{Status: success, Reasons: []string{statusOf(err, false).Reason}}, nil
 		}
 	}

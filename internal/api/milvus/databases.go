@@ -10,6 +10,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -17,32 +18,10 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-type databaseKey struct{}
-
-// withDatabase returns a context in which databaseOf finds the database that a request names, or else its metadata does.
-func withDatabase(ctx context.Context, request any) (context.Context, error) {
-	name := ""
-	if r, ok := request.(interface{ GetDbName() string }); ok {
-		name = r.GetDbName()
-	}
-	if name == "" {
-		name = header(ctx, "dbname")
-	}
-	if name == "" || name == catalog.DefaultDatabase {
-		return ctx, nil
-	}
-	return context.WithValue(ctx, databaseKey{}, name), schema.CheckName("database", name)
-}
-
-func databaseOf(ctx context.Context) string {
-	name, _ := ctx.Value(databaseKey{}).(string)
-	return cmp.Or(name, catalog.DefaultDatabase)
-}
+func databaseOf(ctx context.Context) string { return ops.From(ctx).DatabaseName() }
 
 // fullName returns the name by which the gateway knows a collection or an alias of the call's database.
-func fullName(ctx context.Context, name string) string {
-	return catalog.JoinName(databaseOf(ctx), name)
-}
+func fullName(ctx context.Context, name string) string { return ops.From(ctx).FullName(name) }
 
 // localName is the reverse of fullName.
 func localName(full string) string {
@@ -50,13 +29,15 @@ func localName(full string) string {
 	return name
 }
 
+// collectionsInDatabase leaves out those that the caller may not know of.
 func (s *server) collectionsInDatabase(ctx context.Context) ([]*catalog.Collection, error) {
 	current, err := s.gateway.CurrentCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
 	_, err = current.Database(databaseOf(ctx))
-	return current.In(databaseOf(ctx)), err
+	call := ops.From(ctx)
+	return slices.DeleteFunc(current.In(databaseOf(ctx)), func(def *catalog.Collection) bool { return !s.layer.Allows(call, def) }), err
 }
 
 // The properties of a database.
@@ -187,6 +168,9 @@ func (s *server) listDatabases(ctx context.Context, _ *milvuspb.ListDatabasesReq
 	}
 	reply := &milvuspb.ListDatabasesResponse{Status: success}
 	for _, d := range current.AllDatabases() {
+		if !s.layer.AllowsDatabase(ops.From(ctx), d.Name) {
+			continue
+		}
 		reply.DbNames, reply.DbIds = append(reply.DbNames, d.Name), append(reply.DbIds, int64(d.ID))
 		reply.CreatedTimestamp = append(reply.CreatedTimestamp, uint64(d.Created))
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -32,23 +33,24 @@ const (
 )
 
 func decode(ctx context.Context, body []byte, into proto.Message) error {
-	if decodeUsual(body, into) {
-		return nil
-	}
-	kind := into.ProtoReflect().Descriptor()
 	if len(body) > uncheckedBytes {
 		var size decodedSize
-		if err := size.add(body, kind, maxNesting); err != nil {
+		if err := size.add(body, into.ProtoReflect().Descriptor(), maxNesting); err != nil {
 			return err
 		}
 		if size.bytes > admission.CallBytes {
-			if err := callOf(ctx).reserve(size.bytes); err != nil {
+			if err := ops.From(ctx).Reserve(size.bytes); err != nil {
 				return err
 			}
 		}
 	}
+	return decodeUnmeasured(body, into)
+}
+
+// decodeUnmeasured is for a message that is known not to grow much when it is decoded.
+func decodeUnmeasured(body []byte, into proto.Message) error {
 	if err := (proto.UnmarshalOptions{RecursionLimit: maxNesting}).Unmarshal(body, into); err != nil {
-		return invalid("malformed protobuf for %s: %v", kind.Name(), err)
+		return invalid("malformed protobuf for %s: %v", into.ProtoReflect().Descriptor().Name(), err)
 	}
 	return checkKnown(into)
 }

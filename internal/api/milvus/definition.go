@@ -26,8 +26,6 @@ const autoIDLength = 16
 // which it is described and compared.
 func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
 	switch {
-	case len(declared.Functions) > 0:
-		return s, unsupported("a function in a schema")
 	case len(declared.StructArrayFields) > 0:
 		return s, unsupported("an array of structs")
 	case declared.EnableNamespace:
@@ -50,8 +48,12 @@ func define(declared *schemapb.CollectionSchema) (s schema.Schema, err error) {
 	if declared.EnableDynamicField {
 		s.EnableDynamic()
 	}
-	if declared.AutoID, declared.DbName = s.AutoID, ""; s.Dim == 0 {
-		return s, invalid("the schema needs a FloatVector field with a dimension of 1 to %d", schema.MaxDim)
+	declared.AutoID, declared.DbName = s.AutoID, ""
+	if s.Vector == "" {
+		s.PlaceByKey()
+	}
+	if err := defineFunctions(&s, declared); err != nil {
+		return s, err
 	}
 	if s.AutoID && s.Key.Type == schema.String && s.Key.MaxLength < autoIDLength {
 		return s, invalid("primary key %q needs a max_length of %d to hold an auto ID", s.Key.Name, autoIDLength)
@@ -65,15 +67,8 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 	}
 	f.FieldID = int64(s.NextFieldID())
 	sortPairs(f.TypeParams)
-	if precision, isVector := vectorTypes[f.DataType]; isVector && !f.IsPrimaryKey {
-		if s.Vector != "" {
-			return unsupported("a second vector field (%.80q)", f.Name)
-		}
-		if f.Nullable || f.DefaultValue.GetData() != nil {
-			return unsupported("a vector field that is nullable or has a default")
-		}
-		s.VectorID, s.Vector, s.Dim, s.Precision = schema.FieldID(f.FieldID), f.Name, typeParam(f, "dim"), precision
-		return nil
+	if isVectorType(f.DataType) {
+		return addVectorField(s, f)
 	}
 	field := schema.Field{ID: schema.FieldID(f.FieldID), Name: f.Name, Type: fieldTypes[f.DataType], Nullable: f.Nullable}
 	if field.Type == schema.Array {
@@ -81,6 +76,9 @@ func addField(s *schema.Schema, f *schemapb.FieldSchema) error {
 	}
 	if field.Type == schema.String || field.Element == schema.String {
 		field.MaxLength = typeParam(f, "max_length")
+	}
+	if err := defineText(&field, f); err != nil {
+		return err
 	}
 	fallback, err := defaultOf(f, field, s)
 	switch {
@@ -113,7 +111,11 @@ func checkField(f *schemapb.FieldSchema) error {
 	if err := checkKnown(f); err != nil {
 		return err
 	}
-	return checkOptions("field parameter", f.TypeParams, "dim", "max_length", "max_capacity")
+	known := []string{"dim", "max_length", "max_capacity"}
+	if !isVectorType(f.DataType) {
+		known = append(known, textParams...)
+	}
+	return checkOptions("field parameter", f.TypeParams, known...)
 }
 
 // checkOptions refuses any option that is turned on and is neither a hint nor among those given.

@@ -30,7 +30,7 @@ type filterAttempt struct {
 	held              bool // it may be the retry of an attempt that relies on the invariant
 	retriesHeld       bool // its own retries keep the invariant
 
-	first  hlc.Timestamp // see snapshot; set before done is closed
+	first  hlc.Timestamp // see Snapshot; set before done is closed
 	done   chan struct{}
 	cancel context.CancelFunc
 }
@@ -47,7 +47,7 @@ func (s *server) beginFilterAttempt(ctx context.Context, c *collection, call *sd
 	if !call.HadRetryID {
 		a.raceEnds = call.Arrived.Add(race)
 		isFirst := call.Marked || call.SDK == sdkretry.Go && call.Retries == 0
-		a.held = !isFirst && options.unchangedSince == 0 // That condition spares later rows by itself.
+		a.held = !isFirst && options.UnchangedSince == 0 // That condition spares later rows by itself.
 	}
 	due := call.Arrived.Add(race)
 	ctx, a.cancel = context.WithDeadline(ctx, due)
@@ -61,16 +61,18 @@ func (s *server) beginFilterAttempt(ctx context.Context, c *collection, call *sd
 	return a
 }
 
-// snapshot waits for the Strong snapshot that the attempt asked for as it arrived. The attempt need not delete
-// a row that is written after it. It is zero if it took longer than a race lasts.
-func (a *filterAttempt) snapshot() hlc.Timestamp {
+// Snapshot implements ops.Race.
+func (a *filterAttempt) Snapshot() hlc.Timestamp {
 	<-a.done
 	return a.first
 }
 
-// retryEndsAfter returns the time from which the end of an identical call may be that of the attempt's own retry.
-func (a *filterAttempt) retryEndsAfter() time.Time {
-	if a.snapshot() == 0 { // Nothing shows which rows are newer than this attempt.
+// RetriesHeld implements ops.Race.
+func (a *filterAttempt) RetriesHeld() bool { return a.retriesHeld }
+
+// RetryEndsAfter implements ops.Race.
+func (a *filterAttempt) RetryEndsAfter() time.Time {
+	if a.Snapshot() == 0 { // Nothing shows which rows are newer than this attempt.
 		return a.arrived
 	}
 	return a.raceEnds
@@ -88,7 +90,7 @@ func (s *server) outlastEarlierAttempts(ctx context.Context, c *collection, a *f
 	}
 	err := wait.Sleep(ctx, time.Until(a.raceEnds.Add(sdkretry.TransitJitter)))
 	if err == nil {
-		ended := shardclient.Retry{Fingerprint: a.fingerprint, GuardFlags: protocol.GuardFlags{Began: a.snapshot()}}
+		ended := shardclient.Retry{Fingerprint: a.fingerprint, GuardFlags: protocol.GuardFlags{Began: a.Snapshot()}}
 		// The write has no name, since the delete must not run again in a collection that has taken this one's.
 		_, err = s.gateway.Write(gateway.Decoded(ctx, "", c.Collection), c.ID, gateway.Mutation{Confirm: true, Retry: ended})
 	}

@@ -46,7 +46,7 @@ func (s *server) edit(ctx context.Context, r *milvuspb.UpsertRequest, condition 
 	}
 	to := writeTarget{r.CollectionName, r.GetNamespace(), r.PartitionName, sent}
 	return s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		return s.editIn(ctx, c, call, r, condition, sent)
+		return s.unlessDelayed(ctx, c, r, func() (*milvuspb.MutationResult, error) { return s.editIn(ctx, c, call, r, condition, sent) })
 	})
 }
 
@@ -108,23 +108,21 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 	done := s.dateRestart(c, &call, edit.Patches.Keys)
 	defer func() { done(err) }()
 
-	// The gateway holds each row as it was read and as it is to be written.
-	reserve := func(read int64) error { return callOf(ctx).reserveScratch(2 * read) }
 	var result *milvuspb.MutationResult
 	paced := false
 	err = call.submit(ctx, func(retry shardclient.Retry) error {
 		if !paced {
-			if err := call.pace(ctx, &edit.Patches, &retry); err != nil {
+			if err := call.pace(ctx, c, &edit.Patches, &retry); err != nil {
 				return err
 			}
 			paced = true
 		}
-		at, skipped, err := s.gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Whole: !r.PartialUpdate, Retry: retry, Reserve: reserve})
+		at, skipped, err := s.resolved(c).Edit(ctx, edit, !r.PartialUpdate, retry)
 		if err == nil {
 			result = c.editResult(&edit, skipped)
 			result.Timestamp = uint64(at)
 		}
-		return s.explainDrop(ctx, c, s.explainBanned(ctx, c, edit.Patches.Len(), retry, err))
+		return s.explainDrop(ctx, c, err)
 	})
 	return result, err
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -63,6 +64,7 @@ func (g *stub) Challenge(ctx context.Context, ask protocol.AskChallenge) protoco
 }
 
 func (g *stub) Catalog(context.Context) *catalog.Catalog                { return &g.catalog }
+func (g *stub) CachedCatalog() *catalog.Catalog                         { return &g.catalog }
 func (g *stub) Now(context.Context, catalog.ID) (hlc.Timestamp, error)  { return snapshotTime, g.nowErr }
 func (g *stub) ExpiryTime(*catalog.Collection) time.Time                { return time.Now() }
 func (g *stub) FreshExpiryTime() time.Time                              { return time.Now() }
@@ -72,6 +74,16 @@ func (g *stub) Purge(context.Context, catalog.ID) error                 { return
 func (g *stub) PendingRows(context.Context, catalog.ID) (int, error)    { return 0, nil }
 func (g *stub) EstimateRows(context.Context, catalog.ID) (int64, error) { return 0, nil }
 func (g *stub) View(context.Context, catalog.ID) (*view.View, error)    { return &view.View{}, nil }
+
+func (g *stub) ExchangeDemand(context.Context, protocol.Demand) (protocol.Demand, error) {
+	return protocol.Demand{}, nil
+}
+
+func (g *stub) ConfirmAccess(context.Context) error { return nil }
+
+func (g *stub) RevokeAccess(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return edit(&g.catalog)
+}
 
 func (g *stub) NoteDeleteByFilter(context.Context, *catalog.Collection, *filter.Expr) {}
 
@@ -194,6 +206,23 @@ func newStub(t testing.TB) (*stub, *server) {
 		t.Fatal(err)
 	}
 	return g, s
+}
+
+// newCall returns a call of an RPC, as its endpoint would begin it.
+func newCall(ctx context.Context, s *server, method string) *call {
+	c := &call{Call: ops.Call{Context: ctx, Op: ops.ClientOp(method), Opened: time.Now(), Peer: ops.Address("10.0.0.1:99")}, server: s}
+	c.DrawOn(s.budgets, 0)
+	return c
+}
+
+// invoke runs an RPC without a socket.
+func invoke(ctx context.Context, s *server, method string, run handler, body []byte) (proto.Message, error) {
+	c := newCall(ctx, s, method)
+	defer c.release()
+	if err := c.Open(0); err != nil {
+		return nil, err
+	}
+	return run(c, body)
 }
 
 func limited(l net.Listener) *connlimit.Listener {

@@ -1,14 +1,12 @@
 package milvus
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -38,12 +36,12 @@ func (s *server) readLaterPage(ctx context.Context, c *collection, q gateway.Que
 		}
 		hits := answer.Results[0].Hits
 		asked := hits[:min(len(hits), request.Limit)] // A search may list more, for its next pages.
-		live, gone, err := splitKeys(ctx, s.gateway, c, convert(asked, keyOf), c.Visible(s.gateway.ExpiryTime(c.Collection)))
+		live, gone, err := s.resolved(c).SplitKeys(ctx, ops.KeysOf(asked), c.Visible(s.gateway.ExpiryTime(c.Collection)))
 		if err != nil || len(gone) == 0 && request.Limit == wanted {
 			return answer, err
 		}
 		if len(live) >= wanted || len(asked) < request.Limit {
-			answer.Results[0].Hits = slices.DeleteFunc(asked, func(hit read.Hit) bool { return !hasKey(live, hit.Key) })[:min(len(live), wanted)]
+			answer.Results[0].Hits = slices.DeleteFunc(asked, func(hit read.Hit) bool { return !ops.HasKey(live, hit.Key) })[:min(len(live), wanted)]
 			return answer, nil
 		}
 		expired = append(expired, gone...)
@@ -84,12 +82,18 @@ func (s *server) readLive(ctx context.Context, c *collection, q gateway.Query) (
 	return s.readLaterPage(ctx, c, limitedTo(q, live))
 }
 
-// limitedTo returns a copy of q, whose requests share a filter, that sees only some rows.
+// limitedTo returns a copy of q that sees only some rows. Neighbouring requests that shared a filter still do.
 func limitedTo(q gateway.Query, live *filter.Expr) gateway.Query {
+	if live == nil {
+		return q
+	}
 	q.Requests = slices.Clone(q.Requests)
-	which := q.Requests[0].Filter.And(live)
+	var given, which *filter.Expr
 	for i := range q.Requests {
 		request := &q.Requests[i]
+		if i == 0 || request.Filter != given {
+			given, which = request.Filter, request.Filter.And(live)
+		}
 		request.Filter = which
 		if request.Page != nil && request.Page.Like != nil {
 			page := *request.Page
@@ -97,47 +101,4 @@ func limitedTo(q gateway.Query, live *filter.Expr) gateway.Query {
 		}
 	}
 	return q
-}
-
-// splitKeys sorts keys into those whose rows pass a filter at a Strong snapshot, and the others.
-func splitKeys(ctx context.Context, g Gateway, c *collection, keys []schema.Key, which *filter.Expr) (passed, others []schema.Key, err error) {
-	if len(keys) == 0 {
-		return nil, nil, nil
-	}
-	keys = slices.SortedFunc(slices.Values(keys), schema.Key.Compare)
-	request := read.Scan(which.Among(&c.Schema, keys), len(keys))
-	answer, err := g.Read(ctx, c.ID, gateway.Query{Requests: []read.Request{request}, Reserve: callOf(ctx).reserveScratch})
-	if err == nil && answer.Epoch > c.Epoch {
-		err = errRedefined
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	passed = convert(answer.Results[0].Hits, keyOf)
-	return passed, slices.DeleteFunc(keys, func(key schema.Key) bool { return hasKey(passed, key) }), nil
-}
-
-func hasKey(sorted []schema.Key, key schema.Key) bool {
-	_, found := slices.BinarySearchFunc(sorted, key, schema.Key.Compare)
-	return found
-}
-
-// deleteHidden deletes those of some keys whose rows no client can see, and returns the others. It neither counts nor bans them.
-// They are not left to the purge, since a gateway whose time is a little earlier may still show them, or renew them.
-func (d *filterDelete) deleteHidden(ctx context.Context, keys []schema.Key, matchedAt hlc.Timestamp) ([]schema.Key, error) {
-	c := d.collection
-	if !c.HidesRows() {
-		return keys, nil
-	}
-	hidden, others, err := splitKeys(ctx, d.gateway, c, keys, c.Visible(d.gateway.ExpiryTime(c.Collection)).Not())
-	uncounted := *d
-	uncounted.options.ban = nil
-	for err == nil && len(hidden) > 0 {
-		var rewritten []schema.Key
-		n := gateway.ConditionalBatch(hidden)
-		rewritten, err = uncounted.deleteIf(ctx, hidden[:n], protocol.Condition{UnchangedSince: min(matchedAt, cmp.Or(d.options.unchangedSince, matchedAt))})
-		hidden, others = hidden[n:], append(others, rewritten...)
-	}
-	slices.SortFunc(others, schema.Key.Compare)
-	return others, err
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -27,13 +26,6 @@ var (
 	scalarIndexes   = strings.Fields("AUTOINDEX STL_SORT INVERTED BITMAP TRIE NGRAM HYBRID")
 	geometryIndexes = strings.Fields("AUTOINDEX RTREE")
 )
-
-func parseMetric(name string) (vector.Metric, error) {
-	if metric, ok := vector.ParseMetric(name); ok {
-		return metric, nil
-	}
-	return 0, unsupported("the metric type %.40q, or any but L2, IP and COSINE,", name)
-}
 
 func (s *server) createIndex(ctx context.Context, r *milvuspb.CreateIndexRequest) (*commonpb.Status, error) {
 	return success, s.createIndexes(ctx, r.CollectionName, r)
@@ -86,23 +78,41 @@ func (c *collection) indexNameFor(field, path string) string {
 	if first, taken := c.Indexes[field]; !taken || path == "" || first.Params["json_path"] == path {
 		return field
 	}
+	return pathName(field, path)
+}
+
+func pathName(field, path string) string {
 	return field + "/" + strings.TrimPrefix(pathSpeller.Replace(strings.TrimPrefix(path, field)), "/")
 }
 
-func (c *collection) addIndex(name string, x catalog.Index) (err error) {
-	types := scalarIndexes
-	if f := c.field(x.Field); f != nil && f.Type == schema.Geometry {
-		types = geometryIndexes
+// indexAnswersTo reports whether an index goes by a name. One on a path that was given no name also goes by that which Milvus would give it,
+// unless another index has that name.
+func (c *collection) indexAnswersTo(own, name string) bool {
+	if _, taken := c.Indexes[name]; taken {
+		return name == own
 	}
-	if x.Field == c.Schema.Vector {
-		// COSINE is what Milvus takes if no metric is named.
-		if c.Metric, err = parseMetric(cmp.Or(x.Params["metric_type"], "COSINE")); err != nil {
+	x := c.Indexes[own]
+	full := pathName(x.Field, x.Params["json_path"])
+	unnamed := own == x.Field || own == full
+	if c.field(x.Field) == nil {
+		full = schema.DynamicField + "/" + full
+	}
+	return unnamed && name == strings.TrimSuffix(full, "/")
+}
+
+func (c *collection) addIndex(name string, x catalog.Index) error {
+	types, f := scalarIndexes, c.field(x.Field)
+	isVector := f != nil && f.isVector()
+	if isVector {
+		types, _ = f.indexChoices()
+		if err := c.setMetric(f, x.Params); err != nil {
 			return err
 		}
-		types, x.Params["metric_type"] = vectorIndexes, c.Metric.String()
+	} else if f != nil && f.Type == schema.Geometry {
+		types = geometryIndexes
 	}
 	switch {
-	case c.field(x.Field) == nil && (!c.Schema.Dynamic || x.Params["json_cast_type"] == ""):
+	case f == nil && (!c.Schema.Dynamic || x.Params["json_cast_type"] == ""):
 		return invalid("field %.80q does not exist", x.Field)
 	case !slices.Contains(types, x.Params["index_type"]):
 		return unsupported("the index type %.40q on field %.80q", x.Params["index_type"], x.Field)
@@ -110,7 +120,7 @@ func (c *collection) addIndex(name string, x catalog.Index) (err error) {
 		return invalid("a collection can have %d indexes at most", schema.MaxFields)
 	}
 	for otherName, other := range c.Indexes {
-		clashes := otherName == name || other.Field == x.Field && x.Field == c.Schema.Vector
+		clashes := otherName == name || other.Field == x.Field && isVector
 		if same := otherName == name && other.Field == x.Field && maps.Equal(other.Params, x.Params); clashes && !same {
 			return failure.Exists.Errorf("field %q already has a different index, %q; drop it first", other.Field, otherName)
 		}
@@ -124,7 +134,7 @@ func (c *collection) addIndex(name string, x catalog.Index) (err error) {
 // be empty to match any.
 func (c *collection) indexNames(field, name string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Indexes)), func(other string) bool {
-		return name != "" && name != other || field != "" && field != c.Indexes[other].Field
+		return name != "" && !c.indexAnswersTo(other, name) || field != "" && field != c.Indexes[other].Field
 	})
 }
 
@@ -204,7 +214,7 @@ func (s *server) describeIndexOnce(ctx context.Context, r *milvuspb.DescribeInde
 	for i, name := range names {
 		x := c.Indexes[name]
 		description := &milvuspb.IndexDescription{
-			IndexName: name, IndexID: int64(i + 1), FieldName: x.Field, Params: sortedPairs(paramsAsGiven(x)),
+			IndexName: cmp.Or(r.IndexName, name), IndexID: int64(i + 1), FieldName: x.Field, Params: sortedPairs(paramsAsGiven(x)),
 			State: commonpb.IndexState_Finished, IndexedRows: rows, TotalRows: rows, PendingIndexRows: int64(pending),
 		}
 		reply.IndexDescriptions = append(reply.IndexDescriptions, description)

@@ -57,7 +57,7 @@ func (g *pagedRows) Read(_ context.Context, _ catalog.ID, q gateway.Query) (gate
 func TestADeleteByFilterSizesItsPagesAndWritesInBytes(t *testing.T) {
 	stub, s, def := stubWithLongKeys(t)
 	keys := slices.Concat(slices.Repeat([]schema.Key{{Str: "a"}}, 1000), slices.Repeat([]schema.Key{{Str: strings.Repeat("k", 60_000)}}, 2000))
-	g := &pagedRows{stub: stub, left: keys, maxBytes: 2 * pageKeyBytes}
+	g := &pagedRows{stub: stub, left: keys, maxBytes: 32 << 20} // twice the text of a page
 	s.gateway = g
 	stub.onWrite = func(m gateway.Mutation) error {
 		if size := (&schema.Write{Deletes: m.Deletes}).Size(); size > 2<<20 {
@@ -82,10 +82,7 @@ func TestADeleteByFilterIsChargedForItsPages(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var c call
-	c.init(t.Context(), maxCallTime, s.budgets)
-	defer c.cancel()
-	_, err := s.delete(&c, &milvuspb.DeleteRequest{CollectionName: def.Name, Expr: def.Schema.Key.Name + ` > ""`})
+	_, err := s.delete(newCall(t.Context(), s, "Delete"), &milvuspb.DeleteRequest{CollectionName: def.Name, Expr: def.Schema.Key.Name + ` > ""`})
 	if failure.CodeOf(err) != failure.Overloaded {
 		t.Fatalf("with its budget full, a delete with a page of 6 MB gave %v", err)
 	}

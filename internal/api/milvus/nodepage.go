@@ -39,7 +39,7 @@ var pageCodes = map[failure.Code]codes.Code{
 // pageStatus returns the gRPC status with which to fail a call that may be a page of the
 // Node SDK's query iterator, and nil for any other call. request is nil if it was not read.
 func (e *endpoint) pageStatus(ctx context.Context, request []byte, err error) error {
-	if err == nil || e.name != "Query" || !sdkretry.MayBeNode(ctx) || request != nil && !e.server.isNodePage(ctx, request) {
+	if err == nil || e.Name != "Query" || !sdkretry.MayBeNode(ctx) || request != nil && !e.server.isNodePage(ctx, request) {
 		return nil
 	}
 	code, known := pageCodes[failure.CodeOf(err)]

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -74,7 +75,7 @@ func TestOnlyANodePageFailsWithAGRPCStatus(t *testing.T) {
 
 func TestNoFailureOfANodePageLooksLikeTheEnd(t *testing.T) {
 	_, s := newStub(t)
-	e := &endpoint{server: s, name: "Query"}
+	e := &endpoint{server: s, Op: ops.ClientOp("Query")}
 	node := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-node-js/1.14.0"))
 	failures := []error{admission.ErrSaturated, errors.New(strings.Repeat("long ", 1<<14))}
 	for code := range milvusCodes {

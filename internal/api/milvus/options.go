@@ -14,6 +14,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
@@ -79,6 +80,7 @@ type options struct {
 
 	limit, offset, decimals int64
 	vectorField, metric     string
+	searched                *field // the one that vectorField means; see searchQuery
 	exact, tracksReads      bool
 	iterator, retainOrder   bool
 	stopsForBest            bool  // changes no answer; see isSDKPage
@@ -104,6 +106,15 @@ func (s *server) options(pairs []*commonpb.KeyValuePair) (options, error) {
 	return o, nil
 }
 
+// tuningParams tune how Milvus finds an answer, and are ignored: here recall does that. None changes which answer is right.
+var tuningParams = strings.Fields(
+	"ef nprobe level hints search_k reorder_k refine_k refine_ratio rbq_bits_query rbq_query_bits max_empty_result_buckets ensure_topk_full " +
+		"search_list search_list_size beamwidth beam_width_ratio dim_max_score_ratio refine_factor " +
+		// Those of graphs on a GPU.
+		"itopk_size search_width min_iterations max_iterations team_size " +
+		// Those that build an index. Frameworks send them with a search too, where Milvus ignores them.
+		"index_type nlist M m efConstruction nbits nrq sq_type refine refine_type with_raw_data drop_ratio_build inverted_index_algo")
+
 func (o *options) set(p param) (err error) {
 	switch p.key {
 	case "topk", "limit":
@@ -128,9 +139,9 @@ func (o *options) set(p param) (err error) {
 	// go backward. Send it only with the highest session token seen, as the Go client does. See journal/api/api.md.
 	case "tracks_reads":
 		o.tracksReads, err = p.boolean()
-	// This keeps one snapshot for all the pages of a read; no gain was measured. It is off because every gateway must
-	// then hold that snapshot, and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree
-	// with each other. See journal/api/pinned-snapshots.md.
+	// This keeps one snapshot for all the pages of a read. It is off because every gateway must then hold that snapshot,
+	// and query nodes its view. Set it, as pymilvus's iterator does, when the pages must agree with each other. See
+	// journal/api/pinned-snapshots.md.
 	case "iterator":
 		o.iterator, err = p.boolean()
 	// Milvus promises that pages never overlap when this is set. An approximate search for a later page may find
@@ -154,10 +165,12 @@ func (o *options) set(p param) (err error) {
 		}
 	case "reduce_stop_for_best":
 		o.stopsForBest = strings.EqualFold(p.value, "true")
-	case "ef", "nprobe", "nlist", "level", "search_list", "reorder_k", "refine_k", "rbq_bits_query", "rbq_query_bits", "hints":
-		// These tune how Milvus finds an answer. Here recall does that.
+	case "drop_ratio_search": // It lets Milvus leave out a sparse query's smallest values. Here none is left out.
+		_, err = p.number(0, math.Nextafter(1, 0))
 	default:
-		err = o.pageOptions.set(p)
+		if !slices.Contains(tuningParams, p.key) {
+			err = o.pageOptions.set(p)
+		}
 	}
 	return err
 }
@@ -174,6 +187,14 @@ func (p param) integer(least, most int64) (int64, error) {
 		return 0, invalid("%s must be a whole number from %d to %d, not %.40q", p.key, max(least, 0), most, p.value)
 	}
 	return n, nil
+}
+
+func (p param) number(least, most float64) (float64, error) {
+	x, err := strconv.ParseFloat(p.value, 64)
+	if err != nil || !(least <= x && x <= most) {
+		return 0, invalid("%s must be a number from %.6g to %.6g, not %.40q", p.key, least, most, p.value)
+	}
+	return x, nil
 }
 
 func (p param) boolean() (bool, error) {
@@ -267,7 +288,7 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 	if name := header(ctx, keysHeader); name != "" && values[name] != nil {
 		source = c.key.Name + " in {" + name + "}"
 	}
-	call, listed := callOf(ctx), 0
+	call, listed := ops.From(ctx), 0
 	for _, value := range values {
 		array := value.GetArrayVal()
 		listed += len(array.GetBoolData().GetData()) + len(array.GetLongData().GetData()) +
@@ -277,7 +298,7 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 		return nil, invalid("the filter's templates list over %d values", filter.MaxValues)
 	}
 	if bytes := int64(listed) * filter.ValueBytes; bytes > admission.CallBytes {
-		if err := call.reserve(bytes); err != nil {
+		if err := call.Reserve(bytes); err != nil {
 			return nil, err
 		}
 	}
@@ -291,7 +312,7 @@ func (c *collection) filter(ctx context.Context, source string, values map[strin
 		t.MayBeTruncated = len(value.GetArrayVal().GetLongData().GetData()) > 1 && sdkretry.Of(ctx) == sdkretry.Node
 		templates[name] = t
 	}
-	which, err := filter.ParseWithin(source, &c.Schema, templates, call.reserve)
+	which, err := filter.ParseWithin(source, &c.Schema, templates, call.Reserve)
 	return which.And(c.scope), err
 }
 

@@ -38,11 +38,15 @@ func (c *collection) output(names []string) (output, error) {
 	}
 	for _, name := range names {
 		switch f := c.field(name); {
+		case f != nil && f.Computed():
+			return out, invalid("field %q is the output of a BM25 function, which cannot be read; ask for %q", name, f.BM25Of)
 		case f != nil:
 			out.add(f)
 		case name == "*":
 			for i := range c.fields {
-				out.add(&c.fields[i])
+				if !c.fields[i].Computed() {
+					out.add(&c.fields[i])
+				}
 			}
 		case !c.Schema.Dynamic:
 			return out, invalid("output field %.80q does not exist", name)
@@ -86,6 +90,9 @@ func (out *output) size(hits int64) int64 {
 	}
 	if out.wantAttrs {
 		each += usualAttrBytes
+		for i := range out.Schema.Attrs {
+			each += int64(out.Schema.Attrs[i].VectorBytes())
+		}
 	}
 	return hits * each
 }
@@ -109,6 +116,8 @@ func (out *output) column(ctx context.Context, reply *replyBuilder, f *field, as
 	switch {
 	case f == out.vector:
 		return reply.vectors(ctx, hits)
+	case f.isVector():
+		return reply.furtherVectors(ctx, &f.Field, convert(hits, func(hit read.Hit) schema.Value { return out.value(f, hit.Row) }))
 	case f.dynamic():
 		return out.dynamicColumn(ctx, reply, f, hits)
 	case as != f.dataType:

@@ -130,7 +130,7 @@ func (s *server) cutPages(ctx context.Context, c *collection, r *milvuspb.Search
 		name, err = searchName(ctx, c, r, o)
 	}
 	for i := 0; i < len(results) && err == nil; i++ {
-		hits := o.within(c.Metric, results[i].Hits)
+		hits := o.within(o.searched.metric, results[i].Hits)
 		switch {
 		case len(o.groupBy) > 0:
 			hits = read.SkipGroups(hits, int(o.offset))

@@ -14,11 +14,14 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -116,6 +119,9 @@ func (s *server) dropPartition(ctx context.Context, r *milvuspb.DropPartitionReq
 				return err
 			}
 			c.RecordPartitionDrop(r.PartitionName)
+			if s.gateway.Allows(compat.Audited) {
+				c.NoteDropCause(p.ID, string(audit.CauseOf(ctx, auth.CallerOf(ctx)).As(audit.DropPartition)))
+			}
 			if err := attempt.recordOf(c, catalog.PartitionDrop, p.CreatedIn); err != nil {
 				return err
 			}

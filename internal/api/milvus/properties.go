@@ -62,7 +62,8 @@ func checkValues(properties []*commonpb.KeyValuePair) error {
 // checkProperties refuses any collection property that is not supported.
 func checkProperties(properties []*commonpb.KeyValuePair) error {
 	return cmp.Or(checkValues(properties), checkOptions("collection property", properties,
-		banProperty, ttlProperty, ttlFieldProperty, dynamicProperty, givenKeysProperty, descriptionProperty, timezoneKey))
+		banProperty, feedProperty, ttlProperty, ttlFieldProperty, dynamicProperty, givenKeysProperty, descriptionProperty, timezoneKey,
+		collectionPrefix+searchRateProperty, collectionPrefix+queryRateProperty, collectionPrefix+insertRateProperty))
 }
 
 // checkAlteration checks a call that sets or drops properties.
@@ -129,6 +130,14 @@ func applyProperties(def *catalog.Collection, declared *schemapb.CollectionSchem
 		return invalid("the property %s needs a partition key", isolationProperty)
 	}
 	ttl, err := ttlIn(declared.Properties)
+	if err != nil {
+		return err
+	}
+	def.Properties.ChangeRetentionSeconds, err = feedRetentionIn(declared)
+	if err != nil {
+		return err
+	}
+	def.Properties.Quota, err = quotaIn(declared.Properties, collectionPrefix)
 	if err != nil {
 		return err
 	}

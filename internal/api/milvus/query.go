@@ -8,9 +8,10 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
-	"github.com/parcelbright/tidewater/internal/data/filter"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 const countField = "count(*)"
@@ -25,6 +26,9 @@ func (s *server) query(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb
 
 func (s *server) queryOnce(ctx context.Context, r *milvuspb.QueryRequest) (*milvuspb.QueryResults, error) {
 	c, err := s.readableIn(ctx, r, r.QueryParams)
+	if err == nil {
+		err = s.layer.Charge(ctx, c.Collection, catalog.Queries, 1)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +93,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	if err != nil {
 		return nil, err
 	}
-	if err := callOf(ctx).reserveNames(out.members); err != nil {
+	if err := ops.From(ctx).ReserveNames(out.members); err != nil {
 		return nil, err
 	}
 	out.add(c.key)
@@ -99,7 +103,7 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 	if o.limit != unset {
 		request.Limit, whole = int(o.limit+o.offset), true
 	} else {
-		request.Limit, whole = firstLimit(request.Filter)
+		request.Limit, whole = read.FirstLimit(request.Filter)
 	}
 	// Pages would each have a snapshot of their own, so a full answer is thrown
 	// away and a longer one asked for.
@@ -122,15 +126,6 @@ func (s *server) scan(ctx context.Context, c *collection, q gateway.Query, reque
 
 // scanGrowth keeps the rows thrown away to a fraction of a large result.
 const scanGrowth = 8
-
-// firstLimit returns the limit with which to begin a scan that has none, and whether
-// it is sure to be enough.
-func firstLimit(which *filter.Expr) (limit int, whole bool) {
-	if keys, limited, _ := which.Keys(); limited && len(keys) <= read.MaxLimit {
-		return max(len(keys), 1), true
-	}
-	return read.MaxLimit, false
-}
 
 func (out *output) rowsReply(ctx context.Context, answer gateway.Answer, offset int64) (*milvuspb.QueryResults, error) {
 	columns, err := out.data(ctx, &replyBuilder{schema: &out.Schema}, skip(answer.Results[0].Hits, offset))

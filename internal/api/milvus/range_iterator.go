@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/bounded"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/read"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -30,6 +31,7 @@ type rangeIterations struct {
 // rangeName is what all the pages of an iteration have in common.
 type rangeName struct {
 	collection             catalog.ID
+	field                  schema.FieldID
 	snapshot               hlc.Timestamp // zero if the SDK sends none back
 	client, vector, filter uint64        // hashes
 }
@@ -53,12 +55,12 @@ func (o *options) pagesByRange(ctx context.Context) bool {
 	return o.iterator && !o.byCursor && (usesSDK(ctx) || sdkretry.IsPython(ctx)) // pymilvus 2.4 may drop its identifier.
 }
 
-func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, callersFilter string, snapshot hlc.Timestamp) rangeName {
+func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options, callersFilter string, snapshot hlc.Timestamp) rangeName {
 	if sdkretry.Has(ctx, sdkretry.PagesFromLastWrite) {
 		snapshot = 0
 	}
 	return rangeName{
-		collection: c.ID, snapshot: snapshot,
+		collection: c.ID, field: o.searched.ID, snapshot: snapshot,
 		client: xxhash.Sum64String(header(ctx, "identifier")),
 		vector: xxhash.Sum64(r.GetPlaceholderGroup()),
 		filter: xxhash.Sum64String(strings.Trim(callersFilter, "() ")), // Some SDKs add parentheses.
@@ -66,16 +68,16 @@ func rangeNameOf(ctx context.Context, c *collection, r *milvuspb.SearchRequest, 
 }
 
 // begin records a first page. Iterations whose later pages cannot be told apart share the range of their radii.
-func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, radius scoreBound, snapshot hlc.Timestamp) {
-	name := rangeNameOf(ctx, c, r, r.Dsl, snapshot)
+func (n *rangeIterations) begin(ctx context.Context, c *collection, r *milvuspb.SearchRequest, o *options, snapshot hlc.Timestamp) {
+	name, radius := rangeNameOf(ctx, c, r, o, r.Dsl, snapshot), o.radius
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	known := callersRadius{radius, radius}
 	other, found := n.byName.Get(name)
-	if found && other.narrowest.narrowerThan(radius, c.Metric) {
+	if found && other.narrowest.narrowerThan(radius, o.searched.metric) {
 		known.narrowest = other.narrowest
 	}
-	if found && radius.narrowerThan(other.widest, c.Metric) {
+	if found && radius.narrowerThan(other.widest, o.searched.metric) {
 		known.widest = other.widest
 	}
 	n.byName.Put(name, rangeIteration{callersRadius: known})
@@ -88,7 +90,7 @@ func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb
 	if !later {
 		return o.radius, nil, false
 	}
-	name := rangeNameOf(ctx, c, r, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
+	name := rangeNameOf(ctx, c, r, o, callersFilter, hlc.Timestamp(r.GuaranteeTimestamp))
 	page := rangePage{xxhash.Sum64String(r.Dsl), o.rangeFilter, o.radius}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -97,9 +99,9 @@ func (n *rangeIterations) resume(ctx context.Context, c *collection, r *milvuspb
 		return o.radius, &callersRadius{narrowest: o.radius}, false
 	}
 	n.byName.Put(name, rangeIteration{it.callersRadius, page})
-	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, c.Metric)
+	widened := page.filter == it.last.filter && page.rangeFilter == it.last.rangeFilter && it.last.radius.narrowerThan(page.radius, o.searched.metric)
 	roundedAway := page.radius == page.rangeFilter // Beyond a gap, the SDK's step may be too small for a float32.
-	if (widened || roundedAway) && page.radius.narrowerThan(it.narrowest, c.Metric) {
+	if (widened || roundedAway) && page.radius.narrowerThan(it.narrowest, o.searched.metric) {
 		return it.narrowest, &it.callersRadius, true
 	}
 	return o.radius, &it.callersRadius, true

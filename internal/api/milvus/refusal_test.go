@@ -96,8 +96,8 @@ func badRequests() []badRequest {
 		create("primary key", func(s *schemapb.CollectionSchema) { s.Fields = s.Fields[1:] }),
 		create("primary key", func(s *schemapb.CollectionSchema) { s.Fields[2].IsPrimaryKey = true }),
 		create("dimension", func(s *schemapb.CollectionSchema) { s.Fields[1].TypeParams = pairs("dim", "4097") }),
-		create("second vector", func(s *schemapb.CollectionSchema) { s.Fields[2].DataType = schemapb.DataType_FloatVector }),
-		create("Sparse", func(s *schemapb.CollectionSchema) { s.Fields[1].DataType = schemapb.DataType_SparseFloatVector }),
+		create(`"title" has dimension 0`, func(s *schemapb.CollectionSchema) { s.Fields[2].DataType = schemapb.DataType_FloatVector }),
+		create("cannot have a dimension", func(s *schemapb.CollectionSchema) { s.Fields[1].DataType = schemapb.DataType_SparseFloatVector }),
 		create("partition", func(s *schemapb.CollectionSchema) { s.Fields[2].IsPartitionKey = true }),
 		create("default", func(s *schemapb.CollectionSchema) {
 			s.Fields[2].DefaultValue = &schemapb.ValueField{Data: &schemapb.ValueField_IntData{}}
@@ -112,7 +112,7 @@ func TestBadInputIsRefusedAndNamed(t *testing.T) {
 	g, s := newStub(t)
 	items := g.catalog.Collections[0]
 	for _, c := range badRequests() {
-		_, err := s.handlers()[c.method].run(t.Context(), marshal(c.request))
+		_, err := invoke(t.Context(), s, c.method, s.handlers()[c.method], marshal(c.request))
 		if err == nil {
 			t.Fatalf("%s that should fail with %q succeeded", c.method, c.want)
 		}
@@ -154,7 +154,8 @@ func FuzzHandlers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		g, s := newStub(t)
 		g.hits = oneHit(`{"n":1}`)
-		reply, err := s.handlers()[methods[int(method)%len(methods)]].run(t.Context(), body)
+		name := methods[int(method)%len(methods)]
+		reply, err := invoke(t.Context(), s, name, s.handlers()[name], body)
 		if err != nil {
 			if reply = statusOf(err, true); g.mutation != nil || failure.CodeOf(err) == failure.Internal {
 				t.Fatalf("%v, having written %v", err, g.mutation)

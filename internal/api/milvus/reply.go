@@ -6,6 +6,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -44,7 +45,7 @@ func (b *replyBuilder) charge(ctx context.Context, bytes int64) error {
 		return nil
 	}
 	b.charged = b.size
-	return callOf(ctx).reserveResult(b.size)
+	return ops.From(ctx).ReserveResult(b.size)
 }
 
 // vectors builds the column of the hits' vectors.
@@ -57,6 +58,24 @@ func (b *replyBuilder) vectors(ctx context.Context, hits []read.Hit) (*schemapb.
 		floats = append(floats, hits[i].Vector...)
 	}
 	return &schemapb.FieldData{Field: &schemapb.FieldData_Vectors{Vectors: packedColumn(b.schema.Dim, floats, b.schema.Precision)}}, nil
+}
+
+// furtherVectors builds the column of a vector field that does not place rows.
+func (b *replyBuilder) furtherVectors(ctx context.Context, f *schema.Field, values []schema.Value) (*schemapb.FieldData, error) {
+	for _, v := range values {
+		size := textBytes + int64(len(v.Bytes))
+		if f.Type == schema.Dense && !v.Null() { // It is unpacked on the way.
+			size += 4 * int64(f.Dim)
+		}
+		if err := b.charge(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	data := &schemapb.FieldData{Field: &schemapb.FieldData_Vectors{Vectors: vectorAttrColumn(values, f)}}
+	if f.Nullable {
+		data.ValidData = convert(values, func(v schema.Value) bool { return !v.Null() })
+	}
+	return data, checkStillWanted(ctx)
 }
 
 // scalars builds a column of f's type. It has validity flags if f is nullable, or if any value is null.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -28,21 +27,23 @@ func TestAReplyIsChargedForWhatItShows(t *testing.T) {
 		"empty strings": {schema.Field{Type: schema.Array, Element: schema.String}, schema.ArrayValue(convert(make([]string, 500), stringValue)), 500 * 16},
 		"a shape":       {schema.Field{Type: schema.Geometry}, line, 6000},
 	} {
-		var caller call
-		caller.init(t.Context(), time.Minute, admission.NewBudgets())
+		_, s := newStub(t)
+		caller := newCall(t.Context(), s, "Query")
+		leave := caller.limit(t.Context(), time.Minute)
+		charged := func() int64 { return s.budgets.Results.Usage(time.Now()).Bytes }
 		build := func(ctx context.Context, already int64) error {
 			reply := replyBuilder{schema: &schema.Schema{}, size: already}
 			_, err := reply.scalars(ctx, &c.field, rows, func(int) (schema.Value, error) { return c.value, nil })
 			return err
 		}
-		if err := build(&caller, 0); err != nil || caller.result.Bytes() < rows*c.least-bytesPerCharge {
-			t.Errorf("%s: charged %d bytes for %d rows: %v", name, caller.result.Bytes(), rows, err)
+		if err := build(caller, 0); err != nil || charged() < rows*c.least-bytesPerCharge {
+			t.Errorf("%s: charged %d bytes for %d rows: %v", name, charged(), rows, err)
 		}
 		if err := build(t.Context(), read.MaxBytes-rows*c.least+1); !errors.Is(err, read.ErrTooLarge) {
 			t.Errorf("%s: a reply past the limit gave %v", name, err)
 		}
-		caller.cancel()
-		if build(&caller, 0) == nil {
+		leave()
+		if build(caller, 0) == nil {
 			t.Errorf("%s: the reply was built after its caller had left", name)
 		}
 	}

@@ -16,9 +16,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -35,7 +37,7 @@ const (
 )
 
 // route is one call of Milvus's REST API. It turns JSON into requests for the
-// handlers, and takes its budget, token level and metrics from one RPC.
+// handlers, and takes its rule and its metrics from one RPC.
 type route struct {
 	rpc string
 	run func(ctx context.Context, body []byte) (restReply, error)
@@ -51,10 +53,16 @@ func (s *server) routes() map[string]route {
 		"entities/upsert": takes("Upsert", s.restUpsert),
 		"entities/delete": takes("Delete", s.restDelete),
 
+		"entities/hybrid_search":   takes("HybridSearch", s.restHybridSearch),
+		"entities/advanced_search": takes("HybridSearch", s.restHybridSearch),
+		"common/run_analyzer":      takes("RunAnalyzer", s.restRunAnalyzer),
+
 		"bans/create": takes("Ban", s.restBan),
 		"bans/lift":   takes("Unban", s.restUnban),
 		"bans/get":    takes("GetBans", s.restGetBans),
 		"bans/list":   takes("ListBans", s.restListBans),
+
+		"changes/list": takes("ListChanges", s.restChanges),
 
 		"collections/alter_properties": takes("AlterCollection", s.restAlterProperties),
 		"collections/drop_properties":  takes("AlterCollection", s.restDropProperties),
@@ -101,8 +109,33 @@ func (s *server) routes() map[string]route {
 		"databases/describe":         takes("DescribeDatabase", s.restDescribeDatabase),
 		"databases/list":             takes("ListDatabases", s.restListDatabases),
 
+		"users/create":          takes("CreateCredential", s.restCreateUser),
+		"users/update_password": takes("UpdateCredential", s.restUpdatePassword),
+		"users/drop":            takes("DeleteCredential", s.restDropUser),
+		"users/list":            takes("ListCredUsers", s.restListUsers),
+		"users/describe":        takes("SelectUser", s.restDescribeUser),
+		"users/grant_role":      takes("OperateUserRole", s.restUserRole(milvuspb.OperateUserRoleType_AddUserToRole)),
+		"users/revoke_role":     takes("OperateUserRole", s.restUserRole(milvuspb.OperateUserRoleType_RemoveUserFromRole)),
+		"users/set_quota":       takes("SetQuota", s.restSetQuota),
+		"users/get_quota":       takes("GetQuota", s.restGetQuota),
+
+		"roles/create":              takes("CreateRole", s.restCreateRole),
+		"roles/drop":                takes("DropRole", s.restDropRole),
+		"roles/list":                takes("SelectRole", s.restListRoles),
+		"roles/describe":            takes("SelectGrant", s.restDescribeRole),
+		"roles/grant_privilege":     takes("OperatePrivilege", s.restOperatePrivilege(milvuspb.OperatePrivilegeType_Grant)),
+		"roles/revoke_privilege":    takes("OperatePrivilege", s.restOperatePrivilege(milvuspb.OperatePrivilegeType_Revoke)),
+		"roles/grant_privilege_v2":  takes("OperatePrivilegeV2", s.restOperatePrivilegeV2(milvuspb.OperatePrivilegeType_Grant)),
+		"roles/revoke_privilege_v2": takes("OperatePrivilegeV2", s.restOperatePrivilegeV2(milvuspb.OperatePrivilegeType_Revoke)),
+
+		"jobs/import/create":       takes("Import", s.restStartImport),
+		"jobs/import/describe":     takes("GetImportState", s.restDescribeImport),
+		"jobs/import/get_progress": takes("GetImportState", s.restDescribeImport),
+		"jobs/import/list":         takes("ListImportTasks", s.restListImports),
+
 		"indexes/create":   takes("CreateIndex", s.restCreateIndexes),
 		"indexes/describe": takes("DescribeIndex", s.restDescribeIndex),
+		"indexes/drop":     takes("DropIndex", s.restDropIndex),
 		"indexes/list":     takes("DescribeIndex", s.restListIndexes),
 	}
 }
@@ -118,10 +151,12 @@ type inCollection struct {
 	CollectionName string
 }
 
+func (r inCollection) GetCollectionName() string { return r.CollectionName }
+
 func takes[Request any](rpc string, f func(context.Context, Request) (restReply, error)) route {
 	return route{rpc, func(ctx context.Context, body []byte) (restReply, error) {
 		if bytes := decodedJSONBytes(body); bytes > admission.CallBytes {
-			if err := callOf(ctx).reserve(bytes); err != nil {
+			if err := ops.From(ctx).Reserve(bytes); err != nil {
 				return restReply{}, err
 			}
 		}
@@ -129,11 +164,7 @@ func takes[Request any](rpc string, f func(context.Context, Request) (restReply,
 		if err := decodeJSON(body, &request); err != nil {
 			return restReply{}, err
 		}
-		ctx, err := withDatabase(ctx, request)
-		if err != nil {
-			return restReply{}, err
-		}
-		return f(ctx, request)
+		return perform(ctx, request, f)
 	}}
 }
 
@@ -196,12 +227,9 @@ func (s *server) serveREST(listener *port) {
 }
 
 func (s *server) restHandler() http.Handler {
-	mux, handlers := http.NewServeMux(), s.handlers()
+	mux := http.NewServeMux()
 	for path, route := range s.routes() {
-		h := handlers[route.rpc]
-		mux.Handle("POST "+restPrefix+path, &restEndpoint{
-			route: route, server: s, budget: h.budget, kind: h.kind, changes: h.changes, need: need(route.rpc, h), maxBody: h.maxBody(),
-		})
+		mux.Handle("POST "+restPrefix+path, &restEndpoint{route: route, Op: ops.ClientOp(route.rpc), server: s})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		_, text := refusal(unsupported("%.10s %.80q", r.Method, r.URL.Path), false, speller{})
@@ -218,12 +246,8 @@ func (s *server) restHandler() http.Handler {
 // restEndpoint takes one route from the wire to its handler and back.
 type restEndpoint struct {
 	route
-	server  *server
-	budget  *admission.Budget
-	kind    admission.Kind
-	need    auth.Level
-	changes bool
-	maxBody int
+	*ops.Op
+	server *server
 }
 
 // restTransfer is the reading of a request, or the writing of a reply.
@@ -243,17 +267,17 @@ func (restTransfer) Orphaned() bool { return false }
 
 func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start, status := time.Now(), http.StatusOK
-	if e.changes {
+	if e.Changes {
 		r = sdkretry.WithArrival(r, start)
 	}
 	text, err := e.answer(w, r)
 	if err != nil {
 		e.server.countFailure(e.rpc, err)
-		status, text = refusal(err, e.changes, spellerFor(r.Header.Get(int64Header)))
+		status, text = refusal(err, e.Changes, spellerFor(r.Header.Get(int64Header)))
 	}
 	e.server.latency.WithLabelValues(e.rpc).Observe(time.Since(start).Seconds())
 	held := admission.Hold{Caller: connlimit.FromRequest(r).Caller()}
-	e.server.budgets.HoldReply(&held, len(text), errors.Is(err, auth.ErrStranger), restTransfer{http.NewResponseController(w), true})
+	e.server.budgets.HoldReply(&held, len(text), replyKind(e.Changes, err), restTransfer{http.NewResponseController(w), true})
 	defer held.Release()
 	send(w, status, text, held.Advance)
 }
@@ -261,12 +285,11 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // answer returns the text of a successful reply.
 func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
 	defer e.server.panics.Recover("", e.rpc, &err)
-	token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-	err = e.server.guard.Check(token, e.need)
-	caller, valid := e.server.guard.Identify(token)
-	if valid {
+	c := &call{Call: ops.Call{Context: r.Context(), Op: e.Op, Opened: time.Now(), Peer: ops.Address(r.RemoteAddr)}, server: e.server}
+	err = e.server.layer.Admit(&c.Call, strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	if c.Principal.Known() {
 		conn := connlimit.FromRequest(r)
-		conn.SetCaller(caller)
+		conn.SetCaller(c.Principal.Number)
 		conn.Authenticated()
 	}
 	if err != nil {
@@ -279,21 +302,21 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 	if err != nil || timeout == 0 {
 		return nil, invalid("Request-Timeout must be a number of seconds")
 	}
-	c := &call{}
-	c.setCaller(caller)
+	c.drawOnServer(c.Principal.Number)
 	defer c.release()
-	body, err := e.server.limiter.Admit(e.kind, caller, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
+	caller := callerOf(e.Kind, connlimit.FromRequest(r))
+	body, err := e.server.limiter.Admit(e.Kind, caller, time.Now(), func() ([]byte, error) { return e.receive(c, w, r) })
 	if err != nil {
 		return nil, err
 	}
-	defer e.server.limiter.Leave(e.kind, caller, time.Now())
+	defer e.server.limiter.Leave(e.Kind, caller, time.Now())
 	headers := metadata.Pairs("dbname", r.Header.Get("DB-Name"))
 	for name, values := range r.Header {
 		headers.Append(name, values...)
 	}
-	ctx := auth.WithCaller(r.Context(), auth.DescribeCaller(caller, r.RemoteAddr))
-	c.init(metadata.NewIncomingContext(ctx, headers), min(time.Duration(timeout)*time.Second, maxCallTime), e.server.budgets)
-	defer c.cancel()
+	cancel := c.limit(metadata.NewIncomingContext(r.Context(), headers), min(time.Duration(timeout)*time.Second, maxCallTime))
+	defer cancel()
+	defer func() { e.server.observe(c, e.rpc, time.Since(c.Opened), err) }()
 	reply, err := e.run(c, body)
 	if err != nil {
 		return nil, err
@@ -306,17 +329,17 @@ func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte,
 
 // receive reads a request's body, whose length HTTP need not announce.
 func (e *restEndpoint) receive(c *call, w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	limit := e.maxBody + 1
+	limit := maxBody(e.Op) + 1
 	if r.ContentLength >= 0 {
 		limit = int(min(r.ContentLength, int64(limit)))
 	}
-	if err := c.admit(e.budget); err != nil {
+	if err := c.Open(0); err != nil {
 		return nil, err
 	}
-	c.request.Await(restTransfer{ResponseController: http.NewResponseController(w)})
+	c.Request.Await(restTransfer{ResponseController: http.NewResponseController(w)})
 	body, err := c.receive(r.Body, limit)
-	if len(body) > e.maxBody {
-		return nil, invalid("the request is too large: over the limit of %d bytes; send smaller batches", e.maxBody)
+	if len(body) > maxBody(e.Op) {
+		return nil, invalid("the request is too large: over the limit of %d bytes; send smaller batches", maxBody(e.Op))
 	}
 	return body, err
 }
@@ -332,7 +355,7 @@ func refusal(err error, changes bool, speller speller) (status int, text []byte)
 	}
 	text, _ = json.Marshal(restReply{ // it cannot fail
 		Code: told.Code, Message: told.Reason, Outcome: told.ExtraInfo["outcome"],
-		BannedIDs: speller.keyList(bannedKeys(err)), ChangedIDs: speller.keyList(changedKeys(err)),
+		BannedIDs: speller.bannedKeys(err), ChangedIDs: speller.changedKeys(err),
 	})
 	return status, text
 }

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -58,6 +59,10 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 	if err != nil {
 		return restReply{}, err
 	}
+	return restReply{Data: s.description(ctx, c)}, nil
+}
+
+func (s *server) description(ctx context.Context, c *collection) record {
 	c = c.withTTLInForce()
 	fields := make([]record, len(c.declared.Fields))
 	for i, f := range c.declared.Fields {
@@ -73,13 +78,13 @@ func (s *server) restDescribe(ctx context.Context, r inCollection) (restReply, e
 			fields[i]["elementType"] = f.ElementType.String()
 		}
 	}
-	return restReply{Data: record{
+	return record{
 		"collectionName": c.declared.Name, "collectionID": c.ID, "description": c.declared.Description,
-		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields,
+		"autoId": c.Schema.AutoID, "enableDynamicField": c.Schema.Dynamic, "fields": fields, "functions": convert(c.declared.Functions, functionRecord),
 		"indexes": convert(c.indexNames("", ""), c.indexRecord), "load": c.loadState().String(),
 		"shardsNum": len(c.Shards), "partitionsNum": len(c.AllPartitions()), "consistencyLevel": c.level.String(),
 		"aliases": aliasesOf(c.Collection), "properties": convert(s.describedProperties(ctx, c), pairRecord),
-	}}, nil
+	}
 }
 
 func pairRecord(p *commonpb.KeyValuePair) record { return record{"key": p.Key, "value": p.Value} }
@@ -97,6 +102,13 @@ func (s *server) restListIndexes(ctx context.Context, r inCollection) (restReply
 	return restReply{Data: append([]string{}, c.indexNames("", "")...)}, nil
 }
 
+func (s *server) restDropIndex(ctx context.Context, r struct {
+	inCollection
+	IndexName string
+}) (restReply, error) {
+	return done(s.dropIndex(ctx, &milvuspb.DropIndexRequest{CollectionName: r.CollectionName, IndexName: r.IndexName}))
+}
+
 func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	inCollection
 	IndexName string
@@ -107,9 +119,10 @@ func (s *server) restDescribeIndex(ctx context.Context, r struct {
 	}
 	reply, err := s.describeIndex(ctx, &milvuspb.DescribeIndexRequest{CollectionName: c.Name, IndexName: r.IndexName})
 	return restReply{Data: convert(reply.GetIndexDescriptions(), func(d *milvuspb.IndexDescription) record {
-		x := c.indexRecord(d.IndexName)
+		name := cmp.Or(append(c.indexNames("", d.IndexName), d.IndexName)...)
+		x := c.indexRecord(name)
 		x["totalRows"], x["indexedRows"], x["pendingRows"] = d.TotalRows, d.IndexedRows, d.PendingIndexRows
-		flat := sortedPairs(c.Indexes[d.IndexName].Params)
+		flat := sortedPairs(c.Indexes[name].Params)
 		x["indexParams"] = append(convert(flat, pairRecord), record{"key": "params", "value": buildParams(flat)})
 		x["indexState"], x["failReason"] = d.State.String(), ""
 		return x

@@ -37,12 +37,14 @@ type restDefinition struct {
 type quickSetup struct {
 	Dimension                                             json.Number
 	MetricType, IDType, PrimaryFieldName, VectorFieldName string
+	PrimaryField, VectorField                             string // the older names of the last two
 	AutoID                                                bool
 }
 
 type restSchema struct {
 	AutoID, EnableDynamicField bool
 	Fields                     []restField
+	Functions                  []restFunction
 }
 
 type restField struct {
@@ -75,12 +77,12 @@ func (s *server) restCreate(ctx context.Context, r restDefinition) (_ restReply,
 
 // expand writes out the schema and the index that a quick setup stands for.
 func (r *restDefinition) expand() error {
-	key := restField{FieldName: cmp.Or(r.PrimaryFieldName, "id"), DataType: cmp.Or(r.IDType, "Int64"), IsPrimary: true}
+	key := restField{FieldName: cmp.Or(r.PrimaryFieldName, r.PrimaryField, "id"), DataType: cmp.Or(r.IDType, "Int64"), IsPrimary: true}
 	if r.Params.MaxLength != nil {
 		key.ElementTypeParams = object{"max_length": r.Params.MaxLength}
 	}
 	vector := restField{
-		FieldName: cmp.Or(r.VectorFieldName, "vector"), DataType: "FloatVector", ElementTypeParams: object{"dim": json.RawMessage(r.Dimension)},
+		FieldName: cmp.Or(r.VectorFieldName, r.VectorField, "vector"), DataType: "FloatVector", ElementTypeParams: object{"dim": json.RawMessage(r.Dimension)},
 	}
 	if r.IndexParams == nil || r.MetricType != "" {
 		r.IndexParams = append(r.IndexParams, restIndex{FieldName: vector.FieldName, MetricType: r.MetricType})
@@ -111,6 +113,7 @@ func (r *restDefinition) translate() (*milvuspb.CreateCollectionRequest, error) 
 		}
 		declared.Fields = append(declared.Fields, field)
 	}
+	declared.Functions = convert(r.Schema.Functions, restFunction.translate)
 	encoded, err := proto.Marshal(declared)
 	return &milvuspb.CreateCollectionRequest{
 		CollectionName: r.CollectionName, Schema: encoded, ShardsNum: int32(shards), NumPartitions: partitions,
@@ -166,7 +169,7 @@ func defaultField(v schema.Value, t schema.Type) *schemapb.ValueField {
 }
 
 func (x restIndex) translate() *milvuspb.CreateIndexRequest {
-	named := []*commonpb.KeyValuePair{{Key: "metric_type", Value: x.MetricType}, {Key: "index_type", Value: x.IndexType}}
+	named := []*commonpb.KeyValuePair{{Key: "metric_type", Value: x.MetricType}, {Key: "index_type", Value: x.IndexType}, {Key: "params", Value: buildParams(x.Params.pairs())}}
 	return &milvuspb.CreateIndexRequest{FieldName: x.FieldName, IndexName: x.IndexName, ExtraParams: slices.Concat(x.Params.pairs(), named)}
 }
 

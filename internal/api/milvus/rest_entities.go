@@ -10,9 +10,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // restLimit is the limit of a search or a query that names none, as in Milvus.
@@ -55,13 +54,19 @@ func (s *server) restDelete(ctx context.Context, r struct {
 	inCollection
 	restFilter
 	restCondition
-	PartitionName string
+	PartitionName  string
+	Reason         string
+	WriteCondition *restDeleteVersion
 }) (restReply, error) {
 	templates, err := r.templates()
 	if err != nil {
 		return restReply{}, err
 	}
-	result, err := s.delete(r.addTo(ctx), &milvuspb.DeleteRequest{
+	ctx, err = audit.WithReason(ctx, r.Reason)
+	if err != nil {
+		return restReply{}, err
+	}
+	result, err := s.delete(r.WriteCondition.addTo(r.addTo(ctx)), &milvuspb.DeleteRequest{
 		CollectionName: r.CollectionName, PartitionName: r.PartitionName, Expr: r.Filter, ExprTemplateValues: templates,
 	})
 	return restReply{Data: record{"deleteCount": result.GetDeleteCnt()}}, err
@@ -139,6 +144,9 @@ func (s *server) restQuery(ctx context.Context, r struct {
 	if len(r.GroupByFields) > 0 || slices.ContainsFunc(r.OutputFields, isAggregate) {
 		limit = unset
 	}
+	if limit == unset && r.Limit != nil && *r.Limit == 0 { // Milvus's callers send that with a count, to cancel the default.
+		r.Limit = nil
+	}
 	if len(r.OutputFields) == 0 {
 		r.OutputFields = r.GroupByFields
 	}
@@ -172,9 +180,10 @@ type restSearchRequest struct {
 	restFilter
 	restPage
 	restSearchPage
-	Data         list[json.RawMessage]
-	AnnsField    string
-	SearchParams object
+	Data          list[json.RawMessage]
+	AnnsField     string
+	SearchParams  object
+	FunctionScore *restFunctionScore
 }
 
 func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply, error) {
@@ -182,8 +191,17 @@ func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply
 		return restReply{}, errScoreHidesField
 	}
 	request, err := r.translate()
-	if err == nil && len(r.IDs) > 0 {
-		request.SearchInput, err = s.restSearchIDs(ctx, r)
+	if err != nil {
+		return restReply{}, err
+	}
+	c, err := s.collection(ctx, r.CollectionName)
+	if err != nil {
+		return restReply{}, err
+	}
+	if len(r.IDs) > 0 {
+		request.SearchInput, err = c.restSearchIDs(r)
+	} else {
+		request.SearchInput, err = c.restQueries(r.AnnsField, r.Data)
 	}
 	if err != nil {
 		return restReply{}, err
@@ -192,34 +210,26 @@ func (s *server) restSearch(ctx context.Context, r restSearchRequest) (restReply
 	if err != nil {
 		return restReply{}, err
 	}
+	return r.hitsReply(ctx, reply), nil
+}
+
+func (r restRead) hitsReply(ctx context.Context, reply *milvuspb.SearchResults) restReply {
 	hits, speller := reply.Results, spellerOf(ctx)
 	return restReply{Topks: hits.Topks, Data: table{
 		speller: speller, rows: len(hits.Scores), columns: hits.FieldsData, cursor: hits.SearchIteratorV2Results.GetToken(),
 		keyName: hits.PrimaryFieldName, keys: speller.keys(hits.Ids), scores: hits.Scores, snapshot: r.shown(reply.SessionTs),
-	}}, nil
+	}}
 }
 
 func (r restSearchRequest) translate() (_ *milvuspb.SearchRequest, err error) {
 	request := &milvuspb.SearchRequest{
 		CollectionName: r.CollectionName, PartitionNames: r.PartitionNames, OutputFields: r.OutputFields,
-		Dsl: r.Filter, UseDefaultConsistency: r.ConsistencyLevel == "",
+		Dsl: r.Filter, UseDefaultConsistency: r.ConsistencyLevel == "", FunctionScore: r.FunctionScore.translate(),
 		SearchParams: slices.Concat(r.pairs(restLimit), r.SearchParams.pairs(), r.pagePairs(), []*commonpb.KeyValuePair{{Key: "anns_field", Value: r.AnnsField}}),
 	}
 	if request.ConsistencyLevel, err = parseLevel(r.ConsistencyLevel); err != nil {
 		return nil, err
 	}
-	if request.ExprTemplateValues, err = r.templates(); err != nil {
-		return nil, err
-	}
-	vectors := &commonpb.PlaceholderValue{Type: commonpb.PlaceholderType_FloatVector}
-	for _, text := range r.Data {
-		floats, err := parseVector[float32](text)
-		if err != nil {
-			return nil, err
-		}
-		vectors.Values = append(vectors.Values, codec.FloatBytes(floats))
-	}
-	group, err := proto.Marshal(&commonpb.PlaceholderGroup{Placeholders: []*commonpb.PlaceholderValue{vectors}})
-	request.SearchInput = &milvuspb.SearchRequest_PlaceholderGroup{PlaceholderGroup: group}
+	request.ExprTemplateValues, err = r.templates()
 	return request, err
 }

@@ -185,7 +185,7 @@ func parseArray(text json.RawMessage, f schema.Field) (schema.Value, error) {
 	return schema.ArrayValue(elements), nil
 }
 
-// parseValue reads a value for a scalar field. An integer may come in quotes, for
+// parseValue reads a value for a key or an attribute. An integer may come in quotes, for
 // the sake of languages whose numbers are all floats.
 func parseValue(text json.RawMessage, f schema.Field) (v schema.Value, err error) {
 	v.Type = f.Type.ValueType()
@@ -195,6 +195,8 @@ func parseValue(text json.RawMessage, f schema.Field) (v schema.Value, err error
 	switch v.Type {
 	case schema.Array:
 		return parseArray(text, f)
+	case schema.Dense, schema.Binary, schema.Sparse:
+		return parseVectorAttr(text, f)
 	case schema.Bool:
 		var b bool
 		err = json.Unmarshal(text, &b)
@@ -289,9 +291,8 @@ const int64Header = "accept-type-allow-int64"
 func spellerOf(ctx context.Context) speller { return spellerFor(header(ctx, int64Header)) }
 
 func spellerFor(allowInt64 string) speller {
-	// "Accept-Type-Allow-Int64: false" puts Int64 values in quotes, so that a client does not round them; no gain was
-	// measured. It is off because JSON numbers suit clients that have 64-bit integers. Send it from JavaScript. No
-	// journal entry discusses the header; see docs/compatibility.md.
+	// "Accept-Type-Allow-Int64: false" puts Int64 values in quotes, so that a client does not round them. It is off
+	// because JSON numbers suit clients that have 64-bit integers. Send it from JavaScript. See docs/compatibility.md.
 	return speller{strings.EqualFold(allowInt64, "false")}
 }
 

@@ -11,6 +11,9 @@ type restAlias struct {
 	AliasName string
 }
 
+// GetAlias lets the audit log read this request as it does those of gRPC.
+func (r restAlias) GetAlias() string { return r.AliasName }
+
 func (s *server) restCreateAlias(ctx context.Context, r restAlias) (restReply, error) {
 	return done(s.createAlias(ctx, &milvuspb.CreateAliasRequest{Alias: r.AliasName, CollectionName: r.CollectionName}))
 }

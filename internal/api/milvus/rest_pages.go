@@ -1,7 +1,6 @@
 package milvus
 
 import (
-	"context"
 	"encoding/json"
 	"strconv"
 	"strings"
@@ -56,13 +55,9 @@ func (r restSearchPage) pagePairs() []*commonpb.KeyValuePair {
 }
 
 // restSearchIDs returns the input of a search by ID.
-func (s *server) restSearchIDs(ctx context.Context, r restSearchRequest) (*milvuspb.SearchRequest_Ids, error) {
+func (c *collection) restSearchIDs(r restSearchRequest) (_ *milvuspb.SearchRequest_Ids, err error) {
 	if len(r.Data) > 0 {
 		return nil, invalid("a search takes data or ids, not both")
-	}
-	c, err := s.collection(ctx, r.CollectionName)
-	if err != nil {
-		return nil, err
 	}
 	values := make([]schema.Value, len(r.IDs))
 	for i, text := range r.IDs {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -35,6 +36,8 @@ func (c *collection) columnsOf(rows []json.RawMessage) ([]*schemapb.FieldData, e
 		f := &c.fields[j]
 		if data[j] = (&schemapb.FieldData{FieldName: f.Name, Type: f.dataType, ValidData: b.valid}); f == c.vector {
 			data[j].Field = &schemapb.FieldData_Vectors{Vectors: packedColumn(c.Schema.Dim, b.floats, c.Schema.Precision)}
+		} else if f.Type.IsVector() {
+			data[j].Field = &schemapb.FieldData_Vectors{Vectors: vectorAttrColumn(b.values, &f.Field)}
 		} else {
 			data[j].Field = &schemapb.FieldData_Scalars{Scalars: fieldColumn(b.values, &f.Field)}
 		}
@@ -133,7 +136,7 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 		}
 		if text.Cap() > charged {
 			charged = text.Cap()
-			if err := callOf(ctx).reserveResult(int64(charged)); err != nil {
+			if err := ops.From(ctx).ReserveResult(int64(charged)); err != nil {
 				return nil, err
 			}
 		}
@@ -156,10 +159,8 @@ func (t table) reply(ctx context.Context, topks []int64) ([]byte, error) {
 // filler returns a function that puts a column's value in a row.
 func (t table) filler(column *schemapb.FieldData) func(row record, i int) {
 	name, kind := column.FieldName, fieldTypes[column.Type]
-	if vectors := column.GetVectors(); vectors != nil {
-		precision := vectorTypes[column.Type]
-		floats, dim := floatsOf(vectors, precision), int(vectors.Dim)
-		return func(row record, i int) { row[name] = spellVector(floats[i*dim:(i+1)*dim], precision) }
+	if column.GetVectors() != nil {
+		return vectorFiller(column)
 	}
 	element := fieldTypes[column.GetScalars().GetArrayData().GetElementType()]
 	_, value := valuesOf(column.GetScalars(), kind)

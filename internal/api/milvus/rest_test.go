@@ -19,13 +19,17 @@ import (
 
 // post calls a route. In body, a leading "{@" opens an object that names the stub's collection.
 func post(t testing.TB, s *server, route, body string, headers ...string) (status int, reply restReply) {
+	return postTo(t, s.restHandler(), route, body, headers...)
+}
+
+func postTo(t testing.TB, handler http.Handler, route, body string, headers ...string) (status int, reply restReply) {
 	body = strings.Replace(body, "{@", `{"collectionName":"items",`, 1)
 	request := httptest.NewRequest("POST", restPrefix+route, strings.NewReader(body))
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
 	recorder := httptest.NewRecorder()
-	s.restHandler().ServeHTTP(recorder, request)
+	handler.ServeHTTP(recorder, request)
 	if err := json.Unmarshal(recorder.Body.Bytes(), &reply); err != nil && recorder.Code != http.StatusForbidden {
 		t.Fatalf("%v in %s", err, recorder.Body)
 	}
@@ -33,9 +37,11 @@ func post(t testing.TB, s *server, route, body string, headers ...string) (statu
 }
 
 var restRefusals = []struct{ route, body, words string }{
-	{"entities/hybrid_search", `{}`, "not supported"},
+	{"roles/list", `{}`, "not supported"},
+	{"entities/hybrid_search", `{@"search":[]}`, "0 searches"},
+	{"entities/hybrid_search", `{@"search":[{"data":[[1,2]],"fliter":"id > 1"}]}`, "fliter"},
 	{"entities/search?limit=1", `{@"data":[[1,2]]}`, "URL"},
-	{"entities/search", `{@"data":[[1,2]],"functionScore":{"a":1}}`, `"functionScore" is not supported`},
+	{"entities/search", `{@"data":[[1,2]],"highlighter":{"a":1}}`, `"highlighter" is not supported`},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"params":{"exakt":true}}}`, "exakt"},
 	{"entities/search", `{@"data":[[1,2]],"searchParams":{"metricType":"IP"}}`, "metric type not match"},
 	{"entities/search", `{@"data":[[1,2]],"consistencyLevel":"strong"}`, "no consistency level"},
@@ -113,6 +119,16 @@ func TestRESTReadsAtTheLevelAsked(t *testing.T) {
 	}
 }
 
+func TestRESTCountTakesALimitOfZero(t *testing.T) {
+	_, s := newStub(t)
+	if _, reply := post(t, s, "entities/query", `{@"filter":" ","limit":0,"outputFields":["count(*)"]}`); reply.Code != 0 {
+		t.Errorf("a count: %+v", reply)
+	}
+	if _, reply := post(t, s, "entities/query", `{@"limit":0}`); reply.Code == 0 {
+		t.Error("a query for no rows was answered")
+	}
+}
+
 func TestRESTSharesLanesAndOutcomes(t *testing.T) {
 	g, s := newStub(t)
 	fill(&s.budgets.Inserts, 1)
@@ -143,7 +159,7 @@ func TestRESTRefusesOtherSitesPages(t *testing.T) {
 	}
 }
 
-func secured(t *testing.T) (dir string, guard *auth.Guard) {
+func secured(t testing.TB) (dir string, guard *auth.Guard) {
 	dir = t.TempDir()
 	err := auth.Create(dir, nil)
 	if err == nil {
@@ -158,7 +174,7 @@ func secured(t *testing.T) (dir string, guard *auth.Guard) {
 func TestRESTGoesByTheToken(t *testing.T) {
 	_, s := newStub(t)
 	var dir string
-	dir, s.guard = secured(t)
+	dir, s.layer.Guard = secured(t)
 	for route := range s.routes() {
 		need := auth.Read
 		switch _, verb, _ := strings.Cut(route, "/"); verb {
@@ -167,7 +183,10 @@ func TestRESTGoesByTheToken(t *testing.T) {
 		case "create", "drop", "release", "lift", "alter", "rename", "truncate", "alter_properties", "drop_properties", "fields/add", "fields/alter_properties":
 			need = auth.Admin
 		}
-		if strings.HasPrefix(route, "bans/") && route != "bans/lift" {
+		if strings.HasPrefix(route, "jobs/import/") || strings.HasPrefix(route, "users/") || strings.HasPrefix(route, "roles/") {
+			need = auth.Admin
+		}
+		if strings.HasPrefix(route, "bans/") && route != "bans/lift" || route == "changes/list" {
 			need = auth.Write
 		}
 		for level := range auth.Admin + 1 {

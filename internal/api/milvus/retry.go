@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -81,13 +82,13 @@ func decodesAgain(err error) bool {
 
 // beginWrite dates an attempt that has just arrived.
 func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
-	age, err := s.callers.Date(ctx, maxCallTime)
+	age, err := s.date(ctx)
 	if s.gateway.Allows(compat.Stamped) {
 		age.Sending = age.HashSending()
 	}
 	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{}}
-	if c := callOf(ctx); c != nil && !c.opened.IsZero() {
-		call.opened = c.opened
+	if c := ops.From(ctx); c != nil && !c.Opened.IsZero() {
+		call.opened = c.Opened
 	}
 	return call, err
 }

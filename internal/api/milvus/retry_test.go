@@ -96,9 +96,9 @@ func TestTheUploadOfABatchDoesNotCountAsItsSleep(t *testing.T) {
 			g.onWrite = conflicting
 			attempt, err := sdkCall(t, s, sdkretry.Python), errSentBack
 			for failures := lost + 1; pymilvusResends(err); failures++ {
-				c := &call{opened: time.Now()}
-				c.init(attempt(0), maxCallTime, s.budgets)
-				c.request.Use(&s.budgets.Results)
+				c := newCall(t.Context(), s, "Insert")
+				defer c.limit(attempt(0), maxCallTime)()
+				c.Request.Use(&s.budgets.Results)
 				time.Sleep(3 * time.Second)
 				_, err = s.insert(c, validInsert(nil))
 				c.release()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -31,7 +32,7 @@ func (c *collection) reserveRows(ctx context.Context, n int) error {
 	if bytes <= admission.CallBytes {
 		return nil
 	}
-	return callOf(ctx).reserve(bytes)
+	return ops.From(ctx).Reserve(bytes)
 }
 
 // rows checks a client's columns and turns them into n rows. Without keyed, the
@@ -122,7 +123,7 @@ func (c *collection) attrs(ctx context.Context, columns []column, n int) ([][]by
 		var err error
 		for j := 0; j < len(columns) && err == nil; j++ {
 			if ctx.Err() != nil { // One shape can take a second to validate.
-				return nil, errEndedInParsing(ctx)
+				return nil, ops.EndedInParsing(ctx)
 			}
 			values[columns[j].attr], err = columns[j].next(i)
 		}
@@ -164,7 +165,7 @@ func (c *collection) dynamicValue(v schema.Value, row int) (schema.Value, error)
 	return v, nil
 }
 
-// column reads one scalar field of a request, row by row.
+// column reads one attribute of a request, row by row.
 type column struct {
 	*field
 	schema  *schema.Schema         // for its timezone
@@ -177,7 +178,7 @@ type column struct {
 	defaultChecked bool
 }
 
-func (c *column) open(data *schemapb.FieldData, n int) error {
+func (c *column) open(data *schemapb.FieldData, n int) (err error) {
 	if data == nil {
 		if !c.Nullable && c.fallback.Null() {
 			return invalid("field %q is missing, and is not nullable", c.Name)
@@ -185,7 +186,14 @@ func (c *column) open(data *schemapb.FieldData, n int) error {
 		return nil
 	}
 	var count int
-	count, c.value = valuesOf(data.GetScalars(), c.Type)
+	if c.Type.IsVector() {
+		count, c.value, err = vectorValues(data.GetVectors(), &c.Field)
+	} else {
+		count, c.value = valuesOf(data.GetScalars(), c.Type)
+	}
+	if err != nil {
+		return err
+	}
 	c.valid, c.padded = data.ValidData, count == n
 	present := n
 	for _, valid := range c.valid {

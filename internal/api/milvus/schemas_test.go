@@ -55,7 +55,7 @@ func TestBadValuesAndChangesAreRefusedWhole(t *testing.T) {
 		{"collections/fields/add", `{@"schema": {"fieldName": "title", "dataType": "Int64", "nullable": true}}`, "duplicate"},
 		{"collections/fields/add", `{@"schema": {"fieldName": "$partition", "dataType": "Int64", "nullable": true}}`, "letters"},
 		{"collections/fields/add", `{@"schema": {"fieldName": "a", "dataType": "Array", "elementDataType": "JSON", "nullable": true}}`, "element_type"},
-		{"collections/fields/add", `{@"schema": {"fieldName": "w", "dataType": "FloatVector", "nullable": true}}`, "unsupported"},
+		{"collections/fields/add", `{@"schema": {"fieldName": "w", "dataType": "FloatVector", "nullable": true}}`, "dimension 0"},
 		{"collections/fields/alter_properties", `{@"fieldName": "id", "fieldParams": {"max_length": 9}}`, "no max_length"},
 		{"collections/fields/alter_properties", `{@"fieldName": "title", "fieldParams": {"max_length": 0}}`, "from 1"},
 		{"collections/alter_properties", `{@"properties": {"collection.ttl.seconds": 60, "timezone": "Mars"}}`, "IANA"},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -35,6 +36,11 @@ func (s *server) readableIn(ctx context.Context, r scopedRead, params []*commonp
 	if err != nil {
 		return nil, err
 	}
+	return s.inCallsZone(c, params)
+}
+
+// inCallsZone returns c in the timezone that a read's parameters name, if they name one.
+func (s *server) inCallsZone(c *collection, params []*commonpb.KeyValuePair) (_ *collection, err error) {
 	if !slices.ContainsFunc(c.Schema.Attrs, func(f schema.Field) bool { return f.Type == schema.Timestamp }) {
 		return c, nil
 	}
@@ -59,7 +65,7 @@ func (s *server) narrow(ctx context.Context, c *collection, limit func(*collecti
 		return nil, err
 	}
 	if current.ID != c.ID {
-		return nil, errRedefined
+		return nil, ops.ErrRedefined
 	}
 	return limit(current)
 }
@@ -135,7 +141,7 @@ func (s *server) checkMovedKeys(ctx context.Context, c *collection, which *filte
 	}
 	// It is no refusal, since this attempt or an earlier one may have deleted other rows.
 	return failure.Unknown.Errorf("key %.200s was not deleted, since it is in %q and not in %q; an insert that names no partition moves its row there. "+
-		"To take it down, name no partition", answer.Results[0].Hits[0].Key, catalog.DefaultPartition, c.target[0].Name)
+		"To take it down, name no partition", answer.Results[0].Hits[0].Key.Spell(c.Schema.Key.Type), catalog.DefaultPartition, c.target[0].Name)
 }
 
 // timezoneKey names a parameter of a read, and a property of a collection.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -62,7 +63,7 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 	if !renamed && !strings.Contains(list, `\`) {
 		return nil
 	}
-	if err := callOf(ctx).reserve(int64(2*len(list) + min(strings.Count(list, ",")+1, filter.MaxValues)*2*filter.ValueBytes)); err != nil {
+	if err := ops.From(ctx).Reserve(int64(2*len(list) + min(strings.Count(list, ",")+1, filter.MaxValues)*2*filter.ValueBytes)); err != nil {
 		return err
 	}
 	listed, _, _ := which.Keys()
@@ -109,7 +110,7 @@ func (s *server) joinsLiveKey(ctx context.Context, c *collection, list, quote st
 		return false
 	}
 	runs, bytes := joinedIDs(inside, separator, c.key.MaxLength)
-	if len(runs) == 0 || callOf(ctx).reserveScratch(int64(bytes)) != nil {
+	if len(runs) == 0 || ops.From(ctx).ReserveScratch(int64(bytes)) != nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinedPatience)

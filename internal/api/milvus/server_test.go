@@ -205,8 +205,8 @@ func BenchmarkCalls(b *testing.B) {
 	for method, body := range map[string][]byte{"Search": search, "Insert": insert} {
 		b.Run(method, func(b *testing.B) {
 			b.ReportAllocs()
-			for run := s.handlers()[method].run; b.Loop(); {
-				reply, err := run(b.Context(), body)
+			for run := s.handlers()[method]; b.Loop(); {
+				reply, err := invoke(b.Context(), s, method, run, body)
 				if err != nil {
 					b.Fatal(err)
 				}

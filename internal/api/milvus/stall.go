@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
 // An insert that stalls in a gateway must not undo a delete that is acknowledged meanwhile, even within protocol.RaceWindow.
@@ -50,8 +51,11 @@ func (s *server) outwaitStalls(ctx context.Context) {
 	}
 }
 
-// pace waits until the limiter lets some rows in. If they had to wait, the call and the guard of its present step count as stalled.
-func (c *writeCall) pace(ctx context.Context, rows *schema.Rows, step *shardclient.Retry) error {
+// pace charges some rows to their quotas, and waits until the limiter lets them in. If they had to wait, the call and the guard of its present step count as stalled.
+func (c *writeCall) pace(ctx context.Context, to *collection, rows *schema.Rows, step *shardclient.Retry) error {
+	if err := c.server.layer.Charge(ctx, to.Collection, catalog.InsertedBytes, rows.Size()); err != nil {
+		return err
+	}
 	waited, err := c.server.limiter.Pace(ctx, rows)
 	if err != nil {
 		return err

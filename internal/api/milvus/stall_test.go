@@ -28,7 +28,7 @@ func TestAPacedInsertRacesNoDelete(t *testing.T) {
 	for _, waits := range []bool{false, true} {
 		call, _ := s.beginWrite(t.Context())
 		first := call.WorstCase()
-		if err := call.pace(t.Context(), &rows, &first); err != nil {
+		if err := call.pace(t.Context(), &collection{}, &rows, &first); err != nil {
 			t.Fatal(err)
 		}
 		last := call.verified()

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/archive"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -69,6 +70,9 @@ const (
 	infoChangedKeys = "changed_keys"
 )
 
+// infoCursorExpired marks the refusal of a change feed's cursor that is too old.
+const infoCursorExpired = "cursor_expired"
+
 // statusOf reports err. If the call changes anything, the text begins with
 // "refused" or "outcome unknown", and extra_info["outcome"] says which.
 func statusOf(err error, changes bool) *commonpb.Status {
@@ -91,7 +95,7 @@ func statusOf(err error, changes bool) *commonpb.Status {
 	case conditional:
 		outcome, words := changed.outcome()
 		status.Reason = words + ": " + status.Reason
-		status.ExtraInfo = map[string]string{"outcome": outcome, infoChangedKeys: keysJSON(changed.keys), "timestamp": spellTimestamp(uint64(changed.at))}
+		status.ExtraInfo = map[string]string{"outcome": outcome, infoChangedKeys: keysJSON(speller{}.changedKeys(err)), "timestamp": spellTimestamp(uint64(changed.at))}
 	case kind != failure.Internal && kind != failure.Unknown:
 		status.Reason = "refused: " + status.Reason
 		status.ExtraInfo = map[string]string{"outcome": "refused"}
@@ -101,8 +105,11 @@ func statusOf(err error, changes bool) *commonpb.Status {
 		status.Reason = "outcome unknown: " + cause
 		status.ExtraInfo = map[string]string{"outcome": "unknown"}
 	}
-	if banned := bannedKeys(err); banned != nil && changes {
+	if banned := (speller{}).bannedKeys(err); banned != nil && changes {
 		status.ExtraInfo[infoBannedKeys] = keysJSON(banned)
+	}
+	if errors.Is(err, archive.ErrExpired) {
+		status.ExtraInfo[infoCursorExpired] = "true"
 	}
 	status.Detail = status.Reason
 	return status

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
-	"github.com/parcelbright/tidewater/internal/net/connlimit"
 	"github.com/parcelbright/tidewater/internal/net/rpcserver"
 )
 
@@ -21,14 +21,21 @@ type grpcCall struct {
 	reply  grpcReply
 }
 
-func (s *server) beginCall(stream *rpcserver.Stream) *grpcCall {
+func (e *endpoint) beginCall(stream *rpcserver.Stream) *grpcCall {
 	c := &grpcCall{stream: stream}
-	c.Context, c.opened = stream.Context(), time.Now()
-	c.drawOn(s.budgets)
-	c.reply.conn = stream.Conn()
+	c.server, c.Context, c.Op, c.Opened, c.Peer = e.server, stream.Context(), e.Op, time.Now(), c
+	c.reply.stream = stream
 	c.reply.hold.Caller = stream.Conn().Caller()
-	c.setCaller(c.reply.hold.Caller)
+	c.drawOnServer(c.reply.hold.Caller)
 	return c
+}
+
+// Address implements ops.Peer.
+func (c *grpcCall) Address() string {
+	if from, known := peer.FromContext(c); known {
+		return from.Addr.String()
+	}
+	return ""
 }
 
 // Abort interrupts the reading of the request. A reply can still be sent.
@@ -38,16 +45,16 @@ func (c *grpcCall) Orphaned() bool { return false }
 
 // receiveMessage reads the call's request, which may have limit bytes. It does not wait for
 // the client to close its side, which Node's retries never do.
-func (c *grpcCall) receiveMessage(b *admission.Budget, limit int) ([]byte, error) {
-	if err := c.admit(b); err != nil {
+func (c *grpcCall) receiveMessage(limit int) ([]byte, error) {
+	if err := c.Open(0); err != nil {
 		return nil, err
 	}
 	c.stream.Budgeted()
 	defer c.stream.DoneReading()
-	c.request.Await(c)
+	c.Request.Await(c)
 	prefix := c.prefix[:]
 	if _, err := c.stream.Read(prefix); err != nil {
-		return nil, cmp.Or(c.request.Resume(), invalid("the call has no request: %v", err))
+		return nil, cmp.Or(c.Request.Resume(), invalid("the call has no request: %v", err))
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[1:]))
 	switch {
@@ -62,7 +69,8 @@ func (c *grpcCall) receiveMessage(b *admission.Budget, limit int) ([]byte, error
 // grpcReply is a reply on its way. It stays charged to a budget for as long as the client declines to read it.
 type grpcReply struct {
 	hold   admission.Hold
-	conn   *connlimit.Conn
+	stream *rpcserver.Stream
+	kind   admission.ReplyKind
 	sent   int     // bytes, since the budget was last told of progress
 	pooled *[]byte // the memory of a small reply, or nil
 }
@@ -71,22 +79,23 @@ type grpcReply struct {
 const mostPooled = 32 << 10
 
 // send queues a reply.
-func (c *grpcCall) send(m proto.Message, stranger bool) {
+func (c *grpcCall) send(m proto.Message, kind admission.ReplyKind) {
 	r := &c.reply
+	r.kind = kind
 	body, err := r.encode(m)
 	if err != nil {
 		c.stream.Fail(err)
 		return
 	}
-	c.budgets.HoldReply(&r.hold, len(body), stranger, r)
+	c.Budgets.HoldReply(&r.hold, len(body), kind, r)
+	if kind == admission.Acknowledgement && len(body) <= admission.CallBytes {
+		c.stream.Expedite()
+	}
 	c.stream.Reply(body, r)
 }
 
 // encode returns a message behind room for its prefix.
 func (r *grpcReply) encode(m proto.Message) ([]byte, error) {
-	if results, maxSize := usualResults(m); results != nil {
-		return appendResults(r.buffer(maxSize), results), nil
-	}
 	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(r.buffer(proto.Size(m)), m)
 }
 
@@ -116,8 +125,14 @@ func (r *grpcReply) Done() {
 	}
 }
 
-// Abort closes the connection, since a client that reads no replies would not read a reset either.
-func (r *grpcReply) Abort() { r.conn.Close() }
+// Abort spares the connection's other calls if it can. No status would tell every SDK that a write's outcome is unknown, but a closed connection does.
+func (r *grpcReply) Abort() {
+	if r.kind == admission.Repeatable {
+		r.stream.Discard()
+	} else {
+		r.stream.Conn().Close()
+	}
+}
 
 // Orphaned is needed because a connection that is not being read may take long to notice that its socket has been closed.
-func (r *grpcReply) Orphaned() bool { return r.conn.Closed() }
+func (r *grpcReply) Orphaned() bool { return r.stream.Conn().Closed() }

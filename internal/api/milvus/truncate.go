@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // truncateCollection is a delete by filter of every row. Each key is therefore on record as
@@ -16,6 +17,7 @@ func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCol
 	if _, err := s.described(ctx, r.CollectionName); err != nil && !dependsOnDefinition(err) { // writeTo judges those.
 		return nil, err
 	}
+	ctx = audit.WithAction(ctx, audit.Truncate)
 	to := writeTarget{name: r.CollectionName, rows: s.sentDelete(ctx, deleteOptions{}, deleteOfEveryRow)}
 	_, err := s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
 		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {

@@ -158,9 +158,13 @@ func (s *server) nameHadOtherSchema(ctx context.Context, c *collection) bool {
 }
 
 // hashKeysAndVectors hashes the columns that a restart leaves as they are, in any order.
+// If no vector places the rows, the fields that every row must have stand in for it.
 func (c *collection) hashKeysAndVectors(columns []*schemapb.FieldData) (hash uint64) {
+	identifies := func(f *field) bool {
+		return f == c.key || f == c.vector || c.vector == nil && !f.Nullable && !f.dynamic() && f.fallback.Null()
+	}
 	for _, d := range columns {
-		if d.FieldName == c.key.Name || d.FieldName == c.vector.Name {
+		if f := c.field(d.FieldName); f != nil && identifies(f) {
 			encoded, _ := proto.Marshal(&schemapb.FieldData{Field: d.Field}) // It has just been decoded.
 			hash += xxhash.Sum64(encoded)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 )
@@ -57,5 +58,20 @@ func TestUnstampedRowsThatLackAColumnAreRestartedOnce(t *testing.T) {
 		if step.told != (err != nil) || step.told && statusOf(err, false).Code != schemaMismatch.code {
 			t.Errorf("%s ended with %v; want a mismatch: %v", step.what, err, step.told)
 		}
+	}
+}
+
+func TestRowsWithNoDenseVectorAreKnownByTheirRequiredFields(t *testing.T) {
+	c := &collection{fields: []field{{}, {}, {}}}
+	c.key = &c.fields[0]
+	c.fields[0].Name, c.fields[1].Name, c.fields[2].Name, c.fields[2].Nullable = "id", "title", "added", true
+	column := func(name, text string) *schemapb.FieldData {
+		data := &schemapb.ScalarField{Data: &schemapb.ScalarField_StringData{StringData: &schemapb.StringArray{Data: []string{text}}}}
+		return &schemapb.FieldData{FieldName: name, Field: &schemapb.FieldData_Scalars{Scalars: data}}
+	}
+	hash := func(columns ...*schemapb.FieldData) uint64 { return c.hashKeysAndVectors(columns) }
+	first := hash(column("title", "bike"))
+	if hash(column("added", "red"), column("title", "bike")) != first || hash(column("title", "bag")) == first {
+		t.Error("a restart must have the hash of its first attempt, and other rows another")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -39,7 +40,7 @@ func (t ticket) valid() bool { return t > math.MaxUint32 }
 // progress asks for a ticket's work, again if need be, and reports how far it has got.
 func (s *server) progress(ctx context.Context, t ticket, compact bool) (protocol.UpkeepState, error) {
 	for _, c := range slices.Backward(s.gateway.Catalog(ctx).Collections) {
-		if t.valid() && (ticket(c.ID)-t)%(1<<ticketIDBits) == 0 {
+		if t.valid() && (ticket(c.ID)-t)%(1<<ticketIDBits) == 0 && s.layer.Allows(ops.From(ctx), c) {
 			_, state, err := s.upkeep(ctx, c.ID, t.through(), compact)
 			return state, err
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
@@ -21,8 +22,8 @@ var placeholderTypes = [...]commonpb.PlaceholderType{
 }
 
 // searchPrecision returns how a search's vectors are encoded. They may be of the field's own type, or floats.
-func (c *collection) searchPrecision(kind commonpb.PlaceholderType) (schema.Precision, error) {
-	own := c.Schema.Precision
+func (f *field) searchPrecision(kind commonpb.PlaceholderType) (schema.Precision, error) {
+	own := f.Precision
 	switch {
 	case kind == commonpb.PlaceholderType_FloatVector:
 		return schema.Float32Vector, nil
@@ -30,10 +31,8 @@ func (c *collection) searchPrecision(kind commonpb.PlaceholderType) (schema.Prec
 		return own, nil
 	case kind == commonpb.PlaceholderType_BinaryVector && own != schema.Float32Vector:
 		return own, nil // pymilvus gives that type to any bytes, such as those of a vector that it has just read.
-	case slices.Contains(placeholderTypes[:], kind):
-		return 0, invalid("field %q has type %v, but the search has a %v", c.Schema.Vector, own, kind)
 	}
-	return 0, unsupported("searching with a %v", kind)
+	return 0, invalid("field %q has type %v, but the search has a %v", f.Name, own, kind)
 }
 
 // vectors checks a client's column of n vectors, and returns their elements.
@@ -64,23 +63,29 @@ const maxElements = maxRequest / 4
 
 // floatsOf returns the elements of a column of some precision. There are none if it has another, or a partial element.
 func floatsOf(column *schemapb.VectorField, p schema.Precision) []float32 {
-	var packed []byte
-	switch p {
-	case schema.Float32Vector:
+	if p == schema.Float32Vector {
 		return column.GetFloatVector().GetData()
-	case schema.Float16Vector:
-		packed = column.GetFloat16Vector()
-	case schema.BFloat16Vector:
-		packed = column.GetBfloat16Vector()
-	case schema.Int8Vector:
-		packed = column.GetInt8Vector()
 	}
+	packed := packedBytes(column, p)
 	if len(packed)%p.Size() != 0 {
 		return nil
 	}
 	floats := make([]float32, len(packed)/p.Size())
 	p.Unpack(floats, packed)
 	return floats
+}
+
+// packedBytes returns the bytes of a column of some precision, or nil if it has another.
+func packedBytes(column *schemapb.VectorField, p schema.Precision) []byte {
+	switch p {
+	case schema.Float16Vector:
+		return column.GetFloat16Vector()
+	case schema.BFloat16Vector:
+		return column.GetBfloat16Vector()
+	case schema.Int8Vector:
+		return column.GetInt8Vector()
+	}
+	return codec.FloatBytes(column.GetFloatVector().GetData())
 }
 
 // packedColumn is the reverse of floatsOf.

@@ -26,7 +26,10 @@ var (
 	missingPolicies = map[uint64]schema.OnMissing{0: schema.InsertMissing, 1: schema.SkipMissing, 2: schema.FailMissing}
 )
 
-var errOnMissing = invalid("the on_missing of a write_condition must be insert, skip or error")
+var (
+	errOnMissing      = invalid("the on_missing of a write_condition must be insert, skip or error")
+	errVersionCompare = invalid("the op of a write_condition must be gt or gte")
+)
 
 // isWriteCondition reports whether a field that the generated package does not know is a write_condition.
 func isWriteCondition(m proto.Message, number protowire.Number, kind protowire.Type) bool {
@@ -82,13 +85,13 @@ func (w *writeCondition) decode(body []byte) error {
 
 // versionTest checks the condition against an edit's ops and patches.
 func (w *writeCondition) versionTest(c *collection, edit *schema.Edit) (test schema.VersionTest, _ error) {
-	f := c.field(w.field)
-	if f == nil || f.attr < 0 || !f.Type.IsInteger() {
-		return test, invalid("the field of a write_condition must be an integer field of the schema other than the primary key, and %.80q is not", w.field)
+	f, err := c.versionField(w.field)
+	if err != nil {
+		return test, err
 	}
 	test = schema.VersionTest{Compare: w.compare, Op: slices.IndexFunc(edit.Ops, func(op schema.FieldOp) bool { return op.Attr == f.attr })}
 	if w.compare == schema.AnyVersion {
-		return test, invalid("the op of a write_condition must be gt or gte")
+		return test, errVersionCompare
 	}
 	for i, attrs := range edit.Patches.Attrs {
 		if test.Op < 0 || schema.Attr(attrs, f.attr).Null() {
@@ -96,4 +99,13 @@ func (w *writeCondition) versionTest(c *collection, edit *schema.Edit) (test sch
 		}
 	}
 	return test, nil
+}
+
+// versionField returns the field that a write_condition names.
+func (c *collection) versionField(name string) (*field, error) {
+	f := c.field(name)
+	if f == nil || f.attr < 0 || !f.Type.IsInteger() {
+		return nil, invalid("the field of a write_condition must be an integer field of the schema other than the primary key, and %.80q is not", name)
+	}
+	return f, nil
 }

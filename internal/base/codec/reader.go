@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
@@ -103,6 +104,17 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Uint reads what Writer.Uint wrote.
 func (r *Reader) Uint() uint64 {
+	if len(r.buf) >= 8 {
+		word := binary.LittleEndian.Uint64(r.buf)
+		if word&0x80 == 0 {
+			r.buf = r.buf[1:]
+			return word & 0x7f
+		}
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.buf = r.buf[bits.TrailingZeros64(ends)/8+1:]
+			return joinSevens(word & (ends ^ (ends - 1)))
+		}
+	}
 	v, n := binary.Uvarint(r.buf)
 	if n <= 0 {
 		r.Fail("bad integer")
@@ -110,6 +122,22 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.buf = r.buf[n:]
 	return v
+}
+
+// joinSevens packs the low seven bits of each byte together.
+func joinSevens(x uint64) uint64 {
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x000000000fffffff | x&0x0fffffff00000000>>4
+}
+
+// SkipZero reads a Uint or an Int if it is zero, and reports whether it did. It is quicker where most are.
+func (r *Reader) SkipZero() bool {
+	if len(r.buf) == 0 || r.buf[0] != 0 {
+		return false
+	}
+	r.buf = r.buf[1:]
+	return true
 }
 
 // AppendUints reads a count and that many Uints, and appends their low 32 bits to list.

@@ -40,7 +40,7 @@ const (
 	Fenced
 
 	// Attributed follows 0f898bb2. An operator raises a cluster to it.
-	//   - Guards, log entries, feeds and the record of takedowns (format 3) give a delete's cause.
+	//   - Guards, log entries, replication streams and the record of takedowns (format 3) give a delete's cause.
 	//   - Log entries and the record of last writes tell edits from other writes.
 	//   - A write's guard has Lapsed, Returned and Seen.
 	//   - The catalog has Origin.Nonce, Index.Nested, Drop.LapsedSuccessor and the dates of dropped partitions.
@@ -50,15 +50,46 @@ const (
 	//   - Gateways lodge filters with stream nodes, by protocol.LodgeFilterMethod, and ask nodes of any role for the time.
 	Attributed
 
-	// Stamped follows ca3a802a. An operator raises a cluster to it, and a new cluster starts with it.
+	// Stamped follows ca3a802a. An operator raises a cluster to it.
 	//   - A filter marks its comparisons of JSON values as strict: see filter/strict.go.
-	//   - The catalog has Naming.Takers, Move.Left, Drop.KeyType and the note of a collection's oldest data.
+	//   - The catalog has Naming.Takers, Move.Left and Drop.KeyType.
 	//   - An upsert's rows may inherit their partitions, by protocol.Edit.Inherits.
 	//   - A write's guard has AsOf.
 	//   - A write's guard and its log entry have Sending, and a reply may have the verdict Copied.
 	//   - A schema may have the hidden fields $stamp and $listed.
 	//   - The catalog has Shard.Forces, and the order to force a log has an Epoch.
 	Stamped
+
+	// Audited follows Stamped. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - Writes and log entries say who deleted their keys, and why. A guard has AuditOnly. The store has the audit log,
+	//     and backups have excerpts of it. A returning replica's writes have MirroredWrite.Audit.
+	//   - A schema may have analyzers, BM25 functions, sparse vectors and further vector fields, or no dense one.
+	//   - A schema may have the hidden field $successor_time, and the catalog has Naming.OriginalDropped. A guard has OfCopy.
+	//   - Filters may match text, and a read may search a field or count its terms.
+	//   - The catalog has Collection.Imports, Collection.DropCauses, AuditRetention and AuditFloor, and a guard has Imported.
+	//   - Index nodes run the tasks of bulk imports, by protocol.ImportTaskMethod, and serve views and centroids to gateways.
+	//   - Index and query nodes tell the coordinator when their processors are busy.
+	//   - A link's report of pressure may ask its receiver to batch.
+	//   - Seal files and deltas are offered from memory while they are uploaded: see protocol/offers.go.
+	//   - A batch of an import may have protocol.Edit.Inherits. With auto IDs, its guard and its log entry have Names.
+	//   - A schema may have the hidden field $listed_at. A guard and a staged write's entry give its position, and a Force has Timed.
+	//   - A node may have the text role. Until then it holds nothing, since no collection has a field for it.
+	//   - A view's regions have Lengths.
+	//   - A busy leader promises its followers beats, and a new leader sends gateways protocol.Elected. Gateways give a protocol.Waiver.
+	Audited
+
+	// Retained follows Audited. An operator raises a cluster to it, and a new cluster starts with it.
+	//   - The catalog has Properties.ChangeRetentionSeconds. A view then has an Archive, and a seal stores a log segment, by protocol.ArchivingSealMethod.
+	//   - A guard has Version and Carried, and log entries, log snapshots and the record of last writes have deletes' versions.
+	//     The catalog has Naming.VersionedDeletes, and a backup has DeleteVersions.
+	//   - The catalog has Superseded, Shard.Promotion and Naming.Settled, for a standby.
+	//   - The catalog has Access: the users, roles and grants.
+	//   - A query node's reply ends with protocol.Spent.
+	//   - Gateways with their own read replicas call protocol.RecallSamplesMethod.
+	//   - Users and collections may have a Quota, and gateways exchange a protocol.Demand.
+	//   - A shard's backlog may name a follower as its Sealer, and the replicas of a busy shard tell each other Load.Stolen.
+	//   - A seal job may have FanOut, and a Prepare is sent as a protocol.PrepareDiff. A loan's page may be Urgent.
+	Retained
 
 	// Add new versions above this line.
 

@@ -4,7 +4,7 @@
 // network only that often. A strong query takes about six hops, so a few long computations would
 // use up its latency budget. There are three levels, from highest to lowest:
 //
-//  1. Ordinary goroutines run briefly and then block: the log, barriers, feeds, links, and the
+//  1. Ordinary goroutines run briefly and then block: the log, barriers, replication streams, links, and the
 //     gateway's part of each call.
 //  2. A query node's workers could scan without a break, so they use a [TimeSlice] to let
 //     level 1 go first between searches.
@@ -25,8 +25,10 @@ var (
 	// cores is zero until SetCores is called.
 	cores atomic.Int32
 
-	mu    sync.Mutex // guards extra, and orders the changes to GOMAXPROCS
-	extra int        // processors beyond one for each core
+	mu    sync.Mutex // guards the rest, and orders the changes to GOMAXPROCS
+	extra int        // processors that jobs need, beyond one for each core
+	keep  bool       // see KeepProcessors
+	kept  int        // extra processors that stay when their jobs end
 )
 
 // SetCores says how many cores the process may keep busy. Zero means all that it has.
@@ -37,7 +39,18 @@ func SetCores(n int) {
 		n = Cores()
 	}
 	cores.Store(int32(n))
+	keep, kept = false, 0
 	runtime.GOMAXPROCS(n + extra)
+}
+
+// KeepProcessors makes the extra processor of a long job stay for the next, up to as many again as there are cores.
+// Changing their number stops the world until every running thread has stopped, so on a busy host one thread that has lost
+// its core holds up all the others. It is for a process with cores to spare: under saturation, spare processors cost
+// a twentieth more time. It lasts until SetCores is called again. journal/performance/periodic-stalls.md has the figures.
+func KeepProcessors() {
+	mu.Lock()
+	defer mu.Unlock()
+	keep = true
 }
 
 // Cores returns how many cores the process may keep busy. Size pools by this and not by
@@ -49,12 +62,16 @@ func Cores() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// addProcessors changes the number of Go processors, but not Cores. It briefly stops the world.
+// addProcessors changes the number of Go processors, but not Cores. A change briefly stops the world.
 func addProcessors(n int) {
 	mu.Lock()
 	defer mu.Unlock()
 	extra += n
-	if usual := cores.Load(); usual > 0 {
-		runtime.GOMAXPROCS(int(usual) + extra)
+	usual := int(cores.Load())
+	if keep {
+		kept = min(max(kept, extra), usual)
+	}
+	if usual > 0 {
+		runtime.GOMAXPROCS(usual + max(extra, kept))
 	}
 }

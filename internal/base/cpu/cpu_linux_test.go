@@ -83,3 +83,15 @@ func TestASealKeepsThePriorityOfInserts(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKeptProcessorsOutliveTheirJobsUpToALimit(t *testing.T) {
+	SetCores(2)
+	defer SetCores(2)
+	KeepProcessors()
+	for i, c := range []struct{ jobs, want int }{{1, 3}, {-1, 3}, {1, 3}, {2, 5}, {-1, 4}, {-2, 4}} {
+		addProcessors(c.jobs)
+		if got := runtime.GOMAXPROCS(0); got != c.want || Cores() != 2 {
+			t.Errorf("after step %d there are %d processors and %d cores, want %d and 2", i, got, Cores(), c.want)
+		}
+	}
+}

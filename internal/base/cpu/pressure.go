@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -14,6 +15,10 @@ const (
 	// Each sample moves the estimate this far towards itself. It rises faster than it falls, since
 	// batching too late builds a queue, and batching too long costs only a few milliseconds.
 	riseWeight, fallWeight = 0.5, 0.25
+	// Each sample keeps so much of the earlier stolen time, which is therefore about the last second's. A host's busy spells last 10 to 60 s.
+	stealMemory = 0.75
+	// leastWanted, in seconds, is ten of the kernel's ticks. The stolen share of fewer is noise.
+	leastWanted = 0.1
 )
 
 // PressureGauge says how scarce processor time is, from 0 to 1. Delays that gather work into batches
@@ -24,30 +29,46 @@ const (
 type PressureGauge struct {
 	last usage
 	use  float64 // the smoothed share of processors that are busy
+
+	stolen, wanted float64 // fading sums of the machine's times
+	stolenPercent  atomic.Int32
 }
 
 // usage is the processor time that had been used at some moment.
 type usage struct {
 	at      time.Time
 	process time.Duration
-	// busy and total are summed over the cores on which the process may run, in any unit. They are zero if unknown.
-	busy, total float64
+	machineTimes
 }
+
+// machineTimes are summed over the cores on which the process may run, in seconds. They are zero if unknown.
+type machineTimes struct {
+	busy, total float64
+	// wanted is the time for which the cores had work of any priority, and stolen the part of that in which the host ran something else.
+	wanted, stolen float64
+}
+
+// Stolen returns the percentage of the processor time that this virtual machine has lately wanted, and its host
+// has withheld. That depends on the host, and hardly on the machine's own load. It is safe for concurrent use.
+func (g *PressureGauge) Stolen() int { return int(g.stolenPercent.Load()) }
 
 // Sample returns the pressure. It is meant to be called a few times a second.
 func (g *PressureGauge) Sample() float64 {
 	now := usage{at: time.Now(), process: processTime()}
 	if now.coresSince(g.last) >= idleCores {
-		now.busy, now.total = machineTime()
+		now.machineTimes = machineTime()
 	}
 	return g.update(now, Cores())
 }
 
 func (g *PressureGauge) update(now usage, cores int) float64 {
 	use := now.coresSince(g.last) / float64(cores)
+	g.stolen, g.wanted = g.stolen*stealMemory, g.wanted*stealMemory
 	if g.last.total > 0 && now.total > g.last.total {
 		use = max(use, (now.busy-g.last.busy)/(now.total-g.last.total))
+		g.stolen, g.wanted = g.stolen+now.stolen-g.last.stolen, g.wanted+now.wanted-g.last.wanted
 	}
+	g.stolenPercent.Store(int32(min(max(100*g.stolen/max(g.wanted, leastWanted), 0), 100)))
 	weight := fallWeight
 	if use > g.use {
 		weight = riseWeight

@@ -5,22 +5,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// machineTime returns the fields of usage that have the same names.
-func machineTime() (busy, total float64) {
+func machineTime() (t machineTimes) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
+		return t
 	}
 	stat, err := proc.Stat()
 	if err != nil {
-		return 0, 0
+		return t
 	}
 	for number, core := range stat.CPU {
 		if allowed.IsSet(int(number)) {
 			used := core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal
-			busy, total = busy+used, total+used+core.Nice+core.Idle+core.Iowait
+			t.busy, t.total = t.busy+used, t.total+used+core.Nice+core.Idle+core.Iowait
+			t.wanted, t.stolen = t.wanted+used+core.Nice, t.stolen+core.Steal
 		}
 	}
-	return busy, total
+	return t
 }

@@ -3,4 +3,4 @@
 package cpu
 
 // machineTime is unknown here, so only the process's own use counts.
-func machineTime() (busy, total float64) { return 0, 0 }
+func machineTime() machineTimes { return machineTimes{} }

@@ -32,3 +32,27 @@ func TestPressureFollowsTheBusierOfProcessAndMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestStolenTimeIsAShareOfWhatWasWanted(t *testing.T) {
+	var gauge PressureGauge
+	now := usage{at: time.Unix(1, 0), machineTimes: machineTimes{total: 1}}
+	for _, c := range []struct {
+		name           string
+		wanted, stolen float64 // cores
+		samples, want  int
+	}{
+		{"a quiet host", 1.5, 0.03, 20, 2},
+		{"a second into a busy spell", 3, 2.1, 4, 57},
+		{"a lighter load on that host", 0.5, 0.35, 20, 70},
+		{"an idle machine", 0.001, 0.001, 40, 1},
+	} {
+		for range c.samples {
+			now.at = now.at.Add(time.Second / 4)
+			now.total, now.wanted, now.stolen = now.total+1, now.wanted+c.wanted/4, now.stolen+c.stolen/4
+			gauge.update(now, 4)
+		}
+		if got := gauge.Stolen(); got < c.want-1 || got > c.want+1 {
+			t.Errorf("%s: %d%% is stolen, not %d", c.name, got, c.want)
+		}
+	}
+}

@@ -118,9 +118,8 @@ func Set(name, spec string) (err error) {
 // Register serves "PUT /failpoints/NAME", whose body is the action, if the
 // environment allows it.
 func Register(mux *http.ServeMux) {
-	// TIDEWATER_FAILPOINTS=1 lets a test cause a fault at an exact moment; no gain was measured. It is off because
-	// whoever may call this route can stop the node or fail its work. Turn it on only in test clusters. No journal
-	// entry discusses the switch; journal/testing/fault-suite.md describes the tests that use it.
+	// TIDEWATER_FAILPOINTS=1 lets a test cause a fault at an exact moment. It is off because whoever may call this route
+	// can stop the node or fail its work. Turn it on only in test clusters. See journal/testing/fault-suite.md.
 	if os.Getenv("TIDEWATER_FAILPOINTS") != "1" {
 		return
 	}

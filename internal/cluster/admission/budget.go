@@ -40,7 +40,6 @@ type Budget struct {
 	name     string
 	maxBytes int64
 	// replyGrace is how long a reply must have made no progress before it may be evicted.
-	// That closes its connection, which other calls may share.
 	replyGrace time.Duration
 	// graceBytes, unless zero, is how full the budget may get before replies have no such grace.
 	graceBytes int64

@@ -54,7 +54,7 @@ func TestLargeRepliesLeaveTheReserve(t *testing.T) {
 	budgets := NewBudgets()
 	b, replies := &budgets.Results, make([]Hold, 20)
 	for i := range replies {
-		budgets.HoldReply(&replies[i], 60<<20, false, &fakeTransfer{})
+		budgets.HoldReply(&replies[i], 60<<20, Repeatable, &fakeTransfer{})
 		replies[i].progress = time.Now().Add(time.Hour) // so that it does not stall, however slow the test is
 	}
 	small := 0
@@ -77,7 +77,7 @@ func TestOneTokensSlowReadersLeaveRoomForAnothersResults(t *testing.T) {
 	b, replies := &budgets.Results, make([]Hold, 17)
 	for i := range replies {
 		replies[i].Caller = 1
-		budgets.HoldReply(&replies[i], 60<<20, false, &fakeTransfer{})
+		budgets.HoldReply(&replies[i], 60<<20, Repeatable, &fakeTransfer{})
 		replies[i].progress = time.Now().Add(time.Hour) // so that it does not stall, however slow the test is
 	}
 	if err := (&Hold{budget: b, Caller: 1}).Grow(10 << 20); err == nil || b.evictions > 0 {
@@ -133,5 +133,17 @@ func TestACallerHasRoomInABudgetThatAnotherHasFilled(t *testing.T) {
 		for _, h := range holds {
 			h.Release()
 		}
+	}
+}
+
+// Bug 1440.
+func TestNoPileOfResultsEvictsAnAcknowledgement(t *testing.T) {
+	budgets, acknowledgement, result := NewBudgets(), &fakeTransfer{}, &fakeTransfer{}
+	budgets.HoldReply(&Hold{}, 100, Acknowledgement, acknowledgement)
+	for range 2 * budgets.replies.graceBytes / CallBytes {
+		budgets.HoldReply(&Hold{}, 1000, Repeatable, result)
+	}
+	if acknowledgement.aborted || !result.aborted || budgets.replies.bytes > budgets.replies.graceBytes {
+		t.Errorf("the acknowledgement was evicted: %t; results hold %d bytes", acknowledgement.aborted, budgets.replies.bytes)
 	}
 }

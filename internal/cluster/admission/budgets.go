@@ -37,30 +37,30 @@ type Budgets struct {
 	Scans, FilterDeletes Budget
 	// Results holds the rows that reads have found, and large replies until they are sent.
 	Results Budget
-	// replies holds small replies until they are sent, and strangers those to callers
-	// with no valid token.
-	replies, strangers Budget
+	// These hold small replies until they are sent, according to their ReplyKind.
+	replies, acknowledgements, strangers Budget
 }
 
 // NewBudgets returns empty budgets.
 func NewBudgets() *Budgets {
 	const usual = 4*MaxRequestBytes + reserveBytes
 	return &Budgets{
-		Reads:         Budget{name: "reads", maxBytes: usual},
-		Inserts:       Budget{name: "inserts", maxBytes: usual},
-		Deletes:       Budget{name: "deletes", maxBytes: usual},
-		Others:        Budget{name: "administrative calls", maxBytes: 3 * reserveBytes},
-		Scans:         Budget{name: "scans", maxBytes: usual},
-		FilterDeletes: Budget{name: "deletes by filter", maxBytes: usual},
-		Results:       Budget{name: "results", maxBytes: 2*read.MaxBytes + reserveBytes, replyGrace: stallTime},
-		replies:       Budget{name: "replies", maxBytes: 8192 * CallBytes, replyGrace: stallTime, graceBytes: 16384 * CallBytes},
-		strangers:     Budget{name: "replies to strangers", maxBytes: 256 * CallBytes},
+		Reads:            Budget{name: "reads", maxBytes: usual},
+		Inserts:          Budget{name: "inserts", maxBytes: usual},
+		Deletes:          Budget{name: "deletes", maxBytes: usual},
+		Others:           Budget{name: "administrative calls", maxBytes: 3 * reserveBytes},
+		Scans:            Budget{name: "scans", maxBytes: usual},
+		FilterDeletes:    Budget{name: "deletes by filter", maxBytes: usual},
+		Results:          Budget{name: "results", maxBytes: 2*read.MaxBytes + reserveBytes, replyGrace: stallTime},
+		replies:          Budget{name: "replies", maxBytes: 8192 * CallBytes, replyGrace: stallTime, graceBytes: 16384 * CallBytes},
+		acknowledgements: Budget{name: "replies to writes", maxBytes: 8192 * CallBytes, replyGrace: stallTime, graceBytes: 16384 * CallBytes},
+		strangers:        Budget{name: "replies to strangers", maxBytes: 256 * CallBytes},
 	}
 }
 
 // All lists the budgets.
 func (b *Budgets) All() []*Budget {
-	return []*Budget{&b.Reads, &b.Inserts, &b.Deletes, &b.Others, &b.Scans, &b.FilterDeletes, &b.Results, &b.replies, &b.strangers}
+	return []*Budget{&b.Reads, &b.Inserts, &b.Deletes, &b.Others, &b.Scans, &b.FilterDeletes, &b.Results, &b.replies, &b.acknowledgements, &b.strangers}
 }
 
 // ExpireStalled ends the transfers that have stalled for StallTimeout, until ctx ends.
@@ -116,13 +116,25 @@ func (b *Budgets) Problems() (problems []protocol.Problem) {
 	return problems
 }
 
+// ReplyKind says what is lost if a reply is evicted.
+type ReplyKind int
+
+// The kinds of reply.
+const (
+	Repeatable      ReplyKind = iota // its call has changed nothing
+	Acknowledgement                  // it tells the outcome of a write, so no pile of results may evict it
+	ToStranger                       // its caller has no valid token
+)
+
 // HoldReply charges a reply of some size until its client has read it.
-func (b *Budgets) HoldReply(h *Hold, size int, stranger bool, t Transfer) {
+func (b *Budgets) HoldReply(h *Hold, size int, kind ReplyKind, t Transfer) {
 	switch {
-	case stranger:
+	case kind == ToStranger:
 		h.budget = &b.strangers
 	case size > CallBytes:
 		h.budget = &b.Results
+	case kind == Acknowledgement:
+		h.budget = &b.acknowledgements
 	default:
 		h.budget = &b.replies
 	}

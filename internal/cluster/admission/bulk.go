@@ -64,9 +64,12 @@ func (l *Limiter) bookBulk(bytes int, now time.Time) (time.Duration, error) {
 	return delay, nil
 }
 
+// IsBulk reports whether an insert of so many rows is a bulk insert.
+func IsBulk(rows int) bool { return rows >= bulkRows }
+
 // Pace returns when rows may be written, and reports whether they had to wait.
 func (l *Limiter) Pace(ctx context.Context, rows *schema.Rows) (waited bool, _ error) {
-	if rows.Len() < bulkRows {
+	if !IsBulk(rows.Len()) {
 		return false, nil
 	}
 	delay, err := l.bookBulk(rows.Size(), time.Now())

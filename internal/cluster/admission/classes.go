@@ -43,7 +43,7 @@ var ErrTooManyRetries = failure.Overloaded.Errorf("too many reads are already wa
 // retryPolicy allows 320 failed attempts a second. Its queue holds a quarter of the reads that a
 // gateway lets in, so that a collection which cannot be read leaves room for the others.
 var retryPolicy = queuePolicy{
-	name: "retries", slots: 32, maxWaiting: maxReads / 4, lifoAfter: RetryInterval, refusal: ErrTooManyRetries,
+	name: "retries", slots: 32, maxWaiting: maxCalls / 4, lifoAfter: RetryInterval, refusal: ErrTooManyRetries,
 }
 
 // RetryQueue limits the rate at which a gateway repeats the failing reads of one collection. While

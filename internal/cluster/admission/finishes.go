@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -12,12 +13,15 @@ import (
 // ErrReplicasBusy refuses a call for which the read replicas have no processor time.
 var ErrReplicasBusy = failure.Overloaded.Errorf("the read replicas have more searches waiting than they can answer; retry later, or give the stream nodes more cores")
 
-// NewFinishQueue returns a read replica's queue for the searches that other nodes' gateways have it finish.
+// FinishWorkers returns how many searches a read replica finishes at once for other nodes' gateways.
 // It leaves a quarter of the cores to the logs in the same process, which every write and every snapshot needs.
-func NewFinishQueue() *Queue {
+func FinishWorkers() int { return max(1, 3*cpu.Cores()/4) }
+
+// NewFinishQueue returns a queue for such searches, with so many slots for each of the FinishWorkers.
+func NewFinishQueue(slotsPerWorker int) *Queue {
 	policy := *searchPolicy()
-	policy.name, policy.slots = "finishes", max(1, 3*cpu.Cores()/4)
-	policy.refusal = ErrReplicasBusy
+	policy.name, policy.slots = "finishes", slotsPerWorker*FinishWorkers()
+	policy.refusal, policy.delay = ErrReplicasBusy, nil // The gateways refuse sooner, before the query nodes have worked in vain.
 	return &Queue{policy: policy}
 }
 
@@ -38,7 +42,7 @@ type ReplicaLimit struct {
 	limit    float64    // on those, while it applies
 	refused  time.Time  // when a search last was, here or by a replica
 	heard    time.Time  // when a replica last answered or refused one
-	rows     int        // as in Limiter
+	rows     float64    // as in Limiter
 }
 
 // applies reports whether the overload goes on. If the replicas neither answer nor refuse, it has become an outage.
@@ -46,11 +50,11 @@ func (l *ReplicaLimit) applies(now time.Time) bool {
 	return now.Sub(l.refused) < cooldown && now.Sub(l.heard) < cooldown
 }
 
-// Enter lets a search in or refuses it. The caller ends one that was let in with Leave.
-func (l *ReplicaLimit) Enter(now time.Time) error {
+// Enter lets a search in or refuses it, unless its Claim is within its share. The caller ends one that was let in with Leave.
+func (l *ReplicaLimit) Enter(ctx context.Context, now time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.applies(now) && l.searches >= int(l.limit) {
+	if l.applies(now) && l.searches >= int(l.limit) && !claimOf(ctx).isWithinShare(Read, l.limit) {
 		l.refused = now
 		return ErrReplicasBusy
 	}
@@ -87,6 +91,6 @@ func (l *ReplicaLimit) Insert(now time.Time, rows int) error {
 	if l.rows <= 0 {
 		return ErrReplicasBusy
 	}
-	l.rows -= rows
+	l.rows -= float64(rows)
 	return nil
 }

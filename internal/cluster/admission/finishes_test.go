@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"context"
+	"math"
 	"testing"
 	"time"
 )
@@ -8,7 +10,7 @@ import (
 // enterAll returns how many of n searches are let in.
 func (l *ReplicaLimit) enterAll(now time.Time, n int) (entered int) {
 	for range n {
-		if l.Enter(now) == nil {
+		if l.Enter(context.Background(), now) == nil {
 			entered++
 		}
 	}
@@ -29,7 +31,7 @@ func overloadedReplicas(now time.Time) *ReplicaLimit {
 func TestRefusalsByReplicasLimitSearchesAndInserts(t *testing.T) {
 	now := time.Now()
 	l := overloadedReplicas(now)
-	if l.Enter(now) == nil || l.Insert(now, 1) == nil {
+	if l.Enter(context.Background(), now) == nil || l.Insert(now, 1) == nil {
 		t.Fatal("a call took the place of a search that was refused")
 	}
 	for range 16 {
@@ -38,7 +40,7 @@ func TestRefusalsByReplicasLimitSearchesAndInserts(t *testing.T) {
 	if entered := l.enterAll(now, 100); entered != 17 {
 		t.Errorf("after 16 answers, %d searches were let in", entered)
 	}
-	if l.Insert(now, 16*rowsPerRead) != nil || l.Insert(now, 1) == nil {
+	if l.Insert(now, int(math.Ceil(16*rowsPerRead))) != nil || l.Insert(now, 1) == nil {
 		t.Error("the inserts did not get just their ration")
 	}
 	if err := l.Insert(now.Add(rationing), 1); err != nil {

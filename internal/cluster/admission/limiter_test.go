@@ -18,20 +18,26 @@ func newRig() *rig {
 	return r
 }
 
-func (r *rig) admits(kind Kind) bool { return r.Enter(kind, 0, r.now) == nil }
+// admits leaves a read inside, and no other call.
+func (r *rig) admits(kind Kind) bool {
+	if kind == Read {
+		return r.Enter(kind, 0, r.now) == nil
+	}
+	return r.Check(kind, 0, r.now) == nil
+}
 
 // offer tops up the reads inside to so many at every look, and counts the looks with a refusal.
 func (r *rig) offer(reads int, length time.Duration) (refusals int) {
 	for range length / sampleEvery {
-		if r.now = r.now.Add(sampleEvery); r.reads > 0 {
+		if r.now = r.now.Add(sampleEvery); r.reads.inside > 0 {
 			r.Leave(Read, 0, time.Now())
 		}
-		for r.reads < reads && r.admits(Read) {
+		for r.reads.inside < reads && r.admits(Read) {
 		}
-		if r.reads < reads {
+		if r.reads.inside < reads {
 			refusals++
 		}
-		for r.reads > int(r.limit) {
+		for r.reads.inside > int(r.reads.limit) {
 			r.Leave(Read, 0, time.Now())
 		}
 	}
@@ -59,7 +65,7 @@ func TestLimiterRefusesNothingShortOfOverload(t *testing.T) {
 		},
 		"a few reads beside a bulk load, and then a burst": func(r *rig) int {
 			r.queue = 1000
-			return r.offer(minReadsPerCore/4, time.Minute) + r.offer(500, 400*time.Millisecond)
+			return r.offer(minCallsPerCore/4, time.Minute) + r.offer(500, 400*time.Millisecond)
 		},
 	} {
 		r := newRig()
@@ -74,18 +80,18 @@ func TestLimiterRefusesNothingShortOfOverload(t *testing.T) {
 
 func TestLimiterClosesUnderOverloadAndOpensAfter(t *testing.T) {
 	r := saturatedRig()
-	if r.reads != minReadsPerCore || r.admits(Read) || !r.admits(Unlimited) {
-		t.Fatalf("%d reads are inside, and the limit is %.0f", r.reads, r.limit)
+	if r.reads.inside != minCallsPerCore || r.admits(Read) || !r.admits(Unlimited) {
+		t.Fatalf("%d reads are inside, and the limit is %.0f", r.reads.inside, r.reads.limit)
 	}
 	r.queue = 0
-	r.offer(minReadsPerCore, 500*time.Millisecond)
+	r.offer(minCallsPerCore, 500*time.Millisecond)
 	r.queue = 1000
-	if r.offer(2*minReadsPerCore, 2*halving) == 0 {
+	if r.offer(2*minCallsPerCore, 2*halving) == 0 {
 		t.Error("a short lull let the queue build again")
 	}
 	r.queue = 0
-	if r.offer(minReadsPerCore, time.Second); r.offer(5000, time.Second) > 0 {
-		t.Errorf("a second after the overload the limit is %.0f", r.limit)
+	if r.offer(minCallsPerCore, time.Second); r.offer(5000, time.Second) > 0 {
+		t.Errorf("a second after the overload the limit is %.0f", r.reads.limit)
 	}
 }
 
@@ -104,8 +110,8 @@ func TestLimiterRationsInsertsOnlyWhileItRefusesReads(t *testing.T) {
 		}
 		return rows
 	}
-	for _, offered := range []int{rowsPerRead, 10, 5000} {
-		if rows, share := taken(offered), rowsPerRead*looks; rows < share || rows > share+maxRowTokens+offered {
+	for _, offered := range []int{3, 10, 5000} {
+		if rows, share := taken(offered), int(rowsPerRead*looks); rows < share || rows > share+maxRowTokens+offered {
 			t.Errorf("offered %d rows a read, it took %d in %d reads", offered, rows, looks)
 		}
 	}
@@ -119,7 +125,7 @@ func TestLimiterReadsTheRunQueue(t *testing.T) {
 
 func TestReadsThatOnlyWaitDoNotRationInserts(t *testing.T) {
 	r := newRig()
-	if r.offer(maxReads+1, time.Second) == 0 {
+	if r.offer(maxCalls+1, time.Second) == 0 {
 		t.Fatal("the limiter never filled")
 	}
 	r.Charge(1e6, r.now)
@@ -134,16 +140,50 @@ func TestACallerKeepsItsShareOfASaturatedLimiter(t *testing.T) {
 	for r.admits(Read) {
 	}
 	admitted := 0
-	for admitted < maxReads && r.Enter(Read, 1, r.now) == nil {
+	for admitted < maxCalls && r.Enter(Read, 1, r.now) == nil {
 		admitted++
 	}
-	if share := int(r.limit+1) / 2; admitted != share || r.admits(Read) {
-		t.Errorf("another caller had %d reads let in, of a limit of %.0f", admitted, r.limit)
+	if share := int(r.reads.limit+1) / 2; admitted != share || r.admits(Read) {
+		t.Errorf("another caller had %d reads let in, of a limit of %.0f", admitted, r.reads.limit)
 	}
 	for range admitted {
 		r.Leave(Read, 1, time.Now())
 	}
-	if len(r.byCaller) != 1 {
-		t.Errorf("a caller that has left still has a share: %v", r.byCaller)
+	if len(r.reads.byCaller) != 1 {
+		t.Errorf("a caller that has left still has a share: %v", r.reads.byCaller)
+	}
+}
+
+// Bug 1442: only reads could close the limiter, so a flood of writes filled the run queue.
+func TestWritesAloneCloseTheLimiter(t *testing.T) {
+	r := newRig()
+	r.queue = 10 * longRunQueue
+	for range time.Second / sampleEvery {
+		r.now = r.now.Add(sampleEvery)
+		for range 10 {
+			_ = r.Enter(Insert, 0, r.now)
+		}
+	}
+	if r.writes.limit != minCallsPerCore || r.admits(Insert) || !r.admits(Read) || !r.admits(Unlimited) {
+		t.Fatalf("the limit on writes is %.0f, and that on reads %.0f", r.writes.limit, r.reads.limit)
+	}
+	r.queue, r.now = 0, r.now.Add(time.Second)
+	if !r.admits(Insert) {
+		t.Error("writes are still refused a second after the overload")
+	}
+}
+
+// Bug 1442.
+func TestOnlyAFloodOfDeletesHasDeletesRefused(t *testing.T) {
+	const flooder, other = 1, 2
+	r := saturatedRig()
+	for range minDeletesPerCore {
+		r.now = r.now.Add(sampleEvery)
+		if r.Enter(Delete, flooder, r.now) != nil {
+			t.Fatalf("a delete was refused with only %d inside", r.deletes.inside)
+		}
+	}
+	if r.Check(Delete, flooder, r.now) == nil || r.Enter(Delete, other, r.now) != nil || r.Enter(Delete, other, r.now) != nil {
+		t.Errorf("with a limit of %.0f, the deletes inside are %v", r.deletes.limit, r.deletes.byCaller)
 	}
 }

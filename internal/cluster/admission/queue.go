@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 )
 
 // queuePolicy says how many reads a queue runs at once, and what happens to the others.
@@ -22,6 +23,8 @@ type queuePolicy struct {
 	// Under overload that would make every read late, so once the oldest has waited for
 	// lifoAfter the newest go first, and a full queue refuses the oldest instead of the newcomer.
 	lifoAfter time.Duration
+	// delay, unless nil, has tasks refused at once while the queue is overloaded. It also adds slots, up to slotWindow's worth of the throughput.
+	delay *DelayPolicy
 	// refusal is the error of a read that found the queue full or waited too long.
 	refusal error
 }
@@ -62,9 +65,11 @@ func (q *Queue) Backlog() (reads int, longest time.Duration) {
 }
 
 type queueState struct {
+	delay DelayLimit // of the tasks that have a slot or wait for one
+
 	mu      sync.Mutex // guards the fields below, and the waiters' elements
 	running int
-	waiting list.List // of *waiter, oldest first; empty unless every slot is taken
+	waiting list.List // of *waiter, oldest first; empty unless every slot was taken at the last release
 	bytes   int       // of the waiters' requests
 }
 
@@ -73,13 +78,14 @@ type waiter struct {
 	bytes   int
 	element *list.Element // nil once the waiter has been answered
 	answer  chan error    // nil means that it has a slot
+	task    *task.Task    // to wake with the answer, or nil
 }
 
 func (s *queueState) acquire(ctx context.Context, p *queuePolicy, bytes int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	w, err := s.join(p, bytes)
+	w, err := s.join(p, bytes, nil)
 	if w == nil {
 		return err
 	}
@@ -97,19 +103,24 @@ func (s *queueState) acquire(ctx context.Context, p *queuePolicy, bytes int) err
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
+	s.leave(p, w)
+	return err
+}
+
+// leave takes a waiter that has given up out of the queue.
+func (s *queueState) leave(p *queuePolicy, w *waiter) {
 	s.mu.Lock()
 	if w.element != nil {
-		s.answer(w.element, err)
+		s.answer(w.element, context.Canceled)
 	}
 	s.mu.Unlock()
 	if <-w.answer == nil { // It was given a slot just as it gave up.
 		s.release(p)
 	}
-	return err
 }
 
 // join returns a nil waiter if the read has a slot already, or is refused.
-func (s *queueState) join(p *queuePolicy, bytes int) (*waiter, error) {
+func (s *queueState) join(p *queuePolicy, bytes int, t *task.Task) (*waiter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.takeFreeSlot(p) {
@@ -121,14 +132,22 @@ func (s *queueState) join(p *queuePolicy, bytes int) (*waiter, error) {
 		}
 		s.answer(s.waiting.Front(), p.refusal)
 	}
-	w := &waiter{since: time.Now(), bytes: bytes, answer: make(chan error, 1)}
+	w := &waiter{since: time.Now(), bytes: bytes, answer: make(chan error, 1), task: t}
 	w.element = s.waiting.PushBack(w)
 	s.bytes += bytes
 	return w, nil
 }
 
+// slotWindow is the mean latency up to which searches wait for no slot. A search visits several nodes, so one slow node holds
+// up a good part of them. With too few slots, those would keep the rest waiting while the other nodes were idle.
+const slotWindow = 250 * time.Millisecond
+
+func (s *queueState) slots(p *queuePolicy) int {
+	return max(p.slots, int(s.delay.throughput()*slotWindow.Seconds()))
+}
+
 func (s *queueState) takeFreeSlot(p *queuePolicy) bool {
-	if s.running == p.slots {
+	if s.running >= s.slots(p) {
 		return false
 	}
 	s.running++
@@ -138,13 +157,13 @@ func (s *queueState) takeFreeSlot(p *queuePolicy) bool {
 func (s *queueState) release(p *queuePolicy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch oldest := s.waiting.Front(); {
-	case oldest == nil:
-		s.running--
-	case p.lifoAfter > 0 && time.Since(oldest.Value.(*waiter).since) >= p.lifoAfter:
-		s.answer(s.waiting.Back(), nil)
-	default:
-		s.answer(oldest, nil)
+	s.running--
+	for s.waiting.Len() > 0 && s.takeFreeSlot(p) {
+		next := s.waiting.Front()
+		if p.lifoAfter > 0 && time.Since(next.Value.(*waiter).since) >= p.lifoAfter {
+			next = s.waiting.Back()
+		}
+		s.answer(next, nil)
 	}
 }
 
@@ -154,6 +173,7 @@ func (s *queueState) answer(e *list.Element, err error) {
 	s.bytes -= w.bytes
 	w.element = nil
 	w.answer <- err
+	w.task.Wake()
 }
 
 // ErrTooManySearches is how a SearchQueue refuses a search.
@@ -166,7 +186,7 @@ var searchPolicy = sync.OnceValue(func() *queuePolicy {
 	const leastSlots, slotsPerCore = 192, 32
 	return &queuePolicy{
 		name: "searches", slots: max(leastSlots, slotsPerCore*cpu.Cores()), maxWaiting: 4096,
-		timeout: time.Second, lifoAfter: 50 * time.Millisecond, refusal: ErrTooManySearches,
+		timeout: time.Second, lifoAfter: 50 * time.Millisecond, delay: searchDelay, refusal: ErrTooManySearches,
 	}
 })
 
@@ -176,16 +196,8 @@ const MaxSearchSlotTime = 500 * time.Millisecond
 
 // SearchQueue is a gateway's queue for ordinary searches. It keeps those under way to what the
 // query nodes can answer promptly, so past saturation the excess waits where it has cost nothing
-// yet. The zero value is ready to use.
+// yet. If that goes on, it is refused at once. The zero value is ready to use.
 type SearchQueue struct{ state queueState }
-
-// Acquire waits for a slot, which the caller must Release.
-func (q *SearchQueue) Acquire(ctx context.Context) error {
-	return q.state.acquire(ctx, searchPolicy(), 0)
-}
-
-// Release gives a slot to the next search.
-func (q *SearchQueue) Release() { q.state.release(searchPolicy()) }
 
 // Running returns how many searches have a slot.
 func (q *SearchQueue) Running() int {

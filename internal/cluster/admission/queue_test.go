@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // expectAnswer checks how a wait has ended, once every goroutine has blocked.
@@ -26,9 +29,28 @@ func expectAnswer(t *testing.T, answer <-chan error, want error) {
 func TestSearchesAreServedInOrderInABurstAndNewestFirstUnderOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var q SearchQueue
+		acquire := func() (err error) {
+			var slot Slot
+			woken := wait.NewSignal()
+			waiting := task.NewSimulated(woken.Raise)
+			for {
+				done, wakeAt := waiting.Step(task.Func(func(taking *task.Task) (status task.Status) {
+					status, err = q.Take(t.Context(), taking, &slot)
+					return status
+				}))
+				if done {
+					return err
+				}
+				select {
+				case <-woken:
+				case <-t.Context().Done():
+				case <-time.After(time.Duration(wakeAt - wait.Elapsed())):
+				}
+			}
+		}
 		arrive := func() <-chan error {
 			answer := make(chan error, 1)
-			go func() { answer <- q.Acquire(t.Context()) }()
+			go func() { answer <- acquire() }()
 			synctest.Wait()
 			return answer
 		}
@@ -36,19 +58,19 @@ func TestSearchesAreServedInOrderInABurstAndNewestFirstUnderOverload(t *testing.
 			expectAnswer(t, arrive(), nil)
 		}
 		first, second, third := arrive(), arrive(), arrive()
-		q.Release()
+		q.state.release(searchPolicy())
 		expectAnswer(t, first, nil)
 		time.Sleep(searchPolicy().lifoAfter)
-		q.Release()
+		q.state.release(searchPolicy())
 		expectAnswer(t, third, nil)
 		time.Sleep(searchPolicy().timeout)
 		expectAnswer(t, second, ErrTooManySearches)
-		q.Release()
+		q.state.release(searchPolicy())
 		expectAnswer(t, arrive(), nil)
 
 		oldest := arrive()
 		for range searchPolicy().maxWaiting {
-			go q.Acquire(t.Context())
+			go acquire()
 		}
 		expectAnswer(t, oldest, ErrTooManySearches)
 	})
@@ -132,4 +154,74 @@ func TestRetriesArePacedOnlyWhileTheyFail(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATasksClaimOnAQueueLeavesNothingBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{policy: queuePolicy{slots: 1, timeout: time.Second, refusal: ErrTooManySearches}}
+		var slots [4]Slot
+		var wakes [4]int
+		take := func(i int) (done bool, err error) {
+			done, _ = task.NewSimulated(func() { wakes[i]++ }).Step(task.Func(func(taking *task.Task) (status task.Status) {
+				status, err = q.Take(t.Context(), taking, &slots[i])
+				return status
+			}))
+			return done, err
+		}
+		for i := range slots {
+			if done, err := take(i); done != (i == 0) || err != nil {
+				t.Fatalf("task %d: %t, %v", i, done, err)
+			}
+		}
+		slots[1].Release() // It gives up its wait.
+		slots[0].Release()
+		if done, err := take(2); !done || err != nil || wakes[2] != 1 || wakes[3] != 0 {
+			t.Errorf("the next task got %t, %v, after the wakes %v", done, err, wakes)
+		}
+		time.Sleep(time.Second)
+		if done, err := take(3); !done || err != ErrTooManySearches {
+			t.Errorf("at its timeout a task got %t, %v", done, err)
+		}
+		slots[2].Release()
+		slots[3].Release()
+		if waiting, _ := q.Backlog(); waiting != 0 || q.state.running != 0 {
+			t.Errorf("%d wait, and %d slots are taken", waiting, q.state.running)
+		}
+	})
+}
+
+// Bug 1720. A third of the searches wait 400 ms for one node. They must not keep the rest from the others.
+func TestSearchesThatAwaitASlowNodeLeaveSlotsForTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q SearchQueue
+		var searches sync.WaitGroup
+		var refused atomic.Int64
+		rate := 14 * searchPolicy().slots // as 3,600 a second are for a gateway of eight cores
+		for i := range 3 * rate {
+			time.Sleep(time.Second / time.Duration(rate))
+			latency := 25 * time.Millisecond
+			if i > rate && i%3 == 0 {
+				latency = 400 * time.Millisecond
+			}
+			searches.Go(func() {
+				var slot Slot
+				defer slot.Release()
+				task.Run(t.Context(), task.Func(func(taking *task.Task) task.Status {
+					status, err := q.Take(t.Context(), taking, &slot)
+					if err != nil {
+						refused.Add(1)
+					}
+					return status
+				}))
+				time.Sleep(latency)
+			})
+		}
+		q.state.mu.Lock()
+		waiting := q.state.waiting.Len()
+		q.state.mu.Unlock()
+		searches.Wait()
+		if refused.Load() > 0 || waiting > 0 {
+			t.Errorf("%d were refused, and %d were left waiting", refused.Load(), waiting)
+		}
+	})
 }

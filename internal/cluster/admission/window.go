@@ -9,7 +9,7 @@ import (
 )
 
 // Window bounds how many of a call's searches are under way. As a congestion window does, it
-// grows by one for each that is cheap, and halves for each that is not.
+// grows by one for each that is cheap, and halves for each that is not. A batch's Claim may narrow it.
 type Window struct {
 	least, most int
 	freed       wait.Signal
@@ -25,8 +25,9 @@ func NewWindow(least, most int) *Window {
 
 // Each calls f for 0 to n-1, and stops at the first error. The function reports whether its work was cheap.
 func (w *Window) Each(ctx context.Context, n int, f func(context.Context, int) (cheap bool, err error)) error {
+	claim := claimOf(ctx)
 	group, ctx := panics.WithContext(ctx)
-	for i := 0; i < n && w.enter(ctx); i++ {
+	for i := 0; i < n && w.enter(ctx, claim); i++ {
 		group.Go(func() (err error) {
 			cheap := false
 			defer func() { w.leave(cheap) }()
@@ -42,9 +43,9 @@ func (w *Window) Each(ctx context.Context, n int, f func(context.Context, int) (
 }
 
 // enter waits for room, and reports false if ctx ends first.
-func (w *Window) enter(ctx context.Context) bool {
+func (w *Window) enter(ctx context.Context, claim *Claim) bool {
 	for ctx.Err() == nil {
-		if w.tryEnter() {
+		if w.tryEnter(claim.width()) {
 			return true
 		}
 		select {
@@ -55,10 +56,10 @@ func (w *Window) enter(ctx context.Context) bool {
 	return false
 }
 
-func (w *Window) tryEnter() bool {
+func (w *Window) tryEnter(width int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.running >= w.size {
+	if w.running >= min(w.size, width) {
 		return false
 	}
 	w.running++

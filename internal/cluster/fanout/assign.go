@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,10 +44,14 @@ const (
 	Required = 4 * VisitCost
 )
 
+// Regions with the same few owners share one list of them, or Assign would miss the cache once for each region.
+const maxSharedOwners = 4
+
 // Parts returns a part for the whole of each region. Most have the owners that they
 // had in last, an earlier result, and those are not looked up again.
 func (ps *Tracker) Parts(regions []view.Region, last []Part) []Part {
 	parts, is := make([]Part, len(regions)), func(p *Peer, addr transport.Addr) bool { return p.Addr == addr }
+	shared := map[[maxSharedOwners]*Peer][]*Peer{}
 	for i := range regions {
 		r := &regions[i]
 		for len(last) > 0 && last[0].ID < r.ID {
@@ -56,6 +61,14 @@ func (ps *Tracker) Parts(regions []view.Region, last []Part) []Part {
 			parts[i] = Part{ID: r.ID, Owners: last[0].Owners}
 		} else {
 			parts[i] = Part{ID: r.ID, Owners: ps.Resolve(r.Owners)}
+		}
+		if owners := parts[i].Owners; len(owners) <= maxSharedOwners {
+			var key [maxSharedOwners]*Peer
+			copy(key[:], owners)
+			if shared[key] == nil {
+				shared[key] = owners
+			}
+			parts[i].Owners = shared[key]
 		}
 	}
 	return parts
@@ -72,32 +85,71 @@ func Assign(parts []Part, avoid []*Peer, prune bool) ([]Assignment, bool) {
 
 // assign is Assign at a given time, which also seeds its choice among equals.
 func assign(parts []Part, avoid []*Peer, prune bool, now int64) ([]Assignment, bool) {
+	return new(Room).assign(parts, avoid, prune, now)
+}
+
+// Room is memory for the assignments of one read's calls. The zero value is ready to use.
+type Room struct {
+	assignments []Assignment
+	parts       []Part
+}
+
+// keptParts is several times what a usual search has.
+const keptParts = 1024
+
+// Reset lets the memory be used for another read.
+func (r *Room) Reset() {
+	r.assignments, r.parts = r.assignments[:0], r.parts[:0]
+	if cap(r.parts) > keptParts {
+		*r = Room{}
+	}
+}
+
+func (r *Room) assign(parts []Part, avoid []*Peer, prune bool, now int64) ([]Assignment, bool) {
 	a := selectors.Get().(*selector)
 	defer selectors.Put(a)
 	if a.open(parts, avoid, prune, now) >= VisitCost {
 		return nil, false
 	}
-	assignments, taken := make([]Assignment, 0, min(len(a.candidates), 24)), make([]Part, 0, len(parts))
+	first := len(r.assignments)
+	r.parts = slices.Grow(r.parts, len(parts))
 	for best := a.best(); best != nil; best = a.best() {
-		taken = a.assignTo(best, parts, taken[len(taken):])
+		before := len(r.parts)
+		r.parts = a.assignTo(best, parts, r.parts)
+		taken := slices.Clip(r.parts[before:])
 		if prune && best.swamped {
 			lighten(taken)
 		}
-		assignments = append(assignments, Assignment{best.peer, slices.Clip(taken)})
+		r.assignments = append(r.assignments, Assignment{best.peer, taken})
 	}
-	return assignments, true
+	return slices.Clip(r.assignments[first:]), true
+}
+
+// Choose returns the position of the node that Assign would give a part which all of some nodes own.
+func Choose(owners []*Peer) (best int) {
+	now, lowest := wait.Elapsed(), math.Inf(1)
+	for i, owner := range owners {
+		score := owner.loadScore(rand.Float64(), now)
+		if owner.suspected(now) {
+			score *= suspectScore
+		}
+		if score < lowest {
+			best, lowest = i, score
+		}
+	}
+	return best
 }
 
 // selector is the working memory of Assign, which may have a hundred nodes to choose from.
 type selector struct {
 	candidates []candidate
-	byPeer     map[*Peer]int32 // positions in candidates
+	byPeer     []int32 // by Peer.index, positions in candidates; those left by earlier uses are stale
 	holdings   []holding
 	ranges     []holdingRange // one for each part
 	chance     rand.PCG
 }
 
-var selectors = sync.Pool{New: func() any { return &selector{byPeer: map[*Peer]int32{}} }}
+var selectors = sync.Pool{New: func() any { return new(selector) }}
 
 // candidate is a node that could be asked.
 type candidate struct {
@@ -122,7 +174,6 @@ type holdingRange struct{ first, end int32 }
 
 // open makes the candidates, and returns the benefit of the parts that nobody can be asked for.
 func (a *selector) open(parts []Part, avoid []*Peer, prune bool, now int64) (ownerless float32) {
-	clear(a.byPeer)
 	a.candidates, a.holdings, a.ranges = a.candidates[:0], a.holdings[:0], slices.Grow(a.ranges[:0], len(parts))[:len(parts)]
 	a.chance.Seed(uint64(now), uint64(now))
 	for i := len(parts) - 1; i >= 0; i-- { // so that each node's list is in the parts' order
@@ -151,9 +202,13 @@ func (a *selector) open(parts []Part, avoid []*Peer, prune bool, now int64) (own
 const suspectScore = 1e9
 
 func (a *selector) candidateOf(owner *Peer, now int64) int32 {
-	at, ok := a.byPeer[owner]
-	if !ok {
-		c := candidate{peer: owner, weight: 1 / owner.loadScore(float64(a.chance.Uint64())/(1<<64)), least: VisitCost, holding: -1, suspect: owner.suspected(now)}
+	index := owner.index()
+	if lacking := index + 1 - len(a.byPeer); lacking > 0 {
+		a.byPeer = append(a.byPeer, make([]int32, lacking)...)
+	}
+	at := a.byPeer[index]
+	if int(at) >= len(a.candidates) || a.candidates[at].peer != owner {
+		c := candidate{peer: owner, weight: 1 / owner.loadScore(float64(a.chance.Uint64())/(1<<64), now), least: VisitCost, holding: -1, suspect: owner.suspected(now)}
 		if c.suspect {
 			c.weight /= suspectScore
 		}
@@ -161,7 +216,7 @@ func (a *selector) candidateOf(owner *Peer, now int64) int32 {
 			c.least = Required - 1
 		}
 		at, a.candidates = int32(len(a.candidates)), append(a.candidates, c)
-		a.byPeer[owner] = at
+		a.byPeer[index] = at
 	}
 	return at
 }

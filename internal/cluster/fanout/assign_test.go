@@ -129,8 +129,8 @@ func TestABusySmallNodeYieldsToItsPartner(t *testing.T) {
 	busy, idle, large := client.QueryNodes.of("busy"), client.QueryNodes.of("idle"), client.QueryNodes.of("large")
 	for range 4 * weighings {
 		for range 2000 {
-			busy.asked(nil)
-			large.asked(nil)
+			busy.asked(nil, 0)
+			large.asked(nil, 0)
 		}
 		client.weigh(members, time.Second)
 	}

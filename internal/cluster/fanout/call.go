@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
@@ -33,7 +34,7 @@ var (
 	LargeReply  = Class{Scan.Lane, Scan.HedgeAfter, Scan.Timeout, read.MaxBytes}
 )
 
-// Caller is the read for which a Call is made. Its methods run on the goroutine that made the call.
+// Caller is the read for which a Call is made. Its methods run within the steps of its Exchange.
 type Caller interface {
 	// Receive is given the replies so far, to account for their memory. An error ends the call.
 	Receive(replies [][]byte) error
@@ -55,8 +56,17 @@ type Call struct {
 	// MayUseStore says that a node may have to wait for the object store, so that a late reply
 	// says nothing about the node.
 	MayUseStore bool
+	// OwnersShareLoad says that every owner is asked the same calls, so one that is overloaded shows that the others are.
+	OwnersShareLoad bool
+	// Urgent says that the read has waited for the nodes once already, so its calls do not wait for a batch. Nor do hedges.
+	Urgent bool
 	// Assigned is set by Ask, to what was first asked of each node. It lacks any part that was left out.
 	Assigned []Assignment
+	// Sources grows with the replies of each Exchange, by the assignment that each answers. It is zero for a backup's reply.
+	Sources []Assignment
+	// Straggler is set when an Exchange ends.
+	Straggler Straggler
+	Room      Room
 }
 
 // ErrNoOwner means that every owner of some part has failed, or that it has none.
@@ -78,7 +88,7 @@ func DecodeResults(replies [][]byte, err error) ([]read.Result, error) {
 
 // Ask is Read for replies of any kind, from nodes not in avoid.
 func (s *Call) Ask(ctx context.Context, parts []Part, avoid []*Peer) ([][]byte, error) {
-	assignments, ok := Assign(parts, avoid, s.Prune)
+	assignments, ok := s.Assign(parts, avoid)
 	if !ok {
 		return nil, ErrNoOwner
 	}
@@ -88,15 +98,24 @@ func (s *Call) Ask(ctx context.Context, parts []Part, avoid []*Peer) ([][]byte, 
 	return s.AskAssigned(ctx, assignments, avoid)
 }
 
+// Assign chooses the nodes to ask, as the function of that name does.
+func (s *Call) Assign(parts []Part, avoid []*Peer) ([]Assignment, bool) {
+	return s.Room.assign(parts, avoid, s.Prune, s.Client.now())
+}
+
 // AskAssigned asks each node for its assignment, and the other owners, except those in avoid, if it fails.
-func (s *Call) AskAssigned(ctx context.Context, assignments []Assignment, avoid []*Peer) ([][]byte, error) {
-	if len(assignments) == 0 {
-		return nil, nil
-	}
-	r := runners.Get().(*runner)
-	replies, err := r.run(ctx, s, assignments, avoid)
-	if err == nil && len(r.hedges) == 0 { // Otherwise the callback of a cancelled call may still be running.
-		r.recycle()
-	}
+func (s *Call) AskAssigned(ctx context.Context, assignments []Assignment, avoid []*Peer) (replies [][]byte, err error) {
+	var x *Exchange
+	defer func() { // even if the caller's methods panic
+		if x != nil {
+			replies, err = x.End(nil)
+		}
+	}()
+	task.Run(ctx, task.Func(func(t *task.Task) task.Status {
+		if x == nil {
+			x = s.Start(ctx, t, assignments, avoid)
+		}
+		return x.Step(t)
+	}))
 	return replies, err
 }

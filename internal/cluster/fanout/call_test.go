@@ -10,6 +10,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -111,16 +112,15 @@ func TestAFirstAttemptDoesNotWaitForASuspectWhenTheOtherCopyLacksTheView(t *test
 }
 
 func TestAFlightIsWokenByItsLastReplyOrAnyFailure(t *testing.T) {
-	in := &newRunner().inbox
-	in.expect(3)
-	if in.put(outcome{}); len(in.wake) != 0 {
+	var in inbox
+	in.open(new(task.Task), 3)
+	if in.put(outcome{}) != nil {
 		t.Error("woken with two subs still out")
 	}
-	if in.put(outcome{err: failure.NotServed}); len(in.wake) == 0 {
+	if in.put(outcome{err: failure.NotServed}) == nil {
 		t.Fatal("not woken by a failure")
 	}
-	<-in.wake
-	if in.put(outcome{}); len(in.wake) == 0 {
+	if in.put(outcome{}) == nil {
 		t.Error("not woken by the last leg")
 	}
 }
@@ -252,8 +252,8 @@ func TestAReadThatAwaitsTheStoreEndsJustBeforeItsDeadline(t *testing.T) {
 }
 
 // begunAMinuteAgo starts a call of one assignment, and leaves it to the test to give the machine its events.
-func begunAMinuteAgo(t *testing.T, call *Call, only Assignment) *runner {
-	r := newRunner()
+func begunAMinuteAgo(t *testing.T, call *Call, only Assignment) *Exchange {
+	r := newExchange()
 	r.ctx = t.Context()
 	r.begin(wait.Elapsed()-int64(time.Minute), call, []Assignment{only}, nil)
 	return r

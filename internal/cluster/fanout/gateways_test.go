@@ -3,6 +3,7 @@ package fanout
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
@@ -23,5 +24,22 @@ func TestWeakCellsAreSkippedOnlyWhileFewNodesAreLate(t *testing.T) {
 	c.noteLateNodes(int64(2 * manyLateFor))
 	if parts[0].Owners[0].oneOfMany.Load() {
 		t.Error("the nodes still count as late")
+	}
+}
+
+func TestManyGatewaysBeginSamplingInTurn(t *testing.T) {
+	sampling := func(gateways int, after time.Duration) (n int) {
+		for range gateways {
+			var c Client
+			c.gateways.Store(int64(gateways))
+			if c.MaySample(time.Second) || c.MaySample(time.Second+after) {
+				n++
+			}
+		}
+		return n
+	}
+	few, soon, later := sampling(fewGateways, 0), sampling(300, sampleGap), sampling(300, 300*sampleGap)
+	if few != fewGateways || soon > 20 || later != 300 {
+		t.Errorf("%d of a few begin at once, and of 300 %d begin soon and %d in the end", few, soon, later)
 	}
 }

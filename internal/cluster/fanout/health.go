@@ -20,10 +20,13 @@ const leastSuspicion, mostSuspicion = 30 * time.Millisecond, 500 * time.Millisec
 // Peer is what this process has seen of a node that answers reads.
 type Peer struct {
 	Addr         transport.Addr
-	local        bool // it is a role of this process
+	local        bool         // it is a role of this process
+	number       atomic.Int32 // see index
 	inFlight     atomic.Int32
 	lastReply    atomic.Int64
 	suspectUntil atomic.Int64
+	stopped      atomic.Bool  // it fell silent while others answered, and has not answered since
+	surcharge    atomic.Int64 // see price
 	storeNotice  atomic.Int64 // when it last said that it was waiting for the object store, or 0
 	measuring    atomic.Bool  // its link is being measured, or is about to be
 	slowLink     atomic.Bool  // set only while it is
@@ -35,6 +38,16 @@ type Peer struct {
 	work      atomic.Int64  // asked of it since it was last weighed; see callWork
 	workRate  atomic.Int64  // asked of it each second, by all the gateways
 	gap       time.Duration // between packets to it; for Client.weigh alone
+}
+
+var peersNumbered atomic.Int32
+
+// index returns a small number that no other Peer has.
+func (p *Peer) index() int {
+	if p.number.Load() == 0 {
+		p.number.CompareAndSwap(0, peersNumbered.Add(1))
+	}
+	return int(p.number.Load())
 }
 
 // suspected reports whether the node should be passed over.
@@ -51,10 +64,12 @@ func (p *Peer) suspect(now int64) {
 
 // Tracker keeps the health of some nodes. It gives each address one Peer, for good. The zero value is ready to use.
 type Tracker struct {
-	self       transport.Addr
-	byAddr     sync.Map
-	lastReply  atomic.Int64 // from any of them
-	extraDelay atomic.Int64 // added to the time before a hedge; see timed
+	self                    transport.Addr
+	byAddr                  sync.Map
+	lastReply               atomic.Int64  // from any of them
+	extraDelay              atomic.Int64  // added to the time before a hedge; see timed
+	usualCall, usualSilence runningMedian // see reprice and noteSilence
+	lateness                atomic.Int64  // of the average call; see reprice
 }
 
 // maxExtraDelay leaves a hedge half of a quick read's timeout.
@@ -83,6 +98,10 @@ func (ps *Tracker) hedgeDelay(usual time.Duration) time.Duration {
 func (ps *Tracker) ended(p *Peer, err error, now int64) {
 	switch p.inFlight.Add(-1); {
 	case err == nil || errors.Is(err, failure.Overloaded):
+		if p.stopped.Load() {
+			p.stopped.Store(false)
+			p.suspectUntil.Store(0)
+		}
 		p.lastReply.Store(now)
 		ps.lastReply.Store(now)
 	case !callersFault(err):

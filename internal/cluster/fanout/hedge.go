@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const fewNodes = 4
 // stalledChecks is how many looks at a fan-out must find no new reply for the gateway to stop blaming itself.
 const stalledChecks = 3
 
+// storeNoticeLasts is how long a node counts as waiting for the object store. It allows for two late notices.
+const storeNoticeLasts = 3 * protocol.StoreNoticeEvery
+
 // checkLate hedges the sub-requests that are late, of those left. A node that has answered nobody
 // since this fan-out began may be paused or cut off, and is hedged whatever the budget.
 // But if the others are silent too, it is more likely this gateway that is behind,
@@ -22,7 +26,7 @@ const stalledChecks = 3
 // some reply, so if none comes the sub-requests are hedged after all: a whole zone may have stopped.
 func (f *fanOut) checkLate(now int64) error {
 	left, delay := f.left, f.Client.QueryNodes.hedgeDelay(f.Class.HedgeAfter)
-	age, hearing := f.age(now), time.Duration(now-f.Client.QueryNodes.lastReply.Load()) < f.Class.HedgeAfter/4
+	age, hearing := f.age(now), f.hearing(now)
 	deaf := !hearing && left > max(fewNodes, len(f.subs)/2)
 	if left != f.lastLeft {
 		f.lastLeft, f.stalls = left, 0
@@ -36,7 +40,7 @@ func (f *fanOut) checkLate(now int64) error {
 		if sub.done {
 			continue
 		}
-		silence := time.Duration(now - max(f.start, sub.Peer.lastReply.Load()))
+		silence := f.silence(sub, now)
 		if age >= delay && (!deaf || stalled) {
 			silent := hearing && silence >= delay || silence >= delay+2*f.Class.HedgeAfter
 			if f.admitHedge(sub, silent, now) {
@@ -72,7 +76,26 @@ func (f *fanOut) admitHedge(sub *subRequest, silent bool, now int64) bool {
 	if silent && !f.sharesSlowStore(sub, now) {
 		return true
 	}
-	return f.Client.hedges.spend() && f.hasHealthyBackups(sub, now)
+	return f.Client.hedges.spend() && (f.seemsStopped(sub, now) || f.hasHealthyBackups(sub, now))
+}
+
+// silence returns for how long a sub-request's node has answered nobody, since this fan-out began.
+func (f *fanOut) silence(sub *subRequest, now int64) time.Duration {
+	return time.Duration(now - max(f.start, sub.Peer.lastReply.Load()))
+}
+
+// seemsStopped reports whether the node of a quick read has answered nobody for a hedge delay, and not for want of the store.
+// By itself that may be the gateway's fault. One that makes few calls seldom has another reply at hand to show that it is not.
+func (f *fanOut) seemsStopped(sub *subRequest, now int64) bool {
+	if f.Class != Interactive || f.MayUseStore || sub.Peer.awaitsStore(now, storeNoticeLasts) {
+		return false
+	}
+	return f.silence(sub, now) >= f.Client.QueryNodes.hedgeDelay(f.Class.HedgeAfter)
+}
+
+// admitFailover decides whether a sub-request that has failed is sent to its backups. It may spend from the hedge budget.
+func (f *fanOut) admitFailover(err error) bool {
+	return !f.OwnersShareLoad || !errors.Is(err, failure.Overloaded) || f.Client.hedges.spend()
 }
 
 // retryFailedAttempt repeats the attempt at a sub-request that has failed, if the other attempt seems to be waiting for a
@@ -105,12 +128,11 @@ func (f *fanOut) otherAttemptIsStuck(sub *subRequest, failedDirect bool, now int
 // store. The node is then silent because of the store, and a hedge would only add to the store's load.
 // It applies to quick reads alone, which are hedged so early that any queue at the store would double them all.
 func (f *fanOut) sharesSlowStore(sub *subRequest, now int64) bool {
-	const lately = 3 * protocol.StoreNoticeEvery
-	if f.Class.Lane != Interactive.Lane || !sub.Peer.awaitsStore(now, lately) {
+	if f.Class.Lane != Interactive.Lane || !sub.Peer.awaitsStore(now, storeNoticeLasts) {
 		return false
 	}
 	assignments, _ := assign(sub.Parts, append(slices.Clip(f.avoid), sub.Peer), f.Prune, now)
-	return slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.awaitsStore(now, lately) })
+	return slices.ContainsFunc(assignments, func(s Assignment) bool { return s.Peer.awaitsStore(now, storeNoticeLasts) })
 }
 
 // A node may answer pings at once and still be slow to read, as when its disk is failing. Only a comparison
@@ -125,6 +147,9 @@ const probationTime = 30 * time.Second
 // shared its work, so their time counts once for each of them.
 func (f *fanOut) noteOvertaken(sub *subRequest, backups int, now int64) {
 	f.Client.checkLink(sub.Peer)
+	if backups > 0 && f.seemsStopped(sub, now) { // Their replies show that the gateway is not to blame.
+		sub.Peer.suspect(now)
+	}
 	if !f.MayUseStore && int64(backups)*(now-sub.hedgedAt) < sub.hedgedAt-f.start {
 		sub.Peer.probationEnd.Store(now + int64(probationTime))
 	}
@@ -142,8 +167,11 @@ func (f *fanOut) noteAnswered(sub *subRequest, now int64) {
 
 // earlyHedgeTime says when to call hedgeEarly.
 func (f *fanOut) earlyHedgeTime() int64 {
-	if f.Class.Lane == Interactive.Lane || f.MayUseStore {
+	if f.MayUseStore {
 		return never
+	}
+	if f.Class.Lane == Interactive.Lane {
+		return f.start + int64(f.Class.HedgeAfter)
 	}
 	for i := range f.subs {
 		if f.subs[i].Peer.onProbation(f.start) {
@@ -154,13 +182,18 @@ func (f *fanOut) earlyHedgeTime() int64 {
 }
 
 // hedgeEarly hedges the unanswered sub-requests of the nodes that are on probation, whatever the budget.
-func (f *fanOut) hedgeEarly(now int64) {
+// In a quick read it hedges those of the nodes that have stopped. It returns when it is next due.
+func (f *fanOut) hedgeEarly(now int64) int64 {
+	if f.Class.Lane == Interactive.Lane {
+		return f.hedgeStopped(now)
+	}
 	for i := range f.subs {
 		sub := &f.subs[i]
 		if !sub.done && !sub.hedged && sub.Peer.onProbation(f.start) {
 			f.hedge(i, now)
 		}
 	}
+	return never
 }
 
 // restartWithin is how long a slow read may have run and still be given up for an older view.

@@ -25,6 +25,8 @@ const (
 	// A node's work is weighed this often, and each weighing counts for one part in
 	// weighings. At a few dozen calls a second, a shorter memory would be mostly noise.
 	weighEvery, weighings = 200 * time.Millisecond, 4
+	// Each of many gateways sees only its part of those calls, and needs a longer memory for as many.
+	gatewaysPerWeighing = 5
 	// So many calls in flight double the load score of a large node, and of a small one.
 	longQueue, smallQueue = 128, 8
 	// localScore is that of the query node in this process, which is asked without a message.
@@ -33,21 +35,25 @@ const (
 
 // loadScore returns what it costs to ask p, as a multiple of an idle node. A little
 // chance, from 0 to 1, spreads the reads among equals.
-func (p *Peer) loadScore(chance float64) float64 {
+func (p *Peer) loadScore(chance float64, now int64) float64 {
 	queue := float64(p.inFlight.Load()) + chance
 	if p.local {
 		return localScore + queue/longQueue
 	}
 	if !p.small.Load() {
-		return 1 + queue/longQueue
+		return (1 + queue/longQueue) * p.price(now)
 	}
 	strain := float64(p.workRate.Load()) / easyWork
 	return 1 + queue/smallQueue + strain*strain
 }
 
 // asked notes a call to p.
-func (p *Peer) asked(parts []Part) {
-	if p.inFlight.Add(1); p.small.Load() {
+func (p *Peer) asked(parts []Part, now int64) {
+	p.inFlight.Add(1)
+	if p.stopped.Load() { // One call is enough to find out whether it is back.
+		p.suspect(now)
+	}
+	if p.small.Load() {
 		work := callWork
 		for i := range parts {
 			work += len(parts[i].Cells)
@@ -106,7 +112,7 @@ func (c *Client) weigh(members []meta.Member, period time.Duration) {
 		p, small, gap := c.QueryNodes.of(m.Addr), m.Cores == 1 && m.InCrowd(), time.Duration(0)
 		if p.small.Store(small); small {
 			rate, old := int64(float64(gateways)*float64(p.work.Swap(0))/period.Seconds()), p.workRate.Load()
-			rate = old + (rate-old)/weighings
+			rate = old + (rate-old)/int64(max(weighings, gateways/gatewaysPerWeighing))
 			p.workRate.Store(rate)
 			if gap = min(time.Duration(gateways)*packetGap, longestGap); rate > 2*easyWork {
 				gap += gap / 2

@@ -34,6 +34,8 @@ type machine struct {
 	hedges []*fanOut // every one so far, at any depth
 	calls  []nodeCall
 	err    error // why the root has failed
+
+	lastAnswered *subRequest // of the root, or nil
 }
 
 // nodeCall is one message to one node.
@@ -80,15 +82,16 @@ type subRequest struct {
 	// storeFailure is the error of an attempt that failed for want of the object store.
 	storeFailure error
 	// refusal is the error of an attempt whose node lacks the view, and refusedDirect says that it was the node first asked.
-	refusal       error
-	refusedDirect bool
-	done          bool
+	refusal        error
+	refusedDirect  bool
+	done           bool
+	answeredItself bool // the node first asked did, and not its backups
 }
 
-// begin starts a call, which has at least one assignment. It reuses the memory of an earlier call, but for its replies.
+// begin starts a call. It reuses the memory of an earlier one.
 func (m *machine) begin(now int64, call *Call, assignments []Assignment, avoid []*Peer) {
-	m.Call, m.hedges, m.calls, m.err = call, nil, m.calls[:0], nil
-	m.root = fanOut{machine: m, avoid: avoid, subs: m.root.subs[:0]}
+	m.Call, m.hedges, m.calls, m.err, m.lastAnswered = call, nil, m.calls[:0], nil, nil
+	m.root = fanOut{machine: m, avoid: avoid, subs: m.root.subs[:0], replies: m.root.replies[:0]}
 	m.root.ask(now, assignments)
 }
 
@@ -109,7 +112,11 @@ func (m *machine) reply(now int64, number int, reply []byte, err error) {
 		return
 	}
 	f.noteAnswered(sub, now)
+	sub.answeredItself = true
 	f.replies = append(f.replies, reply)
+	if f.parent == nil {
+		m.Sources = append(m.Sources, sub.Assignment)
+	}
 	f.answered(now, sub)
 }
 
@@ -144,7 +151,7 @@ func (f *fanOut) ask(now int64, assignments []Assignment) {
 	if f.Keyed != nil {
 		f.Keyed.Add(float64(len(assignments)))
 	}
-	f.start, f.left, f.replies = now, len(assignments), make([][]byte, 0, len(assignments))
+	f.start, f.left = now, len(assignments)
 	f.subs = slices.Grow(f.subs, len(assignments))[:len(assignments)]
 	for i, assignment := range assignments {
 		f.subs[i] = subRequest{Assignment: assignment}
@@ -170,8 +177,7 @@ func (f *fanOut) checkDue(now int64) {
 		f.complete(now)
 	}
 	if now >= f.earlyAt {
-		f.earlyAt = never
-		f.hedgeEarly(now)
+		f.earlyAt = f.hedgeEarly(now)
 	}
 	if now >= f.checkAt {
 		every := int64(f.Class.HedgeAfter)
@@ -187,6 +193,9 @@ func (f *fanOut) answered(now int64, sub *subRequest) {
 	f.cancelAttempts(sub)
 	sub.done = true
 	f.left--
+	if f.parent == nil {
+		f.lastAnswered = sub
+	}
 	if f.left == 0 {
 		f.complete(now)
 	}
@@ -202,6 +211,9 @@ func (f *fanOut) complete(now int64) {
 			parent.noteOvertaken(hedged, len(f.replies), now)
 		}
 		parent.replies = append(parent.replies, f.replies...)
+		if parent.parent == nil {
+			f.Sources = append(f.Sources, make([]Assignment, len(f.replies))...)
+		}
 		parent.answered(now, hedged)
 	}
 }
@@ -227,7 +239,7 @@ func (f *fanOut) attemptFailed(now int64, i int, direct bool, err error) {
 	} else {
 		sub.failedHedge = true
 	}
-	if !sub.hedged && f.hedge(i, now) || sub.waiting > 0 {
+	if !sub.hedged && f.admitFailover(err) && f.hedge(i, now) || sub.waiting > 0 {
 		sub.retriable = sub.failedDirect != sub.failedHedge && Retryable(err) && !IsStoreFailure(err)
 		return
 	}

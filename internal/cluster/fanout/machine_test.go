@@ -114,6 +114,12 @@ func TestSimulatedCallsAnswerEachPartOnceAndLeaveNothingRunning(t *testing.T) {
 		if !slices.Equal(answered, []byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}) {
 			t.Fatalf("seed %d: the parts answered were %v", seed, answered)
 		}
+		answers := func(source Assignment, reply []byte) bool {
+			return source.Peer == nil || slices.EqualFunc(source.Parts, reply, func(p Part, id byte) bool { return byte(p.ID) == id })
+		}
+		if !slices.EqualFunc(s.Sources, s.root.replies, answers) {
+			t.Fatalf("seed %d: the replies %v have the sources %v", seed, s.root.replies, s.Sources)
+		}
 	}
 	if failed == 0 {
 		t.Error("no call lost every owner of a part")

@@ -1,147 +1,194 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
-	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
-// runner drives a machine with the clock and the network, on the goroutine of the read. Hedges need no other.
-type runner struct {
+// Exchange is a Call under way. It drives a machine with the clock and the network.
+type Exchange struct {
 	machine
 	ctx     context.Context
 	inbox   inbox
-	timer   *time.Timer
 	sent    []*sentCall // by number; any beyond len(calls) are spare
 	request codec.Writer
+
+	awaitsStore bool
+	heardAt     int64 // when the last outcome that counted arrived
 }
 
 // sentCall is what the transport's callback needs to know of a call.
 type sentCall struct {
-	inbox   *inbox
-	client  *Client
-	number  int
-	peer    *Peer
-	at      int64
-	timed   bool // its duration says how quick the nodes are
+	inbox  *inbox
+	client *Client
+	number int
+	observation
 	pending transport.Pending
 	done    func([]byte, error) // finish, bound once
 }
 
-var runners = sync.Pool{New: func() any { return newRunner() }}
+var exchanges = sync.Pool{New: func() any { return newExchange() }}
 
-func newRunner() *runner {
-	r := &runner{inbox: inbox{wake: wait.NewSignal()}, timer: time.NewTimer(0)}
-	r.effects = r
-	return r
+func newExchange() *Exchange {
+	x := &Exchange{}
+	x.effects = x
+	return x
 }
 
-// recycle keeps a runner whose calls have all been answered, but nothing that they referred to.
-func (r *runner) recycle() {
-	clear(r.root.subs)
-	clear(r.inbox.taken)
-	for _, c := range r.sent[:len(r.calls)] {
+// recycle keeps an exchange whose calls have all been answered, but nothing that they referred to.
+func (x *Exchange) recycle() {
+	clear(x.root.subs)
+	clear(x.inbox.taken)
+	for _, c := range x.sent[:len(x.calls)] {
 		c.pending = transport.Pending{}
 	}
-	r.Call, r.ctx, r.root.replies = nil, nil, nil
-	runners.Put(r)
+	clear(x.root.replies)
+	x.Call, x.ctx, x.awaitsStore = nil, nil, false
+	exchanges.Put(x)
 }
 
-// run makes a call, and waits for its end or that of ctx.
-func (r *runner) run(ctx context.Context, call *Call, assignments []Assignment, avoid []*Peer) ([][]byte, error) {
-	r.ctx = ctx
-	r.inbox.expect(len(assignments))
-	now := wait.Elapsed()
-	r.begin(now, call, assignments, avoid)
-	defer r.abandon(context.Canceled) // in case the caller's methods panic
-	r.timer.Reset(time.Duration(r.deadline() - now))
-	defer r.timer.Stop()
-	for {
-		select {
-		case <-r.inbox.wake:
-		case <-r.timer.C:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		now = wait.Elapsed()
-		r.step(now)
-		if r.err != nil {
-			return nil, r.err
-		}
-		if r.over() {
-			return r.root.replies, nil
-		}
-		r.timer.Reset(time.Duration(r.deadline() - now))
+// Start asks each node for its assignment, and later the other owners, except those in avoid, if it fails or is late.
+// Their replies wake t. The caller steps the exchange until it is done, and must then End it.
+func (s *Call) Start(ctx context.Context, t *task.Task, assignments []Assignment, avoid []*Peer) *Exchange {
+	x := exchanges.Get().(*Exchange)
+	x.ctx = ctx
+	x.inbox.open(t, len(assignments))
+	x.heardAt = s.Client.now()
+	x.begin(x.heardAt, s, assignments, avoid)
+	return x
+}
+
+// Step implements task.Machine.
+func (x *Exchange) Step(t *task.Task) task.Status {
+	if err := x.ctx.Err(); err != nil {
+		x.abandon(err)
+		return task.Done
 	}
+	x.step(x.Client.now())
+	if x.err != nil || x.over() {
+		return task.Done
+	}
+	t.WakeAt(x.deadline())
+	return task.Waiting
+}
+
+// End cancels any call that is still out, and appends the replies to buf. The exchange must not be used again.
+func (x *Exchange) End(buf [][]byte) ([][]byte, error) {
+	x.abandon(cmp.Or(x.err, context.Canceled))
+	if x.err != nil {
+		x.Straggler = x.straggler(x.Client.now())
+		return buf, x.err
+	}
+	x.Straggler = x.straggler(x.heardAt)
+	buf = append(buf, x.root.replies...)
+	if len(x.hedges) == 0 { // Otherwise the callback of a cancelled call may still be running.
+		x.recycle()
+	}
+	return buf, nil
 }
 
 // step gives the machine the replies that have arrived, and then the time.
-func (r *runner) step(now int64) {
-	for _, o := range r.inbox.take() {
-		r.reply(now, o.number, o.reply, o.err)
+func (x *Exchange) step(now int64) {
+	for _, o := range x.inbox.take() {
+		if x.calls[o.number].out {
+			x.heardAt = o.at
+		}
+		x.reply(now, o.number, o.reply, o.err)
 	}
-	if r.Caller != nil && r.err == nil {
-		r.err = r.Caller.Receive(r.root.replies)
+	if x.Caller != nil && x.err == nil {
+		x.err = x.Caller.Receive(x.root.replies)
 	}
-	if r.err != nil || now < r.deadline() {
+	if x.err != nil || now < x.deadline() {
 		return
 	}
 	// A get that is waiting for the store takes no processor, and the node bounds how many wait.
-	if r.Caller != nil && (r.MayUseStore && r.Keyed != nil || r.root.age(now) > admission.MaxSearchSlotTime) {
-		r.Caller.ReleaseSlot()
+	if x.Caller != nil && (x.MayUseStore && x.Keyed != nil || x.root.age(now) > admission.MaxSearchSlotTime) {
+		x.Caller.ReleaseSlot()
 	}
-	r.tick(now)
+	x.tick(now)
 }
 
-// keptRequestBytes is the largest buffer that a runner keeps for encoding its next request.
+// keptRequestBytes is the largest buffer that an exchange keeps for encoding its next request.
 const keptRequestBytes = 64 << 10
 
-func (r *runner) send(number int, to Assignment) {
-	if number >= len(r.root.subs) {
-		r.inbox.expect(0) // Any one reply may now complete a hedge.
+func (x *Exchange) send(number int, to Assignment) {
+	if number >= len(x.root.subs) {
+		x.inbox.expect(0) // Any one reply may now complete a hedge.
 	}
-	if number == len(r.sent) {
-		c := &sentCall{inbox: &r.inbox, number: number}
+	if number == len(x.sent) {
+		c := &sentCall{inbox: &x.inbox, number: number}
 		c.done = c.finish
-		r.sent = append(r.sent, c)
+		x.sent = append(x.sent, c)
 	}
-	c := r.sent[number]
-	c.client, c.peer, c.at = r.Client, to.Peer, r.calls[number].of.start
-	c.timed = r.Class.HedgeAfter == Interactive.HedgeAfter && !r.MayUseStore
-	r.request.Buf = r.request.Buf[:0]
-	r.Encode(&r.request, to.Parts)
-	to.Peer.asked(to.Parts)
-	c.pending = r.Client.net.Go(to.Peer.Addr, r.Class.Lane, r.Kind, r.request.Buf, c.done)
-	if cap(r.request.Buf) > keptRequestBytes {
-		r.request.Buf = nil
+	c := x.sent[number]
+	c.client, c.observation = x.Client, x.observe(to.Peer, x.calls[number].of.start)
+	x.request.Buf = x.request.Buf[:0]
+	x.Encode(&x.request, to.Parts)
+	to.Peer.asked(to.Parts, c.at)
+	c.pending = x.Client.send(to.Peer.Addr, x.Class.Lane, x.Kind, x.request.Buf, c.done)
+	if (x.Urgent || number >= len(x.root.subs)) && !to.Peer.small.Load() {
+		c.pending.Hurry()
+	}
+	if cap(x.request.Buf) > keptRequestBytes {
+		x.request.Buf = nil
 	}
 }
 
-func (r *runner) cancel(number int) {
-	if c := r.sent[number]; c.pending.Cancel() {
+func (x *Exchange) cancel(number int) {
+	if c := x.sent[number]; c.pending.Cancel() {
 		c.peer.inFlight.Add(-1)
 	}
 }
 
-func (r *runner) awaitStore() { noteReadAwaitsStore(r.ctx) }
+func (x *Exchange) awaitStore() {
+	noteReadAwaitsStore(x.ctx)
+	if !x.awaitsStore {
+		x.awaitsStore = true
+		context.AfterFunc(x.ctx, x.inbox.task.Wake) // It may now end before the task's own context.
+	}
+}
 
 // finish runs on the transport's goroutine. It notes the node's health at once, since other reads go by that.
 func (c *sentCall) finish(reply []byte, err error) {
-	peers, now := &c.client.QueryNodes, wait.Elapsed()
-	peers.ended(c.peer, err, now)
-	took := time.Duration(now - c.at)
-	if c.timed && err == nil {
+	now := c.client.now()
+	c.client.noteOutcome(c.observation, err, now)
+	c.inbox.put(outcome{c.number, reply, err, now}).Wake()
+}
+
+// observation is what the Client needs to learn from a call.
+type observation struct {
+	peer   *Peer
+	at     int64 // when it was sent
+	timed  bool  // its duration says how quick the nodes are
+	priced bool  // and how its node compares with the other query nodes
+}
+
+func (s *Call) observe(p *Peer, sentAt int64) observation {
+	timed := s.Class.HedgeAfter == Interactive.HedgeAfter && !s.MayUseStore
+	return observation{p, sentAt, timed, timed && !s.OwnersShareLoad && !p.local}
+}
+
+// noteOutcome learns from the end of a call.
+func (c *Client) noteOutcome(o observation, err error, now int64) {
+	peers, took := &c.QueryNodes, time.Duration(now-o.at)
+	if o.timed && err == nil {
 		peers.timed(took)
+		peers.noteSilence(min(took, time.Duration(now-o.peer.lastReply.Load())))
 	}
+	if o.priced && err == nil {
+		peers.reprice(o.peer, took, now)
+	}
+	peers.ended(o.peer, err, now)
 	if err == nil && took >= 2*peers.hedgeDelay(Interactive.HedgeAfter) {
-		c.client.checkLink(c.peer)
+		c.checkLink(o.peer)
 	}
-	c.inbox.put(outcome{c.number, reply, err})
 }
 
 // outcome ends one call to a node.
@@ -149,14 +196,14 @@ type outcome struct {
 	number int
 	reply  []byte
 	err    error
+	at     int64 // when it arrived
 }
 
-// inbox collects a runner's outcomes. It wakes the runner only when that may be
+// inbox collects an exchange's outcomes. It wakes its task only when that may be
 // able to finish, or has a failure to act on: a wake-up costs more than a reply.
 type inbox struct {
-	wake wait.Signal
-
 	mu             sync.Mutex // guards the fields below
+	task           *task.Task
 	arrived, taken []outcome
 	lacking        int // the fewest outcomes that could finish the call
 }
@@ -167,15 +214,22 @@ func (in *inbox) expect(outcomes int) {
 	in.lacking = outcomes
 }
 
-func (in *inbox) put(o outcome) {
+func (in *inbox) open(t *task.Task, outcomes int) {
 	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.task, in.lacking = t, outcomes
+}
+
+// put returns the task if it should be woken, and otherwise nil.
+func (in *inbox) put(o outcome) *task.Task {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	in.arrived = append(in.arrived, o)
 	in.lacking--
-	wake := in.lacking <= 0 || o.err != nil
-	in.mu.Unlock()
-	if wake {
-		in.wake.Raise()
+	if in.lacking > 0 && o.err == nil {
+		return nil
 	}
+	return in.task
 }
 
 // take returns the outcomes that have arrived. They are valid until it is called again.

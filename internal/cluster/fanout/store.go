@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 )
 
 // IsStoreFailure reports whether a query node failed a read for want of the object store.
@@ -20,39 +21,54 @@ var ErrStoreTooSlow = failure.Unavailable.Errorf("the object store is too slow f
 // maxReplyTime is the most of its timeout that a read gives up, so that ErrStoreTooSlow reaches the caller in time.
 const maxReplyTime = 500 * time.Millisecond
 
-// storeDeadline brings a read's deadline forward once the read has waited for the object store. The read may
-// be doing anything when its time runs out, as when the store has only just answered.
-type storeDeadline struct {
-	at     time.Time
-	cancel context.CancelCauseFunc
-	timer  atomic.Pointer[time.Timer]
+// StoreDeadline is a context that brings a read's deadline forward once the read has waited for the object store, and then ends
+// with ErrStoreTooSlow as its cause. The read may be doing anything when its time runs out, as when the store has only just answered.
+type StoreDeadline struct {
+	task.Context
+	at    time.Time // or zero
+	timer atomic.Pointer[time.Timer]
 }
 
 type storeDeadlineKey struct{}
 
-// WithStoreDeadline returns a context that ends, with ErrStoreTooSlow as its cause, shortly before
-// ctx's deadline, if noteReadAwaitsStore has been called with it. The caller must call stop.
+// WithStoreDeadline returns a new StoreDeadline. The caller must call stop.
 func WithStoreDeadline(ctx context.Context) (_ context.Context, stop func()) {
-	deadline, ok := ctx.Deadline()
-	if !ok {
-		return ctx, func() {}
-	}
-	d := &storeDeadline{at: deadline.Add(-min(time.Until(deadline)/10, maxReplyTime))}
-	ctx, d.cancel = context.WithCancelCause(ctx)
-	return context.WithValue(ctx, storeDeadlineKey{}, d), func() {
-		d.cancel(nil)
-		if timer := d.timer.Load(); timer != nil {
-			timer.Stop()
-		}
+	d := new(StoreDeadline)
+	d.Begin(ctx)
+	return d, d.Stop
+}
+
+// Begin derives d from the read's context. The caller must call Stop.
+func (d *StoreDeadline) Begin(ctx context.Context) {
+	d.Init(ctx, time.Time{})
+	if deadline, ok := ctx.Deadline(); ok {
+		d.at = deadline.Add(-min(time.Until(deadline)/10, maxReplyTime))
 	}
 }
 
+// Stop ends the context.
+func (d *StoreDeadline) Stop() {
+	d.Cancel()
+	if timer := d.timer.Load(); timer != nil {
+		timer.Stop()
+	}
+}
+
+// Value implements context.Context.
+func (d *StoreDeadline) Value(key any) any {
+	if key == (storeDeadlineKey{}) {
+		return d
+	}
+	return d.Context.Value(key)
+}
+
 func noteReadAwaitsStore(ctx context.Context) {
-	d, ok := ctx.Value(storeDeadlineKey{}).(*storeDeadline)
-	if !ok || d.timer.Load() != nil {
+	d, ok := ctx.Value(storeDeadlineKey{}).(*StoreDeadline)
+	if !ok || d.at.IsZero() || d.timer.Load() != nil {
 		return
 	}
-	timer := time.AfterFunc(time.Until(d.at), func() { d.cancel(ErrStoreTooSlow) })
+	d.Done() // so that it counts as expanded, since the timer refers to it
+	timer := time.AfterFunc(time.Until(d.at), func() { d.CancelWith(ErrStoreTooSlow) })
 	if !d.timer.CompareAndSwap(nil, timer) {
 		timer.Stop()
 	}

@@ -40,6 +40,7 @@ const (
 	QueryRole   = "query"
 	IndexRole   = "index"
 	GatewayRole = "gateway"
+	TextRole    = "text" // optional, and never beside QueryRole
 )
 
 // The values of Member.ReadReplica.

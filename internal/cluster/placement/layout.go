@@ -27,7 +27,7 @@ type Node struct {
 
 // Region is what placement needs to know of one.
 type Region struct {
-	Rows   int
+	Rows   int    // or whatever else one copy weighs, in the same unit
 	Sketch []byte // of its centre
 	Copies int    // how many it should have
 	Owners []transport.Addr

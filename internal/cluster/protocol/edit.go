@@ -18,6 +18,7 @@ type Edit struct {
 	Skipped, Missing []schema.Key
 	// Inherits makes the attempt an upsert, with no patches. Its rows are whole, but have the integer attribute Inherited from
 	// the rows that they replaced at ReadAt. The leader corrects that for the keys that have changed. It needs compat.Stamped.
+	// An import's rows also inherit the time of any later listing: see GuardFlags.ListedAtAttr. Inherited is -1 if that is all.
 	Inherits  bool
 	Inherited int
 }
@@ -63,7 +64,7 @@ func DecodeEdit(r *codec.Reader) *Edit {
 	case noEdit:
 		return nil
 	case inheritingEdit:
-		return &Edit{Inherits: true, Inherited: int(r.Byte()), ReadAt: hlc.Timestamp(r.Uint64())}
+		return &Edit{Inherits: true, Inherited: int(int8(r.Byte())), ReadAt: hlc.Timestamp(r.Uint64())}
 	case patchingEdit:
 	default:
 		r.FailTooNew("a kind of edit")

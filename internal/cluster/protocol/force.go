@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
@@ -76,4 +77,6 @@ type MirroredWrite struct {
 	Bans    []ban.Record
 	// Written has the rows' keys, but only in SupersededWrites.
 	Written []schema.Key `json:",omitempty"`
+	// Audit is that of the deletes, likewise. No log has one before compat.Audited.
+	Audit audit.Cause `json:",omitempty"`
 }

@@ -92,6 +92,9 @@ type GuardFlags struct {
 	Unique bool
 	// Restored says that the collection has a past in another cluster, of which this one has no record.
 	Restored bool
+	// Imported, unless zero, is when a bulk import wrote its rows. No log has their keys, so every key counts as inserted then.
+	// It needs compat.Audited.
+	Imported hlc.Timestamp
 	// DryRun only asks for the verdict, and nothing is applied or recorded. The write lists its keys
 	// as Deletes. They are those of an insert unless the attempt is a Takedown.
 	DryRun bool
@@ -105,15 +108,30 @@ type GuardFlags struct {
 	// a later takedown. It answers Busy while it cannot read its record, and Superseded if that has lost later deletes. A dry run lists
 	// the keys that would be skipped, banned ones too. A batch with auto IDs is Unique, and is skipped whole or not at all. It needs compat.Stamped.
 	AsOf hlc.Timestamp
+	// OfCopy says that AsOf is a plain copy's, and no import's. Its rows are listed at the time of the write. A dry run
+	// also lists the keys that have been written after AsOf, or may have been in a gap of the record. It needs compat.Audited.
+	OfCopy bool
+	// Names has one for each row of an import with auto IDs, and the shard records them. It answers Superseded if it has one on record
+	// already, or if its record has a gap after AsOf. A dry run lists the keys that are in the places of those names. It needs compat.Audited.
+	Names schema.RowNames
 	// Sending, unless zero, is a hash of the client and the send time of this attempt, which a proxy's copy of it has too. The shard
 	// records it, and answers Copied if it comes again with the same Fingerprint and repeating the call would do harm. It needs compat.Stamped.
 	Sending uint32
+	// ListedAtAttr, unless zero, is the position of schema.ListedAtField, which is never a schema's first. The leader sets that field
+	// to the write's time, unless the write has an Edit that keeps or inherits it. It needs compat.Audited.
+	ListedAtAttr uint8
 	// Cause is only recorded, with the write's deletes.
 	Cause schema.DeleteCause
+	// AuditOnly has the write's Deletes recorded in the audit log, and not applied. It is for a
+	// delete that may be a retry, and whose rows a Strong read has shown to be gone already. It needs compat.Audited.
+	AuditOnly bool
+	// Version and Carried concern versioned deletes.
+	Version Version `json:",omitzero"`
+	Carried Carried `json:",omitzero"`
 }
 
-// Above the bits of the flags come one that says whether GuardFlags.Seen is encoded, and then GuardFlags.Cause.
-const seenBit, causeShift = 1 << 31, 32
+// Above the bits of the flags come two that say whether GuardFlags.Imported and GuardFlags.Seen are encoded, and then GuardFlags.Cause.
+const importedBit, seenBit, causeShift = 1 << 30, 1 << 31, 32
 
 // asOfBit says whether GuardFlags.AsOf is encoded.
 const asOfBit = 1 << 12
@@ -121,8 +139,22 @@ const asOfBit = 1 << 12
 // sendingBit says whether GuardFlags.Sending is encoded.
 const sendingBit = 1 << 14
 
-func (f *GuardFlags) all() [11]*bool {
-	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned}
+// listedAtBit says whether GuardFlags.ListedAtAttr is encoded.
+const listedAtBit = 1 << 18
+
+// sourceBit says whether GuardFlags.OfCopy and GuardFlags.Names are encoded.
+const sourceBit = 1 << 20
+
+// NamedRows returns the guard of some imported rows with auto IDs, whose data was read at asOf, or at an unknown time if that is zero.
+func NamedRows(names []uint64, asOf hlc.Timestamp) GuardFlags {
+	return GuardFlags{Unkeyed: true, AsOf: max(asOf, 1), Names: schema.PackRowNames(names)}
+}
+
+// IsImport reports whether the write is a batch of an import.
+func (f *GuardFlags) IsImport() bool { return f.AsOf != 0 && !f.OfCopy }
+
+func (f *GuardFlags) all() [12]*bool {
+	return [...]*bool{&f.Strict, &f.Late, &f.AnyAge, &f.New, &f.Unkeyed, &f.Restored, &f.DryRun, &f.Unique, &f.RepeatsOnly, &f.Lapsed, &f.Returned, &f.AuditOnly}
 }
 
 // Encode implements codec.Encoder.
@@ -131,17 +163,26 @@ func (g *Guard) Encode(w *codec.Writer) {
 	w.Uint(uint64(g.ResentSince))
 	w.Uint(uint64(g.Watched))
 	w.Uint(g.Fingerprint)
-	bits := uint64(g.Cause) << causeShift
+	bits := uint64(g.Cause)<<causeShift | g.versionBits()
 	for i, flag := range g.all() {
 		if *flag {
 			bits |= 1 << i
 		}
 	}
+	if g.Imported != 0 {
+		bits |= importedBit
+	}
 	if g.AsOf != 0 {
 		bits |= asOfBit
 	}
+	if g.OfCopy || g.Names != "" {
+		bits |= sourceBit
+	}
 	if g.Sending != 0 {
 		bits |= sendingBit
+	}
+	if g.ListedAtAttr != 0 {
+		bits |= listedAtBit
 	}
 	if g.Seen == 0 {
 		w.Uint(bits)
@@ -152,13 +193,24 @@ func (g *Guard) Encode(w *codec.Writer) {
 	if g.AsOf != 0 {
 		w.Uint(uint64(g.AsOf))
 	}
+	if bits&sourceBit != 0 {
+		w.Bool(g.OfCopy)
+		w.Text(string(g.Names))
+	}
 	if g.Sending != 0 {
 		w.Uint32(g.Sending)
 	}
+	if g.ListedAtAttr != 0 {
+		w.Byte(g.ListedAtAttr)
+	}
+	g.encodeVersions(w, bits)
 	w.Uint(uint64(g.GapsSince))
 	w.Uint(uint64(g.Began))
 	w.Uint(uint64(g.Stated))
 	w.Uint(uint64(g.BeforeEpoch))
+	if g.Imported != 0 {
+		w.Uint(uint64(g.Imported))
+	}
 }
 
 // Decode implements codec.Decoder.
@@ -172,12 +224,22 @@ func (g *Guard) Decode(r *codec.Reader) {
 	if bits&asOfBit != 0 {
 		g.AsOf = hlc.Timestamp(r.Uint())
 	}
+	if bits&sourceBit != 0 {
+		g.OfCopy, g.Names = r.Bool(), schema.RowNames(r.Text())
+	}
 	if bits&sendingBit != 0 {
 		g.Sending = r.Uint32()
 	}
+	if bits&listedAtBit != 0 {
+		g.ListedAtAttr = r.Byte()
+	}
+	g.decodeVersions(r, bits)
 	for i, flag := range g.all() {
 		*flag = bits&(1<<i) != 0
 	}
 	g.GapsSince, g.Began, g.Stated = hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint()), hlc.Timestamp(r.Uint())
 	g.BeforeEpoch = catalog.Epoch(r.Uint())
+	if bits&importedBit != 0 {
+		g.Imported = hlc.Timestamp(r.Uint())
+	}
 }

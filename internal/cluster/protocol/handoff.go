@@ -41,6 +41,8 @@ type Backlog struct {
 	Crowded bool
 	// Quiet says that this replica leads a shard that has quiesced.
 	Quiet bool `json:",omitempty"`
+	// Sealer, unless empty, is a follower to ask for seals first, since the leader's node has more to send. It needs compat.Retained.
+	Sealer transport.Addr `json:",omitempty"`
 }
 
 // MarksPerBudget is how finely a Backlog is marked. It has marks for maxMarkedBudgets at most.
@@ -61,6 +63,16 @@ type Seal struct {
 	Shard          catalog.ShardID
 	After, Through hlc.Timestamp
 	File           string
+	// Ticket, unless empty, asks the replica to offer File before it is stored. See SealOfferMethod.
+	Ticket string `json:",omitempty"`
+	// Segment, unless empty, asks for the writes themselves too, as a log segment of that name. See ArchivingSealMethod.
+	Segment string `json:",omitempty"`
+}
+
+// SealStored is the reply to a Seal that has a Segment.
+type SealStored struct {
+	// NoRoomForSegment says that the store took all but the log segment, which must not hold up deletes.
+	NoRoomForSegment bool `json:",omitempty"`
 }
 
 // Prepare asks a query node to be ready to serve a view.
@@ -70,6 +82,8 @@ type Prepare struct {
 	view.View
 	// Couriers are the index nodes to ask for new deltas, in order, before the store.
 	Couriers []transport.Addr
+	// Uploading has the new deltas that the store may not have yet. One that cannot be found is not damaged.
+	Uploading []string `json:",omitempty"`
 }
 
 // Prepared says that a query node can serve all its regions of a view.
@@ -84,8 +98,12 @@ type Prepared struct {
 	Images []view.RegionID `json:",omitempty"`
 	// LowMemory says that the node's machine has little room for more regions.
 	LowMemory bool
+	// SpareMemory is how many more bytes the machine could take before that, or 0 if that is unknown.
+	SpareMemory int64 `json:",omitempty"`
 	// Failure is why the node has lately failed to load a region or apply a delta, if it lacks some of the view.
 	Failure string `json:",omitempty"`
+	// Busy says that the node's processors have no time to spare.
+	Busy bool `json:",omitempty"`
 }
 
 // RegionState is what a query node knows of a region and a view does not.
@@ -116,4 +134,6 @@ type UpkeepState struct {
 	// OverdueRows leaves out the routine compactions of a collection that is being written steadily.
 	OverdueRows int
 	SealsLate   bool
+	// Import is that of the last bulk import that this coordinator has worked on, if any.
+	Import *ImportProgress `json:",omitempty"`
 }

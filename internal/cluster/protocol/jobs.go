@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -20,8 +21,10 @@ type Job struct {
 	Prefix string
 	// Offer asks the node to serve those files from its memory for a while.
 	Offer bool
-	// OfferBriefly asks for that only until the files' new owners have loaded them.
+	// OfferBriefly asks for that only for the few seconds in which seal jobs and query nodes need them.
 	OfferBriefly bool
+	// Uploading is as in Prepare.
+	Uploading []string `json:",omitempty"`
 }
 
 // Common returns the part that every kind of job has.
@@ -40,6 +43,12 @@ type SealJob struct {
 	Remnants []view.Region
 	Deltas   []view.Delta
 	Earlier  []string
+	// Holders has the stream node that offers each of some seal files, which the store may not have yet.
+	Holders map[string]transport.Addr `json:",omitempty"`
+	// Ticket, unless empty, asks the node to offer the delta before it is stored. See DeltaOfferMethod.
+	Ticket string `json:",omitempty"`
+	// FanOut says that the query nodes will wait for the upload, and read all but the delta's head from the store.
+	FanOut bool `json:",omitempty"`
 }
 
 // Sealed is what a SealJob adds to the view.
@@ -51,6 +60,8 @@ type Sealed struct {
 	Regions []view.Region
 	// Damaged has the base files of the job's regions that could not be read. No row was routed to those.
 	Damaged []string
+	// Busy says that the node's processors have no time to spare.
+	Busy bool `json:",omitempty"`
 }
 
 // Section describes the rows that a delta adds to one region.
@@ -61,6 +72,8 @@ type Section struct {
 	// Busiest is the cell that got the most of them, and Crowd is how many.
 	Busiest uint32
 	Crowd   int
+	// Longest is as in view.Lengths. A node from before compat.Audited leaves it zero.
+	Longest float32 `json:",omitempty"`
 }
 
 // CompactJob asks for one region to be rewritten as it is in View.
@@ -92,6 +105,8 @@ type Compacted struct {
 	Dropped int
 	// Damaged has the damaged files that the job met and did without.
 	Damaged []string
+	// Busy is as in Sealed.
+	Busy bool `json:",omitempty"`
 }
 
 // MergeJob asks for one delta that does to Regions what the consecutive Deltas do.

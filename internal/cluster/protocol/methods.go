@@ -13,6 +13,8 @@ var (
 	HandOverMethod  = Control[HandOver, struct{}](KindHandOver)
 	StandingsMethod = Control[struct{}, Standings](KindStandings) // from gateways too
 	FenceMethod     = Control[Fence, struct{}](KindFence)         // from gateways too
+	// ArchivingSealMethod is SealMethod for a Seal that has a Segment. It needs compat.Retained.
+	ArchivingSealMethod = Control[Seal, SealStored](KindArchivingSeal)
 	// RecordDropMethod is from a shard's leader to its other replicas.
 	RecordDropMethod = Control[RecordDrop, struct{}](KindRecordDrop)
 )

@@ -18,7 +18,9 @@ const (
 // it carries. Times are elapsed, from any origin.
 type Pacer struct {
 	// Longest is the pause between rounds under load.
-	Longest   time.Duration
+	Longest time.Duration
+	// Plenty, unless zero, is how many items pay for a round. The pause shrinks as rounds carry more, down to half of Longest.
+	Plenty    int
 	slack     float64
 	paidUntil time.Duration
 }
@@ -38,6 +40,9 @@ func (p *Pacer) Take(now time.Duration, items int) bool {
 		return false
 	}
 	pause := min(time.Duration(max(items, 1))*itemPause, p.Longest)
+	if p.Plenty > 0 && items > p.Plenty {
+		pause = max(pause*time.Duration(p.Plenty)/time.Duration(items), pause/2)
+	}
 	p.paidUntil = max(p.paidUntil, now) + pause - time.Duration(float64(pause)*p.slack*(1-leastShare))
 	return true
 }

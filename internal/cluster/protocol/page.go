@@ -29,7 +29,11 @@ type Page struct {
 
 	Cells  []uint32    // of each row, in a loan
 	Header *LoanHeader // in the first page of a loan
+	// Urgent says that the lender has the region's only copy, and more searches than it can answer. It needs compat.Retained.
+	Urgent bool
 }
+
+const tagUrgent codec.Tag = 1
 
 // LoanHeader describes a lent region as a whole.
 type LoanHeader struct {
@@ -93,6 +97,9 @@ func (m *Page) Encode(w *codec.Writer) {
 		w.Uint32(h.Checksum)
 		w.Uint(uint64(h.Dead))
 	}
+	if m.Urgent {
+		w.Extension(tagUrgent, func() {})
+	}
 }
 
 // Decode implements codec.Decoder.
@@ -130,4 +137,8 @@ func (m *Page) Decode(r *codec.Reader) {
 	if r.Bool() {
 		m.Header = &LoanHeader{vector.Metric(r.Uint()), r.Floats(), r.Floats(), r.Uint32(), int(r.Uint())}
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		m.Urgent = m.Urgent || tag == tagUrgent
+		return tag == tagUrgent
+	})
 }

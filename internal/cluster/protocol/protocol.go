@@ -35,7 +35,7 @@ const (
 	// KindAwaitingStore is a message from a query node to a gateway, with no body. It is sent every
 	// StoreNoticeEvery while one of that gateway's reads waits for the object store.
 	KindAwaitingStore transport.Kind = 111
-	// KindGreeting is a message that only opens a link, or keeps it warm. Nobody handles it.
+	// KindGreeting is a message with which ca3a802a and earlier keep a link warm. Nobody handles it, so its number stays reserved.
 	KindGreeting transport.Kind = 63
 )
 
@@ -59,11 +59,14 @@ const (
 	KindCompactJob     transport.Kind = 41
 	KindMergeJob       transport.Kind = 42
 	KindRange          transport.Kind = 47
+	KindViewDiff       transport.Kind = 48
+	KindBaseHead       transport.Kind = 49
 	KindUpkeep         transport.Kind = 50
 	KindRefresh        transport.Kind = 51
 	KindPing           transport.Kind = 56
 	KindProbe          transport.Kind = 57
-	KindVitals         transport.Kind = 60 // declared with its types, in package console
+	KindVitals         transport.Kind = 60  // declared with its types, in package console
+	KindHistory        transport.Kind = 198 // likewise
 	KindNews           transport.Kind = 61
 	KindMembers        transport.Kind = 62 // declared with its types, in package cluster
 	KindAvailable      transport.Kind = 68
@@ -77,4 +80,6 @@ const (
 	KindRecordDrop     transport.Kind = 117
 	KindProveRead      transport.Kind = 118
 	KindNewCollections transport.Kind = 139
+	KindServedRegions  transport.Kind = 146
+	KindArchivingSeal  transport.Kind = 250
 )

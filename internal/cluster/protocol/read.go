@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -51,9 +52,11 @@ func (m *ReadSealed) EncodeWith(w *codec.Writer, regions int, regionAt func(int)
 		w.Uint(uint64(region.ID))
 		w.Uint(uint64(region.IfCheap))
 		w.Count(len(region.Cells))
+		buf := w.Buf // A local variable stays in registers.
 		for _, cell := range region.Cells {
-			w.Uint(uint64(cell))
+			buf = binary.AppendUvarint(buf, uint64(cell))
 		}
+		w.Buf = buf
 	}
 	m.Request.Encode(w)
 	w.Int(m.Room)

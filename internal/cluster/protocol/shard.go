@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -14,7 +16,7 @@ import (
 // The messages between gateways and shards may be lost, delayed or reordered,
 // but not duplicated: a refusal says that its attempt will never apply.
 
-// Lease is how long a gateway may answer from its feed of a shard, counted from
+// Lease is how long a gateway may answer from its replication stream of a shard, counted from
 // when it sent the probe that won the lease. It outlasts an election, so that
 // bounded queries carry on, and an election and a lease together stay under the
 // 3 s in which deletes must resume.
@@ -34,9 +36,9 @@ type Request struct {
 	// LogEpoch is the epoch of the log that Have refers to. It rises when an operator forces the
 	// shard to go on from one replica. A leader serves only gateways that are in its own epoch.
 	LogEpoch uint64
-	// Have is how far the gateway has applied the feed.
+	// Have is how far the gateway has applied the replication stream.
 	Have hlc.Timestamp
-	// Gap says that a piece of the feed has arrived without the one that follows Have.
+	// Gap says that a piece of the replication stream has arrived without the one that follows Have.
 	Gap bool
 	// Probe, unless zero, asks for a Grant. It is the gateway's elapsed time.
 	Probe time.Duration
@@ -47,6 +49,8 @@ type Request struct {
 	Leaving bool
 	// Stranded says that the gateway hears this replica, and not the leader that it names.
 	Stranded bool
+	// Waived, unless zero, is the Through of a Waiver.
+	Waived   hlc.Timestamp
 	Attempts []Attempt
 }
 
@@ -73,6 +77,7 @@ type Attempt struct {
 	// Bans become those of the growing.Change, less any whose keys the Condition skips.
 	Bans    []ban.Record
 	BanMode BanMode
+	Audit   audit.Cause // of the deletes, if there are any; it needs compat.Audited
 	// Encoded is the encoding of Write, as it arrived. Only Decode sets it.
 	Encoded []byte
 }
@@ -87,7 +92,7 @@ func (a *Attempt) InsertedKeys() []schema.Key {
 
 // Size returns roughly how many bytes the attempt's write, edit, condition and bans take when encoded.
 func (a *Attempt) Size() int {
-	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans)
+	return a.Write.Size() + a.Edit.Size() + a.Condition.OrMatches.Size() + ban.Size(a.Bans) + len(a.Audit) + len(a.Guard.Names) + len(a.Guard.Carried.Entries)
 }
 
 // Encode implements codec.Encoder.
@@ -117,7 +122,23 @@ func (m *Request) Encode(w *codec.Writer) {
 		a.Edit.Encode(w)
 		a.Write.Encode(w)
 	}
+	if m.Waived != 0 {
+		w.Extension(requestWaiver, func() { w.Uint64(uint64(m.Waived)) })
+	}
+	if slices.ContainsFunc(m.Attempts, func(a Attempt) bool { return a.Audit != "" }) {
+		w.Extension(requestAudits, func() {
+			for i := range m.Attempts {
+				w.Text(string(m.Attempts[i].Audit))
+			}
+		})
+	}
 }
+
+// requestAudits is the extension of a Request that has the Audit of each attempt.
+const requestAudits = codec.Tag(1) | codec.Required
+
+// requestWaiver is the extension that has Waived. A leader that skips it gives the whole Notice.
+const requestWaiver = codec.Tag(2)
 
 // Decode implements codec.Decoder.
 func (m *Request) Decode(r *codec.Reader) {
@@ -139,6 +160,19 @@ func (m *Request) Decode(r *codec.Reader) {
 		a.Edit = DecodeEdit(r)
 		a.Encoded = r.Decode(&a.Write)
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		switch tag {
+		case requestAudits:
+			for i := range m.Attempts {
+				m.Attempts[i].Audit = audit.Cause(r.Text())
+			}
+		case requestWaiver:
+			m.Waived = hlc.Timestamp(r.Uint64())
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // SmallInsertBytes is the most that an insert can give one shard and still count as live traffic, and not as a load.
@@ -168,8 +202,10 @@ type Reply struct {
 	Throttled, LargeThrottled bool
 	// MayHaveBans says that the leader might refuse an insert because of a ban.
 	MayHaveBans bool
-	Grant       Grant
-	Outcomes    []Outcome
+	// AsksWaiver says that deletes are flowing under steady load, so that a Waiver is worth the probes that it costs.
+	AsksWaiver bool
+	Grant      Grant
+	Outcomes   []Outcome
 }
 
 // Grant answers a probe, once a majority has confirmed that the sender still led
@@ -243,7 +279,13 @@ func (m *Reply) Encode(w *codec.Writer) {
 		w.Uint64(uint64(o.Time))
 		schema.EncodeKeys(w, o.Skipped)
 	}
+	if m.AsksWaiver {
+		w.Extension(replyAsksWaiver, func() {})
+	}
 }
+
+// replyAsksWaiver is the empty extension of a Reply that sets AsksWaiver.
+const replyAsksWaiver = codec.Tag(1)
 
 // Decode implements codec.Decoder.
 func (m *Reply) Decode(r *codec.Reader) {
@@ -261,6 +303,10 @@ func (m *Reply) Decode(r *codec.Reader) {
 			r.Fail("unknown verdict")
 		}
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		m.AsksWaiver = m.AsksWaiver || tag == replyAsksWaiver
+		return tag == replyAsksWaiver
+	})
 }
 
 func encodeShard(w *codec.Writer, id catalog.ShardID) {

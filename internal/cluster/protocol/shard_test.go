@@ -70,7 +70,7 @@ func FuzzFeed(f *testing.F) {
 func FuzzAskPage(f *testing.F) { fuzzMessage(f, &AskPage{1, 2, 3, 4, true}) }
 
 func FuzzPage(f *testing.F) {
-	fuzzMessage(f, &Page{Rows: sampleWrite.Rows, Hashes: []vector.Digest{}, Origins: []uint64{9, 5}, Next: 1, Cells: []uint32{2, 3}},
+	fuzzMessage(f, &Page{Rows: sampleWrite.Rows, Hashes: []vector.Digest{}, Origins: []uint64{9, 5}, Next: 1, Cells: []uint32{2, 3}, Urgent: true},
 		&Page{Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Attrs: [][]byte{{2}}}, Hashes: []vector.Digest{{7}}, Origins: []uint64{9}},
 		&Page{
 			Rows: schema.Rows{Keys: []schema.Key{{Int: 1}}, Attrs: [][]byte{{2}}}, Encoded: []float32{7, 8}, Origins: []uint64{9}, Cells: []uint32{2},
@@ -98,4 +98,5 @@ func TestPacerSlowsOnlyRoundsThatGatherWork(t *testing.T) {
 	}
 }
 
-func FuzzAskRange(f *testing.F) { fuzzMessage(f, &AskRange{"file", 2, 3}) }
+func FuzzAskRange(f *testing.F)    { fuzzMessage(f, &AskRange{"file", 2, 3}) }
+func FuzzAskViewDiff(f *testing.F) { fuzzMessage(f, &AskViewDiff{1, 2, 3}) }

@@ -13,6 +13,16 @@ import (
 // little more than an idle gateway's pause between probes, whose grants are such proof.
 const Notice = 130 * time.Millisecond
 
+// ShortNotice takes the place of Notice for a gateway that lacks part of the log which its Waiver covers.
+const ShortNotice = 50 * time.Millisecond
+
+// Waiver is a gateway's promise to make do with ShortNotice until its replication stream of a shard has reached Through. So whichever
+// leader learns of it, however late, need give no more notice for a delete at or before that time. It needs compat.Audited.
+type Waiver struct {
+	Holder  Holder
+	Through hlc.Timestamp
+}
+
 // AskVouch asks any replica whether its log revokes a gateway's lease.
 type AskVouch struct {
 	Shard  catalog.ShardID

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -40,6 +41,14 @@ type Answer struct {
 	// Epoch is the collection's, as of the snapshot or later. If the query was built from an
 	// older definition, the answer must be thrown away.
 	Epoch catalog.Epoch
+	// Timing covers all the requests. It is set even if the read has failed.
+	Timing Timing
+}
+
+// include takes in what one of the answer's searches has learnt.
+func (a *Answer) include(s *search) {
+	a.Token, a.Epoch = max(a.Token, s.token), max(a.Epoch, s.epoch)
+	a.Timing.Add(s.timing)
 }
 
 const (
@@ -70,22 +79,18 @@ func (r *Reader) Answer(ctx context.Context, v *Routes, at *Snapshot, q Query) (
 		*s = search{Reader: r, view: v, snapshot: at, request: q.Requests[i], patience: q.Timeout, located: q.Located, size: size}
 		s.request.Batch = len(searches) > 1
 		answer.Results[i], err = s.answerAbove(ctx, target)
-		size.replies.Add(-s.received)
-		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
-			return read.ErrTooLarge
-		}
-		if err != nil {
-			return err
-		}
-		return size.report()
+		return s.account(&answer.Results[i], err)
 	}
-	if err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run); err != nil {
-		return Answer{}, err
-	}
-	answer.Snapshot = max(at.Time, v.Frontier)
+	began := wait.Elapsed()
+	err := eachSearch(ctx, q.Requests, answer.Results, atOnce, run)
 	for i := range searches {
-		answer.Token, answer.Epoch = max(answer.Token, searches[i].token), max(answer.Epoch, searches[i].epoch)
+		answer.include(&searches[i])
 	}
+	answer.Timing.overlapSince(began)
+	if err != nil {
+		return Answer{Timing: answer.Timing}, err
+	}
+	answer.Snapshot = at.timeIn(v)
 	return answer, nil
 }
 
@@ -115,6 +120,18 @@ func (r *resultSize) report() error {
 	return r.reserve(r.filters + r.results.Load() + r.replies.Load())
 }
 
+// account counts the result of a search that has ended, in place of its replies. It passes on the search's error.
+func (s *search) account(result *read.Result, err error) error {
+	s.size.replies.Add(-s.received)
+	if s.size.results.Add(result.Size()) > read.MaxBytes {
+		return read.ErrTooLarge
+	}
+	if err != nil {
+		return err
+	}
+	return s.size.report()
+}
+
 // Receive implements fanout.Caller. It accounts for replies that a search keeps while it waits for the other nodes.
 // Each node sends up to the whole limit, so together they can far exceed the result.
 func (s *search) Receive(replies [][]byte) error {
@@ -129,31 +146,6 @@ func (s *search) Receive(replies [][]byte) error {
 	s.size.replies.Add(bytes - s.received)
 	s.received = bytes
 	return s.size.report()
-}
-
-// answer runs the search for a recall. If the index turns out to be unable to rank the rows, it makes an exact search.
-func (s *search) answer(ctx context.Context, target float64) (read.Result, error) {
-	result, err := s.planAndRun(ctx, target)
-	if err != nil || !reachesTinyRows(&s.request, result.Hits) {
-		return result, err
-	}
-	s.request.Exact = true
-	result, err = s.planAndRun(ctx, target)
-	s.request.Exact = false
-	return result, err
-}
-
-// planAndRun runs the search once it has a slot.
-func (s *search) planAndRun(ctx context.Context, target float64) (read.Result, error) {
-	s.plan(target)
-	if s.class() == fanout.Interactive {
-		if err := s.host.searches.Acquire(ctx); err != nil {
-			return read.Result{}, err
-		}
-		s.hasSlot = true
-		defer s.ReleaseSlot()
-	}
-	return s.run(ctx)
 }
 
 // byKey reports whether only the keys that a filter lists can pass it.

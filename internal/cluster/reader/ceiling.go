@@ -2,7 +2,6 @@ package reader
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
@@ -26,30 +25,11 @@ func wantsCeiling(q *read.Request) bool {
 	return q.Filter == nil && !q.MaxDistance.Set && q.Limit*vector.Breadth(len(q.Vector)) >= ceilingFrom
 }
 
-// askLikeliestFirst is like call.Read, but it asks one node before the others. The call must have been made for request.
-func (s *search) askLikeliestFirst(ctx context.Context, call *fanout.Call, request read.Request, parts []fanout.Part) ([]read.Result, error) {
-	assignments, ok := fanout.Assign(parts, nil, call.Prune)
-	if !ok {
-		return nil, fanout.ErrNoOwner
-	}
-	call.Assigned = assignments
-	if len(assignments) < 2 {
-		return fanout.DecodeResults(call.AskAssigned(ctx, assignments, nil))
-	}
+// likeliestFirst moves the assignment with the likeliest cells to the front.
+func likeliestFirst(assignments []fanout.Assignment) {
 	likeliest := slices.MaxFunc(assignments, func(a, b fanout.Assignment) int { return cmp.Compare(a.Benefit(), b.Benefit()) })
 	at := slices.IndexFunc(assignments, func(other fanout.Assignment) bool { return other.Peer == likeliest.Peer })
 	assignments[0], assignments[at] = assignments[at], assignments[0]
-	first, err := fanout.DecodeResults(call.AskAssigned(ctx, assignments[:1], nil))
-	if err != nil {
-		return nil, err
-	}
-
-	// A hedge of the first call may still be encoding its request, so the others get a call of their own.
-	request.MaxDistance = ceilingOf(first, request.Limit)
-	rest := s.call(request, call.Class)
-	rest.Prune = call.Prune
-	others, err := fanout.DecodeResults(rest.AskAssigned(ctx, assignments[1:], nil))
-	return append(first, others...), err
 }
 
 // ceilingOf returns a distance within which some results have limit rows, if one of them does.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -43,8 +44,16 @@ func TestTheLikeliestNodeSetsACeilingForTheOthers(t *testing.T) {
 
 		request := read.Nearest(vector.L2, make([]float32, 1024), limit)
 		s := &search{Reader: c, view: &Routes{View: &view.View{}}, request: request, patience: fanout.Scan.Timeout}
-		results, err := s.askLikeliestFirst(t.Context(), s.call(request, fanout.Interactive), request, parts)
-		must(t, err)
+		var q question
+		s.prepare(&q, &request, fanout.Interactive)
+		task.Run(t.Context(), task.Func(func(asking *task.Task) task.Status {
+			if q.ctx == nil {
+				q.start(t.Context(), asking, parts, true)
+			}
+			return q.Step(asking)
+		}))
+		must(t, q.err)
+		results := q.results
 		if !wantsCeiling(&request) || len(results) != len(parts) {
 			t.Fatalf("%d results from %d nodes", len(results), len(parts))
 		}

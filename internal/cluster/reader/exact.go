@@ -15,7 +15,7 @@ import (
 // with a filter is not, because the approximate search may have to test as many rows, and would have indexes built.
 func (s *search) gainsFromBound() bool {
 	q := &s.request
-	return q.Exact && q.Filter == nil && q.After == nil && q.Metric == s.view.Metric && s.view.Atlas.Table.Cells() > boundedFromCells
+	return q.Exact && q.Field == nil && q.Filter == nil && q.After == nil && q.Metric == s.view.Metric && s.view.Atlas.Table.Cells() > boundedFromCells
 }
 
 // boundedFromCells is the size of collection at which an approximate search probes a small part of it.

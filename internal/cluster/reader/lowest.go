@@ -22,6 +22,19 @@ func (s *search) gainsFromKeysOnly() bool {
 	return !s.request.Ranked() && s.request.Order == nil && !byKey(s.request.Filter) && 2*s.request.Limit <= keysOnlyAsk
 }
 
+// manyOwners is the fewest query nodes for which a second round costs less than a whole page of vectors from each.
+// See journal/performance/import-and-iterators.md.
+const manyOwners = 6
+
+// beginsWithKeysOnly reports whether even the first round should ask for keys alone. Each node returns up to
+// the limit of rows, so with many nodes nearly all of the vectors would be read and sent in vain.
+func (s *search) beginsWithKeysOnly() bool {
+	if !s.wantsManyVectors() || !s.gainsFromKeysOnly() || s.request.Aggregates() || s.replica.Local() == nil {
+		return false
+	}
+	return len(s.view.Owners()) >= manyOwners
+}
+
 // fillRows gives attributes and vectors to those hits that came from the sealed side without them.
 // It does not consult the mask again: the hits passed it after the read arrived, which is enough.
 func (s *search) fillRows(ctx context.Context, hits []read.Hit) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/data/paging"
 	"github.com/parcelbright/tidewater/internal/data/read"
@@ -20,28 +21,49 @@ func (r *Reader) answerPages(ctx context.Context, v *Routes, at *Snapshot, q Que
 		share := sizeShare{resultSize: size}
 		defer share.release()
 		one, err := r.Answer(ctx, v, at, Query{Requests: []read.Request{request}, Recall: recall, Reserve: share.grow, Timeout: q.Timeout})
+		mu.Lock()
+		defer mu.Unlock()
+		answer.Timing.Add(one.Timing)
 		if err != nil {
 			return read.Result{}, err
 		}
-		mu.Lock()
-		defer mu.Unlock()
 		answer.Snapshot, answer.Token, answer.Epoch = one.Snapshot, max(answer.Token, one.Token), max(answer.Epoch, one.Epoch)
 		return one.Results[0], nil
 	}
 	searcher := paging.Searcher{Read: plain, Schema: v.Schema, Recall: q.Recall, Small: v.Atlas.Table.Cells() <= smallCollection}
+	searcher.Weigh = func(ctx context.Context, text *read.FieldQuery, exact bool) (*read.FieldQuery, error) {
+		s := &search{Reader: r, view: v, snapshot: at, patience: q.Timeout}
+		weighed, err := s.weigh(ctx, text, exact)
+		mu.Lock()
+		defer mu.Unlock()
+		answer.Timing.Add(s.timing)
+		return weighed, err
+	}
 	atOnce, _ := filterCopies(v.View, q.Requests)
-	err := admission.Each(ctx, len(q.Requests), atOnce, func(ctx context.Context, i int) (err error) {
-		answer.Results[i].Hits, err = searcher.Search(ctx, q.Requests[i])
+	counted := make([]int64, len(q.Requests)) // the bytes of each result that size has
+	searchOne := func(ctx context.Context, i int) (err error) {
+		result := &answer.Results[i]
+		size.results.Add(-counted[i])
+		result.Hits, err = searcher.Search(ctx, q.Requests[i])
 		if err != nil {
 			return err
 		}
-		if size.results.Add(answer.Results[i].Size()) > read.MaxBytes {
+		counted[i] = result.Size()
+		if size.results.Add(counted[i]) > read.MaxBytes {
 			return read.ErrTooLarge
 		}
 		return size.report()
-	})
+	}
+	began := wait.Elapsed()
+	err := admission.Each(ctx, len(q.Requests), atOnce, searchOne)
+	if err == nil && q.Requests[0].Page.Fused && answer.Token > answer.Snapshot {
+		err = searcher.AgreeOnTakedowns(ctx, answer.Results, func(indexes []int) error {
+			return admission.Each(ctx, len(indexes), atOnce, func(ctx context.Context, i int) error { return searchOne(ctx, indexes[i]) })
+		})
+	}
+	answer.Timing.overlapSince(began)
 	if err != nil {
-		return Answer{}, err
+		return Answer{Timing: answer.Timing}, err
 	}
 	return answer, nil
 }

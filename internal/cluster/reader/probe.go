@@ -1,10 +1,8 @@
 package reader
 
 import (
-	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
@@ -18,7 +16,8 @@ import (
 
 const (
 	// quickCells is the most cells in a round that a node is expected to search within a hedge's delay.
-	quickCells = 4096
+	// A round that several nodes share may have up to quickRoundCells, which a gateway's worker takes a few milliseconds over.
+	quickCells, quickRoundCells = 4096, 16_384
 	// A search that has enough rows sweeps if its next round would have sweepCellsPerRegion cells for
 	// each region, and under one cell in sweepOpenShare of its last lay in a region still incomplete.
 	sweepCellsPerRegion, sweepOpenShare = 2, 4
@@ -53,6 +52,7 @@ type sealedAnswer struct {
 type prober struct {
 	*search
 	asking read.Request
+	buffer *probeBuffer
 
 	hits      []read.Hit   // the best so far, in order; no more than were asked for
 	distances []float32    // to the centroids routed to so far, rising
@@ -61,151 +61,174 @@ type prober struct {
 
 	// searched has an entry for each of cells, which says whether a node has been asked for it. Most
 	// searches end after one round, so it is made only for a second, and then catches up with asked.
-	searched map[schema.Tag]bool
+	searched cellStates
 	asked    []fanout.Assignment
 
 	complete      []bool // the regions that have been searched whole, by position in the table
 	completeCells int    // how many cells they have
 	swept         bool   // every region has been offered to its node for that
+
+	visited map[view.RegionID]bool // see noteVisits
+
+	round   round // the latest
+	widened bool  // the first round was not enough
+	more    int   // how many cells to add to the next route
+	before  int   // how many cells had been routed to before the latest route
+	needed  int   // how many cells recall has needed
 }
 
-// probeBuffer has room for the route of a usual search, which no answer refers to.
-type probeBuffer struct {
-	probes    [1024]ivf.Probe
-	distances [1024]float32
-	parts     [256]fanout.Part
-	cells     [1024]uint32
+// round is one question to the query nodes. Its parts are those of a ring of cells that no earlier round asked for.
+type round struct {
+	kind     roundKind
+	ring     []ivf.Probe // nil if the parts are whole regions
+	parts    []fanout.Part
+	mayPrune bool // nodes that hold only a few unlikely cells can be left out
 }
 
-var probeBuffers = sync.Pool{New: func() any { return new(probeBuffer) }}
+type roundKind uint8
 
-// probe searches until the stopping rule is satisfied, or no cell is left.
-func (s *search) probe(ctx context.Context, request read.Request) (sealedAnswer, error) {
-	if s.reference {
-		return s.probeNear(ctx, request)
-	}
-	request.LongRows = request.Metric == vector.IP
-	p := prober{search: s, asking: request}
-	table := s.view.Atlas.Table
-	buffer := probeBuffers.Get().(*probeBuffer)
-	defer probeBuffers.Put(buffer)
-	p.distances = buffer.distances[:0]
-	ring := table.Route(request.Vector, s.nprobe, buffer.probes[:0])
-	parts := append(s.view.partsIn(buffer.parts[:0], buffer.cells[:0], ring), s.view.strays...)
-	if err := p.round(ctx, ring, parts, !inBurst(len(ring), s.nprobe)); err != nil {
-		return sealedAnswer{}, err
-	}
-	// Each route includes the cells of the last, less those of the regions completed since.
-	for rounds, before := 1, 0; ; rounds++ {
-		growth := p.growth()
-		if growth == 1 {
-			return p.answerWithCopies(ctx, rounds)
-		}
-		more := int(float64(len(p.distances))*(growth-1)) + recall.MinNProbe
-		if p.shouldSweep(more) {
-			if err := p.sweep(ctx, more); err != nil {
-				return sealedAnswer{}, err
-			}
-		}
-		n := p.openCells() + more
-		// Routing finds nothing new if the distances to the remaining cells tie or overflow.
-		if 2*n >= table.Cells()-p.completeCells || len(p.distances) == before {
-			rest := p.remainingRegions()
-			err := p.round(ctx, nil, rest, false)
-			answer := p.answer(nil, rounds+1)
-			answer.nprobe += p.view.cellsIn(rest)
-			return answer, err
-		}
-		before = len(p.distances)
-		ring = table.RouteWide(request.Vector, n, p.complete, ring[:0])
-		if err := p.round(ctx, ring, p.withoutSearched(s.view.partsFor(ring)), true); err != nil {
-			return sealedAnswer{}, err
-		}
-	}
+const (
+	nearestCells  roundKind = iota
+	cheapRegions            // see sweep
+	repeatedCells           // see probeCopies
+	longRows                // see probeLongRows; no round follows it
+	allRegions              // no round follows it
+)
+
+// first plans the first round, given the nearest cells.
+func (p *prober) first(ring []ivf.Probe, buffer *probeBuffer) {
+	p.asking.LongRows = p.asking.Metric == vector.IP
+	p.buffer, p.distances, p.cells = buffer, nil, nil
+	buffer.first.adopt(p, len(ring))
+	parts := append(buffer.first.group(p.view, ring), p.view.strays...)
+	p.round = round{ring: ring, parts: parts, mayPrune: !inBurst(len(ring), p.nprobe)}
 }
 
-// answerWithCopies ends a search that may stop. If it has found copies of a vector that fills many cells,
-// it first probes the rest of those cells, because any of them may have the copies with the lowest keys.
-func (p *prober) answerWithCopies(ctx context.Context, rounds int) (sealedAnswer, error) {
-	var repeats []ivf.Probe
-	if read.HasCopies(p.hits) {
-		repeats = p.view.Atlas.Table.AppendRepeats(nil, p.lastRing)
+// next plans another round. It returns false if the stopping rule is satisfied, or no cell is left.
+func (p *prober) next() bool {
+	switch p.round.kind {
+	case longRows, allRegions:
+		return false
+	case repeatedCells:
+		return p.probeLongRows()
+	case cheapRegions:
+		p.widen()
+		return true
 	}
-	nprobe := len(p.distances) // The calibrator must not take these cells for ones that recall needed.
-	if len(repeats) > 0 {
-		if parts := p.withoutSearched(p.view.partsFor(repeats)); len(parts) > 0 {
-			if err := p.round(ctx, repeats, parts, false); err != nil {
-				return sealedAnswer{}, err
-			}
-		}
+	p.needed = len(p.distances)
+	growth := p.growth()
+	if growth == 1 {
+		return p.probeCopies() || p.probeLongRows()
 	}
-	answer := p.answer(p.cells, rounds)
-	answer.nprobe = nprobe
-	return answer, nil
+	p.more = int(float64(len(p.distances))*(growth-1)) + recall.MinNProbe
+	if p.shouldSweep(p.more) {
+		p.sweep(p.more)
+	} else {
+		p.widen()
+	}
+	return true
 }
 
-func (p *prober) answer(cells []schema.Tag, rounds int) sealedAnswer {
-	if p.swept {
+// widen plans a round of more cells. Each route includes the cells of the last, less those of the regions completed since.
+func (p *prober) widen() {
+	table, n := p.view.Atlas.Table, p.openCells()+p.more
+	p.widened = true
+	// Routing finds nothing new if the distances to the remaining cells tie or overflow.
+	if 2*n >= table.Cells()-p.completeCells || len(p.distances) == p.before {
+		p.round = round{kind: allRegions, parts: p.remainingRegions()}
+		p.needed += p.view.cellsIn(p.round.parts)
+		return
+	}
+	p.before = len(p.distances)
+	buffer := p.buffer.laterRound()
+	ring := table.RouteWide(p.asking.Vector, n, p.complete, buffer.probes[:0])
+	buffer.adopt(p, len(ring))
+	p.round = round{ring: ring, parts: p.withoutSearched(buffer.group(p.view, ring)), mayPrune: true}
+}
+
+// probeCopies plans a further round if the search has found copies of a vector that fills many cells, because any of
+// those may have the copies with the lowest keys. It reports whether it did. The calibrator is not told of these cells.
+func (p *prober) probeCopies() bool {
+	if !read.HasCopies(p.hits) {
+		return false
+	}
+	repeats := p.view.Atlas.Table.AppendRepeats(nil, p.lastRing)
+	if len(repeats) == 0 {
+		return false
+	}
+	p.round = round{kind: repeatedCells, ring: repeats, parts: p.withoutSearched(p.view.partsFor(repeats))}
+	return len(p.round.parts) > 0
+}
+
+// outcome returns what all the rounds have found.
+func (p *prober) outcome() sealedAnswer {
+	cells := p.cells
+	if p.swept || p.round.kind == allRegions || len(cells) == 0 {
 		// The search has reached regions far beyond its cells, so the growing side must not
 		// be limited by them.
 		cells = nil
 	}
-	return sealedAnswer{[]read.Result{{Hits: p.hits}}, cells, len(p.distances), rounds > 1 && !p.swept, p.complete}
+	p.buffer.outcome[0].Hits = p.hits
+	return sealedAnswer{p.buffer.outcome[:], cells, p.needed, p.widened && !p.swept, p.complete}
 }
 
-// round asks for some parts, which are those of a ring of cells that no earlier round asked for.
-// If mayPrune is set, nodes that hold only a few unlikely cells can be left out.
-func (p *prober) round(ctx context.Context, ring []ivf.Probe, parts []fanout.Part, mayPrune bool) error {
-	class := p.class()
-	if p.view.cellsIn(parts) > quickCells {
+// roundClass says how long the round that has been planned may take, given the search's class.
+func (p *prober) roundClass(class fanout.Class) fanout.Class {
+	if !p.view.isQuick(p.round.parts) {
 		class = fanout.Scan
 	}
 	if len(p.distances) > 0 && p.asking.Filter != nil && len(p.hits) < p.asking.Limit {
 		class.Timeout = max(class.Timeout, unindexedTimeout)
 	}
-	if len(p.distances) > 0 {
-		p.host.metrics.rounds.Inc()
+	return class
+}
+
+// absorb takes the results of a round, and what the nodes were asked for in it.
+func (p *prober) absorb(results []read.Result, asked []fanout.Assignment) {
+	p.noteVisits(asked)
+	p.asked = append(asked, p.asked...) // which usually copies nothing
+	if p.round.ring != nil {
+		p.noteRing(p.round.ring)
 	}
-	call := p.call(p.asking, class)
-	// A filter may reject the rows of the likely cells, so then none is known to be unlikely.
-	call.Prune = mayPrune && p.asking.Filter == nil
-	var results []read.Result
-	var err error
-	if wantsCeiling(&p.asking) {
-		results, err = p.askLikeliestFirst(ctx, call, p.asking, parts)
-	} else {
-		results, err = call.Read(ctx, parts)
-	}
-	if err != nil {
-		return err
-	}
-	p.asked = append(p.asked, call.Assigned...)
-	p.noteRing(ring)
 	for _, result := range results {
 		for _, id := range result.Complete {
 			p.noteComplete(view.RegionID(id))
 		}
 	}
 	p.merge(results)
-	return nil
 }
 
 // noteRing records the cells of a route that lie beyond those of the earlier ones, or that
 // those overlooked.
 func (p *prober) noteRing(ring []ivf.Probe) {
 	p.lastRing, p.cells = ring, slices.Grow(p.cells, len(ring))
+	earlier := len(p.distances)
 	for _, probe := range ring {
 		cell := p.view.Atlas.Tag(probe)
-		if p.searched != nil {
-			if _, known := p.searched[cell]; known {
-				continue
-			}
-			p.searched[cell] = false
+		if p.searched.used > 0 && !p.searched.raise(cell, routedCell) {
+			continue
 		}
 		p.cells, p.distances = append(p.cells, cell), append(p.distances, probe.Distance)
 	}
-	if p.searched != nil {
-		slices.Sort(p.distances)
+	if p.searched.used > 0 {
+		mergeRising(p.distances, earlier)
+	}
+}
+
+// mergeRising sorts some distances. It is quick if both those before an index and the rest are rising already.
+func mergeRising(all []float32, from int) {
+	if !slices.IsSorted(all[:from]) || !slices.IsSorted(all[from:]) {
+		slices.Sort(all)
+		return
+	}
+	later := append(all[len(all):], all[from:]...)
+	for to := len(all) - 1; len(later) > 0; to-- {
+		if last := len(later) - 1; from == 0 || later[last] >= all[from-1] {
+			all[to], later = later[last], later[:last]
+		} else {
+			from--
+			all[to] = all[from]
+		}
 	}
 }
 
@@ -251,7 +274,13 @@ func (p *prober) bestOf(results []read.Result) []read.Hit {
 		lists, total = append(lists, result.Hits), total+len(result.Hits)
 	}
 	read.ScoreCopiesAlike(lists...)
-	hits := make([]read.Hit, 0, min(total, p.asking.Limit))
+	var hits []read.Hit
+	if most := min(total, p.asking.Limit); len(p.hits) == 0 && most <= keptHits {
+		p.buffer.best = slices.Grow(p.buffer.best[:0], most)[:most]
+		hits = p.buffer.best[:0]
+	} else {
+		hits = make([]read.Hit, 0, most)
+	}
 	for len(hits) < p.asking.Limit {
 		hit, from := read.TakeBest(lists)
 		if from < 0 {
@@ -368,15 +397,13 @@ func (p *prober) shouldSweep(more int) bool {
 
 // sweep has the nodes search every region in which so few rows pass that it is cheap, compared
 // with the cells that the next round would otherwise probe.
-func (p *prober) sweep(ctx context.Context, cells int) error {
+func (p *prober) sweep(cells int) {
 	p.swept = true
-	parts, ring := p.remainingRegions(), p.lastRing
+	parts := p.remainingRegions()
 	for i := range parts {
 		parts[i].IfCheap = uint32(1 + cells/len(parts))
 	}
-	err := p.round(ctx, nil, parts, false)
-	p.lastRing = ring
-	return err
+	p.round = round{kind: cheapRegions, parts: parts}
 }
 
 // remainingRegions returns a part for the whole of each routed region that is not complete.
@@ -393,16 +420,16 @@ func (p *prober) remainingRegions() []fanout.Part {
 // withoutSearched removes from parts the cells that a node has already been asked for. Those
 // that an earlier round left out, to save a visit or to spare a busy node, stay in.
 func (p *prober) withoutSearched(parts []fanout.Part) []fanout.Part {
-	if p.searched == nil {
-		p.searched = make(map[schema.Tag]bool, 2*len(p.cells))
+	if p.searched.slots == nil {
+		p.searched.slots = p.buffer.cellSlots(len(parts))
 		for _, cell := range p.cells {
-			p.searched[cell] = false
+			p.searched.raise(cell, routedCell)
 		}
 	}
 	for _, share := range p.asked {
 		for _, part := range share.Parts {
 			for _, cell := range part.Cells {
-				p.searched[schema.Tag{Region: uint32(part.ID), Cell: cell}] = true
+				p.searched.raise(schema.Tag{Region: uint32(part.ID), Cell: cell}, searchedCell)
 			}
 		}
 	}
@@ -412,7 +439,7 @@ func (p *prober) withoutSearched(parts []fanout.Part) []fanout.Part {
 	for _, part := range parts {
 		named := len(part.Cells)
 		part.Cells = slices.DeleteFunc(part.Cells, func(cell uint32) bool {
-			return p.searched[schema.Tag{Region: uint32(part.ID), Cell: cell}]
+			return p.searched.isSearched(schema.Tag{Region: uint32(part.ID), Cell: cell})
 		})
 		if len(part.Cells) < named {
 			// Its worth included the cells that are done. Those that are new are of the last ranks.

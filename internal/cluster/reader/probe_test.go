@@ -55,8 +55,13 @@ func writeShop(t *testing.T, store blob.Store) *view.View {
 }
 
 func writeShopOf(t *testing.T, store blob.Store, vectors []float32) *view.View {
-	centres, cells := ivf.Partition(vectors, shopDim, ivf.Options{RowsPerCell: shopRowsPerCell})
-	groups, regions := ivf.Group(centres, shopDim, nil, shopRegions), make([]segment.Region, shopRegions)
+	return writeRegions(t, store, vectors, vectors, shopRegions)
+}
+
+// writeRegions draws the cells for one version of the rows, and stores another in them.
+func writeRegions(t *testing.T, store blob.Store, drawn, vectors []float32, count int) *view.View {
+	centres, cells := ivf.Partition(drawn, shopDim, ivf.Options{RowsPerCell: shopRowsPerCell})
+	groups, regions := ivf.Group(centres, shopDim, nil, count), make([]segment.Region, count)
 	for cell, group := range groups {
 		r := &regions[group]
 		for n := range cells {
@@ -70,7 +75,8 @@ func writeShopOf(t *testing.T, store blob.Store, vectors []float32) *view.View {
 	}
 	v := &view.View{Frontier: 1}
 	for i := range regions {
-		v.Regions = append(v.Regions, view.Region{ID: view.RegionID(i + 1), File: fmt.Sprint(i), Base: 1})
+		lengths := view.MeasureLengths(regions[i].Vectors, shopDim)
+		v.Regions = append(v.Regions, view.Region{ID: view.RegionID(i + 1), File: fmt.Sprint(i), Base: 1, Lengths: lengths})
 		must(t, segment.WriteBase(t.Context(), store, fmt.Sprint(i), &regions[i]))
 	}
 	return v
@@ -83,6 +89,10 @@ func serveShop(t *testing.T, store blob.Store, v *view.View, codes vector.Metric
 }
 
 func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.Metric) (index func()) {
+	return serveShopOn(t, []*transport.Network{listen(t), listen(t)}, host, v, codes)
+}
+
+func serveShopOn(t *testing.T, nodes []*transport.Network, host *sealed.Host, v *view.View, codes vector.Metric) (index func()) {
 	shelf := host.NewShelf(shopSchema)
 	var regions []*sealed.Region
 	for i := range v.Regions {
@@ -91,7 +101,7 @@ func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.M
 		regions = append(regions, r)
 	}
 	t.Cleanup(func() { shelf.Close(regions) })
-	snapshot, nodes := shelf.Snapshot(regions, v), []*transport.Network{listen(t), listen(t)}
+	snapshot := shelf.Snapshot(regions, v)
 	for _, node := range nodes {
 		reader := sealed.Reader{Patient: true}
 		var mu sync.Mutex // guards reader
@@ -111,7 +121,7 @@ func serveShopFrom(t *testing.T, host *sealed.Host, v *view.View, codes vector.M
 		})
 	}
 	for i := range v.Regions {
-		v.Regions[i].Owners = []transport.Addr{nodes[i%2].Self()}
+		v.Regions[i].Owners = []transport.Addr{nodes[i%len(nodes)].Self()}
 	}
 	return func() { shelf.Index(regions...) }
 }

@@ -24,6 +24,6 @@ func cellBenefit(rank, cells int) float32 {
 	return float32(ratio*math.Sqrt(ratio) - 1)
 }
 
-// inBurst reports whether a route has more cells than its nprobe explains. They then tie,
+// inBurst reports whether a route has over twice the cells of its nprobe. They then nearly tie,
 // as in a burst of near-duplicates, and the last is as likely as the first.
 func inBurst(cells int, nprobe float64) bool { return float64(cells) > 2*nprobe+recall.MinNProbe }

@@ -1,8 +1,8 @@
 package reader
 
 import (
-	"math"
 	"slices"
+	"sync"
 
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -53,6 +53,23 @@ func (v *Routes) cellsIn(parts []fanout.Part) (cells int) {
 	return cells
 }
 
+// isQuick reports whether a round gives no node more than quickCells, whichever owners are asked.
+func (v *Routes) isQuick(parts []fanout.Part) bool {
+	if cells := v.cellsIn(parts); cells <= quickCells || cells > quickRoundCells {
+		return cells <= quickCells
+	}
+	held := make(map[*fanout.Peer]int, 32)
+	for i := range parts {
+		for _, owner := range parts[i].Owners {
+			held[owner] += v.cellsIn(parts[i : i+1])
+			if held[owner] > quickCells {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // tag returns the cell for each of rows, or nil if the view has none. It is worked
 // out once, here, and travels with the write to the other gateways and the indexer.
 // It is also nil if this gateway lacks some cells, since those who have them would believe its tags.
@@ -70,34 +87,48 @@ func (v *Routes) Tag(rows *schema.Rows) []schema.Tag {
 // partsFor groups probes by region.
 func (v *Routes) partsFor(probes []ivf.Probe) []fanout.Part { return v.partsIn(nil, nil, probes) }
 
+// grouping is the working memory of partsIn.
+type grouping struct {
+	groupOf []int32 // by a region's position, its index in groups plus one; all zero between uses
+	groups  []regionGroup
+}
+
+type regionGroup struct{ region, cells int32 }
+
+var groupings = sync.Pool{New: func() any { return new(grouping) }}
+
 // partsIn is partsFor, in the memory of two empty slices if they have room.
 func (v *Routes) partsIn(parts []fanout.Part, cells []uint32, probes []ivf.Probe) []fanout.Part {
-	type group struct{ region, cells int32 }
-	groups, which := make([]group, 0, 256), make([]int32, 0, 1024)
-	var hints [1024]uint16 // where a region's group may be, plus one
+	g := groupings.Get().(*grouping)
+	if len(g.groupOf) < len(v.routed) {
+		g.groupOf = make([]int32, 2*len(v.routed))
+	}
+	groupOf, groups := g.groupOf, g.groups[:0]
 	for _, probe := range probes {
-		region := int32(probe.Region)
-		hint := &hints[uint(region)%uint(len(hints))]
-		i := int(*hint) - 1
-		if i >= 0 && groups[i].region != region {
-			i = slices.IndexFunc(groups, func(g group) bool { return g.region == region })
+		if groupOf[probe.Region] == 0 {
+			groups = append(groups, regionGroup{region: int32(probe.Region)})
+			groupOf[probe.Region] = int32(len(groups))
 		}
-		if i < 0 {
-			i, groups = len(groups), append(groups, group{region: region})
-		}
-		*hint = uint16(i%math.MaxUint16 + 1)
-		groups[i].cells++
-		which = append(which, int32(i))
+		groups[groupOf[probe.Region]-1].cells++
 	}
 	parts = slices.Grow(parts, len(groups)+len(v.strays))[:len(groups)]
 	cells = slices.Grow(cells, len(probes))[:len(probes)]
-	for i, g := range groups {
-		parts[i] = v.routed[g.region]
-		parts[i].Cells, cells = cells[:0:g.cells], cells[g.cells:]
+	start := int32(0)
+	for i, group := range groups {
+		parts[i] = v.routed[group.region]
+		parts[i].Cells = cells[start : start+group.cells : start+group.cells]
+		groups[i].cells, start = start, start+group.cells // It is now where the group's next cell goes.
 	}
-	for i, probe := range probes {
-		p := &parts[which[i]]
-		p.Cells, p.Benefit = append(p.Cells, probe.Cell), p.Benefit+cellBenefit(i, len(probes))
+	for rank, probe := range probes {
+		i := groupOf[probe.Region] - 1
+		cells[groups[i].cells] = probe.Cell
+		groups[i].cells++
+		parts[i].Benefit += cellBenefit(rank, len(probes))
 	}
+	for _, group := range groups {
+		groupOf[group.region] = 0
+	}
+	g.groups = groups
+	groupings.Put(g)
 	return parts
 }

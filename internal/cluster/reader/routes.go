@@ -28,9 +28,11 @@ type Routes struct {
 	// Parts holds every region. Those that are routed to are also in routed,
 	// in the atlas's order, and the others in strays.
 	Parts, routed, strays []fanout.Part
+	long                  []longRegion      // empty unless the metric is IP
 	Growing               *readreplica.View // the replica's index of the rows above it, if the replica is in this process
 	// Readers counts the reads and the samples that are using the view.
 	Readers atomic.Int32
+	text    textRoutes
 }
 
 // OpenView prepares to read from a view, until CloseView. Unless last is nil, it is an earlier view's
@@ -38,7 +40,10 @@ type Routes struct {
 func (r *Reader) OpenView(v *view.View, def *catalog.Collection, cells *cellmap.Atlas, last *Routes) *Routes {
 	routes := &Routes{View: v, Metric: def.Metric, Schema: &def.Schema, Atlas: cells, usesStore: v.OutgrowsVectorCache(def.Schema.Dim)}
 	if local := r.replica.Local(); local != nil {
-		routes.Growing = local.AddView(routes.ID(), cells, len(def.Shards))
+		routes.Growing = local.AddView(routes.ID(), cells)
+	}
+	if def.Metric == vector.IP {
+		routes.long = findLongRegions(v, cells.Regions)
 	}
 	var known []fanout.Part
 	if last != nil {
@@ -68,7 +73,7 @@ func (r *Reader) CloseView(v *Routes) {
 
 // Detach returns a copy of v that outlasts CloseView, for scans and counts. Its readers do not count as v's.
 func (v *Routes) Detach() *Routes {
-	return &Routes{View: v.View, Metric: v.Metric, Schema: v.Schema, Atlas: v.Atlas, Parts: v.Parts, routed: v.routed, strays: v.strays}
+	return &Routes{View: v.View, Metric: v.Metric, Schema: v.Schema, Atlas: v.Atlas, Parts: v.Parts, routed: v.routed, strays: v.strays, long: v.long}
 }
 
 // ID returns the name by which a replica knows the view.
@@ -79,6 +84,6 @@ func (v *Routes) ID() readreplica.ViewID {
 // Test looks for one key in every region of a view, to find out whether all of them are served.
 func (r *Reader) Test(ctx context.Context, v *Routes) error {
 	request := read.Scan((*filter.Expr)(nil).Among(v.Schema, []schema.Key{{}}), 1)
-	_, err := r.host.sealedCall(v, request, fanout.Interactive, time.Time{}).Read(ctx, v.Parts)
+	_, err := new(question).prepare(r.host, v, &request, fanout.Interactive, time.Time{}).Read(ctx, v.Parts)
 	return err
 }

@@ -35,6 +35,12 @@ const (
 	// Unless the calibrator needs one sooner, a full reference follows the last after auditGapPerCell
 	// for each cell of the collection. Those then take about 1% of a core.
 	auditGapPerCell = 60 * time.Microsecond
+	// An audit of more cells than this earns a rest of seconds, so it then delays only the next audit. Otherwise
+	// the calibrator would have too few samples to settle. See journal/search/calibrating-a-large-collection.md.
+	largeAudit, largeAuditRest = 50_000, 2 * restPerCell
+	// In a large cluster a reference also makes many calls. Beyond fewCalls those count too: one in
+	// a packet of its own takes 500 µs or more at its two ends, as cellsPerCall cells do.
+	fewCalls, cellsPerCall = 16, 1000
 )
 
 // finish tells the calibrator about an approximate search that gave some hits, and hands it to
@@ -50,7 +56,7 @@ func (s *search) finish(sealed *sealedAnswer, hits []read.Hit) {
 	now := time.Duration(wait.Elapsed())
 	due := s.calibration.Finish(sealed.nprobe, sealed.reprobed, now)
 	s.calibration.OfferQuery(s.request.Vector)
-	if !due {
+	if !due || !s.host.fanout.MaySample(now) {
 		return
 	}
 	// The common kinds can keep the sampler busy, so the rest of the queue is kept for urgent samples.
@@ -128,11 +134,14 @@ func (x sample) timeFor(cells int, each time.Duration) time.Duration {
 	return time.Duration(slowdown*float64(cells*vector.Breadth(x.reference.view.Schema.Dim))) * each
 }
 
-// take runs the sample's references, and returns how many cells they searched.
+func cellsForCalls(calls int) int { return cellsPerCall * max(calls-fewCalls, 0) }
+
+// take runs the sample's references, and returns for how many cells the sampler should rest.
 func (x sample) take(ctx context.Context) (cells int) {
 	s, limit := x.reference, x.reference.request.Limit
 	defer s.view.Readers.Add(-1)
 	defer s.recoverPanic("the sampling of recall")
+	defer func() { cells += cellsForCalls(s.timing.Calls) }()
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 
@@ -151,12 +160,16 @@ func (x sample) take(ctx context.Context) (cells int) {
 			return x.nearCells
 		}
 		seen = missed(x.hits, near.Hits, limit)
-		if int64(now) < s.nextAudit.Load() && !s.calibration.NeedsAudit() {
+		if !s.auditIsDue(all, now) {
 			s.calibration.AddNearSample(seen)
 			return x.nearCells
 		}
 		s.nprobe = 0
-		s.nextAudit.Store(int64(now + x.timeFor(all, auditGapPerCell)))
+		s.nextAudit.Store(int64(now + x.timeFor(all+cellsForCalls(len(s.view.Owners())), auditGapPerCell)))
+		if all > largeAudit {
+			s.earliestAudit.Store(int64(now + x.timeFor(all, largeAuditRest)))
+			all = 0
+		}
 	}
 	truth, err := s.run(ctx)
 	switch {
@@ -169,6 +182,15 @@ func (x sample) take(ctx context.Context) (cells int) {
 	return x.nearCells + all
 }
 
+// auditIsDue reports whether a near reference should be followed by one of so many cells.
+func (s *search) auditIsDue(cells int, now time.Duration) bool {
+	// Large audits are scarce, and the calibrator learns no blind spot from a blend's.
+	if cells > largeAudit && (int64(now) < s.earliestAudit.Load() || s.calibration.IsBlend()) {
+		return false
+	}
+	return int64(now) >= s.nextAudit.Load() || s.calibration.NeedsAudit()
+}
+
 // probeNear asks the sealed side for a near reference. It has one round, which leaves out no node.
 func (s *search) probeNear(ctx context.Context, request read.Request) (sealedAnswer, error) {
 	request.LongRows = request.Metric == vector.IP
@@ -177,7 +199,8 @@ func (s *search) probeNear(ctx context.Context, request read.Request) (sealedAns
 	for i, probe := range ring {
 		cells[i] = s.view.Atlas.Tag(probe)
 	}
-	results, err := s.call(request, fanout.Scan).Read(ctx, append(s.view.partsFor(ring), s.view.strays...))
+	parts := s.view.withLongRegions(s.view.partsFor(ring), &request, len(ring))
+	results, err := s.call(request, fanout.Scan).Read(ctx, append(parts, s.view.strays...))
 	return sealedAnswer{results: results, cells: cells}, err
 }
 

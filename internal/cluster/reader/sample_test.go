@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
@@ -122,5 +123,16 @@ func TestCostlyFiltersHaveASamplerOfTheirOwn(t *testing.T) {
 	must(t, err)
 	if len(s.host.samples) != 0 || len(s.host.costlySamples) != 1 {
 		t.Errorf("%d samples wait with the usual ones, and %d apart", len(s.host.samples), len(s.host.costlySamples))
+	}
+}
+
+func TestOnlyALargeAuditThatIsNeededWaitsForTheLast(t *testing.T) {
+	s := search{Reader: &Reader{}}
+	s.nextAudit.Store(int64(time.Minute))
+	s.earliestAudit.Store(int64(10 * time.Second))
+	s.calibration = s.calibrator.Begin(recall.Kind{Limit: 10, Target: recall.Default}, largeAudit)
+	small, early, late := s.auditIsDue(largeAudit, time.Second), s.auditIsDue(largeAudit+1, time.Second), s.auditIsDue(largeAudit+1, 10*time.Second)
+	if !small || early || !late {
+		t.Errorf("a small audit is due: %v; a large one, early: %v, and later: %v", small, early, late)
 	}
 }

@@ -23,7 +23,7 @@ func TestAGatewayThatCannotReadARegionSendsNoRowAwayFromIt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return &Routes{Atlas: a, Growing: new(readreplica.Replica).AddView(readreplica.ViewID{}, a, 1)}
+		return &Routes{Atlas: a, Growing: new(readreplica.Replica).AddView(readreplica.ViewID{}, a)}
 	}
 	lacking, whole := open("far", 100), open("near", 0)
 	var rows schema.Rows

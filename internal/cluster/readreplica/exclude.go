@@ -16,7 +16,7 @@ import (
 // A count, or a search in a neighbourhood that has just been taken down, needs the query nodes to
 // apply the whole mask. A small mask goes with the request as a list of keys. A large one is only
 // named: each query node fetches its keys from this node once, in pages, and remembers which rows
-// they hide for as long as it serves the view. So a read's memory does not grow with the backlog.
+// they hide until they are sealed. So a read's memory does not grow with the backlog.
 
 const (
 	// keyOverheadBytes is what a key counts for, beside its text, in the two limits below.
@@ -39,7 +39,12 @@ type Exclusion struct {
 }
 
 // Exclude returns all that a mask hides now. The caller must release it, once the query nodes have answered.
-func (r *Replica) Exclude(m Mask) Exclusion {
+func (r *Replica) Exclude(m Mask) Exclusion { return r.exclude(m, true) }
+
+// ExcludeThroughSnapshot is Exclude without the deletes that follow the snapshot. It is for statistics, and never for rows.
+func (r *Replica) ExcludeThroughSnapshot(m Mask) Exclusion { return r.exclude(m, false) }
+
+func (r *Replica) exclude(m Mask, laterDeletes bool) Exclusion {
 	e := Exclusion{Through: make([]hlc.Timestamp, len(m.shards)), shared: &r.host.shared}
 	room := maxListedBytes
 	list := func(keys []schema.Key) {
@@ -49,6 +54,9 @@ func (r *Replica) Exclude(m Mask) Exclusion {
 	for i, shard := range m.shards {
 		changes := shard.Since(m.frontier)
 		last := sort.Search(len(changes), func(j int) bool { return changes[j].Time > m.snapshot }) - 1
+		if !laterDeletes {
+			changes = changes[:last+1]
+		}
 		for j := 0; j < len(changes); j++ {
 			if room < 0 { // No keys will be listed, so only the last change up to the snapshot matters.
 				j = max(j, last)
@@ -129,7 +137,7 @@ func (s *sharedMirrors) serve(_ context.Context, ask protocol.AskChangedKeys) (p
 	mirror := s.byID[ask.Mirror].Segment
 	s.mu.Unlock()
 	if mirror == nil {
-		return protocol.ChangedKeys{}, failure.NotServed.Errorf("the read that named this mirror has ended")
+		return protocol.ChangedKeys{}, failure.NotServed.Errorf("the read that named this copy of the growing segment has ended")
 	}
 	_, newest := mirror.Bounds()
 	changes, err := mirror.Changes(ask.From.Through, newest)

@@ -31,8 +31,8 @@ type Read struct {
 	// Sealed has results for parts of the view that do not overlap. Each was asked for Asked.
 	Sealed []read.Result
 	Asked  read.Collector
-	// ByCell has an approximate search look only at the growing rows in Cells. Under a filter it
-	// may look further, and no cells means all of them.
+	// ByCell has an approximate search look only at the growing rows in Cells, where none means
+	// all of them. Under a filter it may look further.
 	ByCell bool
 	Cells  []schema.Tag
 	// Through is that of the Exclusion which the sealed side applied, or nil if it applied none.
@@ -90,6 +90,9 @@ func (r *Replica) finishAt(ctx context.Context, at shardclient.Snapshot, request
 
 // finish merges both sides of one read through the mask.
 func (r *Replica) finish(ctx context.Context, mask Mask, view ViewID, q *Read) Outcome {
+	if q.ByCell && len(q.Sealed) > 0 {
+		mask.expect(q.Sealed[0].Hits)
+	}
 	parts, err := r.appendGrowing(ctx, append(make([]read.Result, 0, 16), q.Sealed...), mask, view, q)
 	if err != nil {
 		return Outcome{Err: err}
@@ -103,7 +106,7 @@ func (r *Replica) finish(ctx context.Context, mask Mask, view ViewID, q *Read) O
 	return Outcome{Merged: merged, Token: token}
 }
 
-// appendGrowing appends to parts a result for each shard's mirror.
+// appendGrowing appends to parts the results of the mirrors.
 func (r *Replica) appendGrowing(ctx context.Context, parts []read.Result, mask Mask, id ViewID, q *Read) ([]read.Result, error) {
 	if mask.snapshot == mask.frontier {
 		return parts, nil
@@ -117,7 +120,10 @@ func (r *Replica) appendGrowing(ctx context.Context, parts []read.Result, mask M
 	if request.MaxDistance.Set {
 		reach = min(reach, request.MaxDistance.Distance)
 	}
-	if q.Slow || request.Filter != nil {
+	if request.Field != nil {
+		request.MaxDistance = read.Bound{Set: true, Distance: reach}
+	}
+	if q.Slow || request.Filter != nil || request.Field != nil {
 		turn := &growingTurn{ctx: ctx, queue: r.host.slowReads, slow: q.Slow}
 		turn.meter.Pause = turn.pause
 		defer turn.release()
@@ -125,6 +131,20 @@ func (r *Replica) appendGrowing(ctx context.Context, parts []read.Result, mask M
 		if err := turn.meter.Check(); err != nil {
 			return nil, err
 		}
+	}
+	byCell := q.ByCell && request.Filter.TextPlan() == nil // Postings find the rows that match text, whatever their cells.
+	// A search of every cell's codes gives the same answer as a scan, sooner.
+	if byCell || request.Approximate() && request.Filter == nil && view.nearlyFiled(mask.shards, mask.snapshot) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		cells := view.filed(mask.shards)
+		if err := cells.Prepare(ctx, mask.snapshot, &request); err != nil {
+			return nil, err
+		}
+		r.keepNewerViewsFiled(view, mask.snapshot)
+		result, err := cells.Nearest(mask.snapshot, q.Cells, reach, &request, q.Through...)
+		return append(parts, result), err
 	}
 	for i, shard := range mask.shards {
 		err := ctx.Err() // a long backlog is not worth reading for a caller that has left
@@ -134,12 +154,7 @@ func (r *Replica) appendGrowing(ctx context.Context, parts []read.Result, mask M
 		if q.Through != nil {
 			request.DeletedThrough = q.Through[i]
 		}
-		var result read.Result
-		if q.ByCell {
-			result, err = view.filed(i, shard).Nearest(mask.snapshot, q.Cells, reach, &request)
-		} else {
-			result, err = shard.Read(mask.frontier, mask.snapshot, &request)
-		}
+		result, err := shard.Read(mask.frontier, mask.snapshot, &request)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 )
 
@@ -11,8 +12,8 @@ import (
 type Finisher interface {
 	// Finish is Replica.Finish.
 	Finish(ctx context.Context, request *Request, buf []Outcome) (Reply, error)
-	// TryFinish is Finish, if that needs no message and no wait. Otherwise it does nothing, and returns false.
-	TryFinish(request *Request, buf []Outcome) (Reply, bool)
+	// StepFinish is Finish for a task. It must be called again, with the same arguments, until it returns task.Done.
+	StepFinish(context.Context, *task.Task, *Finishing) task.Status
 	// Local returns the replica if it is in this process, and otherwise nil.
 	Local() *Replica
 }
@@ -21,8 +22,7 @@ type Finisher interface {
 type Snapshots interface {
 	Ready() bool
 	Acquire(context.Context, shardclient.Freshness) (shardclient.Snapshot, error)
-	Request(shardclient.Freshness) shardclient.Pending
-	RequestThen(shardclient.Freshness, func(shardclient.Snapshot, error))
+	Request(shardclient.Freshness, *task.Task) shardclient.Pending
 	Check(shardclient.Snapshot) error
 }
 
@@ -32,19 +32,52 @@ var ErrNeedsMirrors = errors.New("the read needs a replica in its own process")
 // Local implements Finisher.
 func (r *Replica) Local() *Replica { return r }
 
-// TryFinish implements Finisher. It declines a read that is slow or has a filter, since that may have to wait its turn.
-func (r *Replica) TryFinish(request *Request, buf []Outcome) (Reply, bool) {
+// Finishing is a Finish under way.
+type Finishing struct {
+	Request Request
+	Buf     []Outcome
+	// These are set once it is done.
+	Reply Reply
+	Err   error
+	// Remote is the Finisher's own, while it has a call to another node out. Whoever gives up then must close it.
+	Remote interface{ Close() }
+}
+
+// StepFinish implements Finisher. A read that is slow or has a filter may have to wait its turn, and so may block.
+func (r *Replica) StepFinish(ctx context.Context, t *task.Task, f *Finishing) task.Status {
+	if t.MayBlock() {
+		f.Reply, f.Err = r.Finish(ctx, &f.Request, f.Buf)
+		return task.Done
+	}
+	at, known := f.Request.At, true
+	if !at.Taken() {
+		at, known = r.logs.Peek(f.Request.Freshness)
+	}
+	if !known || !r.isQuick(&f.Request, at) {
+		return task.Blocking
+	}
+	f.Reply = r.finishAt(ctx, at, &f.Request, f.Buf)
+	return task.Done
+}
+
+const (
+	// quickScanBytes of changes can be compared with a query in under a millisecond.
+	quickScanBytes = 2 << 20
+	// quickDeleteMemory is that of half a million keys. A mirror with more may be taking a bulk delete, whose keys take long to index.
+	quickDeleteMemory = 16 << 20
+)
+
+// isQuick reports whether a request is sure to hold up no worker, which the searches of other collections need too.
+func (r *Replica) isQuick(request *Request, at shardclient.Snapshot) bool {
+	bytes, deletes := 0, 0
+	for _, mirror := range at.Shards {
+		bytes, deletes = bytes+mirror.Size(), deletes+mirror.DeleteMemory()
+	}
 	for i := range request.Reads {
-		if q := &request.Reads[i]; q.Slow || q.Request.Filter != nil {
-			return Reply{}, false
+		q := &request.Reads[i]
+		if q.Slow || q.Request.Filter != nil || bytes > quickScanBytes && !(q.ByCell && r.view(request.View).nearlyFiled(at.Shards, at.Time)) {
+			return false
 		}
 	}
-	at, ok := request.At, true
-	if !at.Taken() {
-		at, ok = r.logs.Peek(request.Freshness)
-	}
-	if !ok {
-		return Reply{}, false
-	}
-	return r.finishAt(context.Background(), at, request, buf), true
+	return deletes <= quickDeleteMemory
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
@@ -29,7 +30,7 @@ func (m Mask) fate(key schema.Key) growing.Fate {
 // Changed reports whether a key was written or deleted between the frontier and the snapshot.
 func (m Mask) Changed(key schema.Key) bool { return m.fate(key).Changed }
 
-// Intact returns an error unless the feeds have held everything above the
+// Intact returns an error unless the replication streams have held everything above the
 // frontier all along. Floors only rise, so one check after the last use will do.
 func (m Mask) Intact() error {
 	for _, shard := range m.shards {
@@ -38,4 +39,15 @@ func (m Mask) Intact() error {
 		}
 	}
 	return nil
+}
+
+// expectedKeys is how many sealed hits have their fates prefetched. A usual search has fewer.
+const expectedKeys = 16
+
+// expect prepares to look up the first of some hits.
+func (m Mask) expect(hits []read.Hit) {
+	for i := range hits[:min(len(hits), expectedKeys)] {
+		key := hits[i].Key
+		m.shards[key.Shard(len(m.shards))].Expect(key)
+	}
 }

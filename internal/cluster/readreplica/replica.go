@@ -1,4 +1,4 @@
-// Package readreplica is the growing side of every read. A Replica follows a collection's feeds and holds
+// Package readreplica is the growing side of every read. A Replica follows a collection's replication streams and holds
 // its leases. Given what the query nodes found in a view with frontier F, it obtains a snapshot T,
 // hides the rows that have changed, and merges in the rows written in (F, T].
 //
@@ -34,6 +34,9 @@ func NewHost(net *transport.Network) *Host {
 	protocol.ChangedKeysMethod.Serve(net, maxChangedKeysCalls, h.shared.serve)
 	return h
 }
+
+// NewLoneHost returns a Host with no network, which can only Attach.
+func NewLoneHost() *Host { return &Host{slowReads: admission.NewGrowingScanQueue()} }
 
 // Open starts to follow a collection's writes above floor, as shardclient.Hub.Open does. Through the
 // Follower the caller writes to the logs, trims the mirrors, and in the end gives up the leases.

@@ -27,15 +27,19 @@ type ViewID struct {
 type View struct {
 	id       ViewID
 	atlas    *cellmap.Atlas
-	cells    []atomic.Pointer[growing.Cells] // by shard; made ahead, or by the first search
+	cells    atomic.Pointer[growing.Cells] // made ahead, or by the first search
 	searched atomic.Bool
 }
 
 // AddView lets reads search a view by cell, until DropView. Calls must not overlap.
-func (r *Replica) AddView(id ViewID, atlas *cellmap.Atlas, shards int) *View {
-	v := &View{id: id, atlas: atlas, cells: make([]atomic.Pointer[growing.Cells], shards)}
-	if held := r.heldViews(); len(held) > 0 && held[0].searched.Load() {
-		v.fileAhead(held[0])
+func (r *Replica) AddView(id ViewID, atlas *cellmap.Atlas) *View {
+	v := &View{id: id, atlas: atlas}
+	// Views often come in pairs, and searches may not have reached the last one yet.
+	for _, held := range r.heldViews() {
+		if held.searched.Load() {
+			v.fileAhead(held)
+			break
+		}
 	}
 	r.changing.Lock()
 	defer r.changing.Unlock()
@@ -67,8 +71,33 @@ func (r *Replica) view(id ViewID) *View {
 	return nil
 }
 
+// keepNewerViewsFiled has a search of v do a little for the views that will replace it. Stateless
+// gateways turn to one later than the replica has it, and would find all the rows since then unfiled.
+func (r *Replica) keepNewerViewsFiled(v *View, snapshot hlc.Timestamp) {
+	for _, newer := range r.heldViews() {
+		if newer == v {
+			return
+		}
+		if cells := newer.cells.Load(); cells != nil {
+			cells.KeepUp(snapshot)
+		}
+	}
+}
+
 // LacksCells implements growing.PartialTagger. It holds while a region's centroids cannot be read, and the view does not mark it as damaged.
 func (v *View) LacksCells() bool { return len(v.atlas.Damaged) > 0 }
+
+// LongLength implements growing.MeasuringTagger.
+func (v *View) LongLength() float32 { return v.atlas.LongLength() }
+
+// HasCell implements growing.ListingTagger.
+func (v *View) HasCell(cell schema.Tag) bool {
+	_, has := v.atlas.Find(cell)
+	return has
+}
+
+// Metric implements growing.ListingTagger.
+func (v *View) Metric() vector.Metric { return v.id.Metric }
 
 // Retag implements growing.Tagger. A view has no cells when its collection is empty, or when
 // every region was clustered for another metric. No search of it probes a cell, so any tag will do.
@@ -80,17 +109,17 @@ func (v *View) Retag(hint schema.Tag, vec []float32) schema.Tag {
 	return v.atlas.Tag(v.atlas.Table.Nearest(vec))
 }
 
-// filed returns the rows of shard i's mirror, filed under this view's cells.
-func (v *View) filed(i int, mirror *growing.Segment) *growing.Cells {
+// filed returns the rows of the mirrors, filed under this view's cells.
+func (v *View) filed(mirrors []*growing.Segment) *growing.Cells {
 	if !v.searched.Load() { // a store would have every search fight over the cache line
 		v.searched.Store(true)
 	}
-	cells := v.cells[i].Load()
-	if cells == nil || cells.Segment() != mirror {
+	cells := v.cells.Load()
+	if cells == nil || !slices.Equal(cells.Segments(), mirrors) {
 		old := cells
-		cells = growing.NewCells(mirror, v.id.Frontier, v)
-		if !v.cells[i].CompareAndSwap(old, cells) {
-			return v.filed(i, mirror) // searches that race must share one, or each would file every row
+		cells = growing.NewCells(v.id.Frontier, v, mirrors...)
+		if !v.cells.CompareAndSwap(old, cells) {
+			return v.filed(mirrors) // searches that race must share one, or each would file every row
 		}
 	}
 	return cells
@@ -100,18 +129,68 @@ func (v *View) filed(i int, mirror *growing.Segment) *growing.Cells {
 // any search can see this one. Rows whose regions were rewritten are routed again,
 // and every search would otherwise wait for that: up to half a second, each view.
 func (v *View) fileAhead(last *View) {
-	if v.atlas.Table.Cells() == 0 {
+	earlier := last.cells.Load()
+	if v.atlas.Table.Cells() == 0 || earlier == nil {
 		return
 	}
-	var shards panics.Group
-	for i := range v.cells {
-		if cells := last.cells[i].Load(); cells != nil {
-			file := func() error {
-				v.cells[i].Store(cells.Next(v.id.Frontier, v))
-				return nil
+	cells := earlier.Next(v.id.Frontier, v)
+	if v.hasManyStaleTags(cells.Segments()) {
+		retagShards(cells)
+	}
+	cells.Inherit(earlier)
+	_ = cpu.Run(cpu.Handoff, func() error {
+		for range filingPasses {
+			cells.File()
+		}
+		return nil
+	})
+	v.cells.Store(cells)
+}
+
+// Each pass files the rows that came during the last, and is about ten times shorter. The first search files the rest.
+const filingPasses = 4
+
+// manyStaleTags take one core about a third of a second to replace, in a large collection.
+const manyStaleTags = 16_000
+
+// hasManyStaleTags judges by a sample of the rows.
+func (v *View) hasManyStaleTags(mirrors []*growing.Segment) bool {
+	const samples = 512
+	stale := 0
+	for _, mirror := range mirrors {
+		changes := mirror.Since(v.id.Frontier)
+		stride := len(changes)/samples + 1
+		for i := 0; i < len(changes); i += stride {
+			var tag schema.Tag
+			if tags := changes[i].Tags; len(tags) > 0 {
+				tag = tags[0]
 			}
-			shards.Go(func() error { return cpu.Run(cpu.Handoff, file) })
+			if _, found := v.atlas.Find(tag); !found {
+				stale += stride * changes[i].Rows.Len()
+			}
 		}
 	}
+	return stale > manyStaleTags
+}
+
+// retagShards retags every shard at once. That reads each row once more, and stops the world twice for each shard.
+func retagShards(cells *growing.Cells) {
+	var shards panics.Group
+	for i := range cells.Segments() {
+		retag := func() error {
+			cells.Retag(i)
+			return nil
+		}
+		shards.Go(func() error { return cpu.Run(cpu.Handoff, retag) })
+	}
 	_ = shards.Wait()
+}
+
+// nearlyFiled reports whether a search of v, which may be nil, has few rows to file first.
+func (v *View) nearlyFiled(mirrors []*growing.Segment, snapshot hlc.Timestamp) bool {
+	if v == nil {
+		return false
+	}
+	cells := v.cells.Load()
+	return cells != nil && slices.Equal(cells.Segments(), mirrors) && cells.NearlyFiled(snapshot)
 }

@@ -63,9 +63,8 @@ func (c *Collection) ask(ctx context.Context, n need, lane transport.Lane, kind 
 // askHedged is ask for a quick question. A replica that is waiting for the logs may be silent for as long as timeout.
 func (c *Collection) askHedged(ctx context.Context, n need, timeout time.Duration, kind transport.Kind, body []byte, answer replicarpc.Message) error {
 	reply, err := c.retry(ctx, n, func(replicas []*replica) ([]byte, error) {
-		call := fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: func(w *codec.Writer, _ []fanout.Part) { w.Raw(body) }}
-		call.Class.Timeout = timeout
-		replies, err := call.AskAssigned(ctx, []fanout.Assignment{{Peer: c.first(replicas, n.issuer).node.Peer, Parts: asPart(replicas)}}, nil)
+		var h hedgedCall
+		replies, err := h.call.AskAssigned(ctx, h.prepare(c, replicas, n.issuer, timeout, kind, body), nil)
 		if err != nil {
 			return nil, err
 		}
@@ -112,14 +111,35 @@ func (c *Collection) pause(ctx context.Context, earlierAttempts int) error {
 	return wait.Sleep(ctx, retryPause)
 }
 
-// asPart describes a call that any of some replicas can answer.
-func asPart(replicas []*replica) []fanout.Part {
-	owners := make([]*fanout.Peer, len(replicas))
-	for i, r := range replicas {
-		owners[i] = r.node.Peer
-	}
-	return []fanout.Part{{Owners: owners}}
+// hedgedCall is a call that any of some replicas can answer. It keeps its memory from one use to the next.
+type hedgedCall struct {
+	call       fanout.Call
+	body       []byte
+	part       [1]fanout.Part
+	assignment [1]fanout.Assignment
 }
+
+// prepare sets h.call, and returns whom to ask first.
+func (h *hedgedCall) prepare(c *Collection, replicas []*replica, issuer shardclient.Issuer, timeout time.Duration, kind transport.Kind, body []byte) []fanout.Assignment {
+	h.body, h.call = body, fanout.Call{Client: c.client.fanout, Kind: kind, Class: fanout.Interactive, Encode: h.call.Encode, OwnersShareLoad: true}
+	h.call.Class.Timeout = timeout
+	if h.call.Encode == nil {
+		h.call.Encode = func(w *codec.Writer, _ []fanout.Part) { w.Raw(h.body) }
+	}
+	h.part[0].Owners = appendPeers(h.part[0].Owners[:0], replicas)
+	h.assignment[0] = fanout.Assignment{Peer: c.first(replicas, issuer).node.Peer, Parts: h.part[:]}
+	return h.assignment[:]
+}
+
+func appendPeers(peers []*fanout.Peer, replicas []*replica) []*fanout.Peer {
+	for _, r := range replicas {
+		peers = append(peers, r.node.Peer)
+	}
+	return peers
+}
+
+// usualReplicas is room for the replicas of a collection.
+const usualReplicas = 8
 
 // first returns the replica that is an issuer, if that is among some replicas, and otherwise chooses one.
 func (c *Collection) first(replicas []*replica, issuer shardclient.Issuer) *replica {
@@ -136,8 +156,7 @@ func (c *Collection) first(replicas []*replica, issuer shardclient.Issuer) *repl
 
 // choose returns one of some replicas, passing over any that reads have found to be slow.
 func choose(replicas []*replica) *replica {
-	assignments, _ := fanout.Assign(asPart(replicas), nil, false)
-	return replicas[slices.IndexFunc(replicas, func(r *replica) bool { return r.node.Peer == assignments[0].Peer })]
+	return replicas[fanout.Choose(appendPeers(make([]*fanout.Peer, 0, usualReplicas), replicas))]
 }
 
 // call waits for one replica's reply, unless another becomes fitter for the need.
@@ -150,12 +169,16 @@ func (c *Collection) call(ctx context.Context, r *replica, n need, lane transpor
 }
 
 func (c *Collection) marshal(ctx context.Context, question replicarpc.Message) []byte {
+	const usualSize = 2 << 10
+	return protocol.MarshalLarge(new(c.envelope(ctx, question)), usualSize)
+}
+
+func (c *Collection) envelope(ctx context.Context, question replicarpc.Message) replicarpc.Call {
 	call := replicarpc.Call{Collection: c.id, Body: question}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.Timeout = max(time.Until(deadline), 1)
 	}
-	const usualSize = 2 << 10
-	return protocol.MarshalLarge(&call, usualSize)
+	return call
 }
 
 // unmarshal decodes a reply into answer, and returns the replica's error if it gave one.

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
@@ -26,6 +27,7 @@ type Collection struct {
 
 	client    *Client
 	id        catalog.ID
+	keyType   schema.Type
 	windows   windows
 	deletes   deleteRecord
 	snapshots snapshotQueue
@@ -52,9 +54,10 @@ type User interface {
 
 // replica is what the gateway last heard of one.
 type replica struct {
-	node   *node
-	remote shardclient.Remote
-	views  []readreplica.ViewID
+	node      *node
+	remote    shardclient.Remote
+	views     []readreplica.ViewID
+	announced fitness // what it was when the waiting calls were last woken
 }
 
 // fitness orders replicas. A call goes to one of the fittest.
@@ -89,7 +92,7 @@ func (c *Collection) Start(user User) {
 
 // Open returns a Collection that knows of no replica until it is started.
 func (c *Client) Open(def *catalog.Collection) *Collection {
-	return &Collection{client: c, id: def.ID, windows: newWindows(), nextSamples: map[*fanout.Peer]uint64{},
+	return &Collection{client: c, id: def.ID, keyType: def.Schema.Key.Type, windows: newWindows(), nextSamples: map[*fanout.Peer]uint64{},
 		deletes: deleteRecord{shards: make([]protocol.Mirror, len(def.Shards))}}
 }
 
@@ -155,7 +158,6 @@ func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica
 	if said != nil && c.user != nil {
 		c.user.ImportSamples(said.Samples.Samples)
 	}
-	defer c.wakeCalls()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if said != nil {
@@ -163,7 +165,10 @@ func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica
 	}
 	onNode := func(r *replica) bool { return r.node == n }
 	if said == nil || len(said.Views) == 0 {
-		c.replicas = slices.DeleteFunc(c.replicas, onNode)
+		if slices.ContainsFunc(c.replicas, onNode) {
+			c.replicas = slices.DeleteFunc(c.replicas, onNode)
+			c.announce()
+		}
 		return
 	}
 	if !slices.ContainsFunc(c.replicas, onNode) {
@@ -171,6 +176,10 @@ func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica
 	}
 	r := c.replicas[slices.IndexFunc(c.replicas, onNode)]
 	r.remote.Hear(asked, c.client.now(), said.Status)
+	// Thousands of calls may be waiting for busy replicas, and polls are most frequent just then.
+	if r.fitness() != r.announced || !slices.Equal(r.views, said.Views) {
+		c.announce()
+	}
 	r.views, c.nextSamples[n.Peer] = said.Views, said.Samples.Next
 	c.wasReady = c.wasReady || said.Status.Ready
 	c.deletes.trim(said.Views[len(said.Views)-1].Frontier)
@@ -179,13 +188,21 @@ func (c *Collection) hear(n *node, asked time.Duration, said *replicarpc.Replica
 func (c *Collection) wakeCalls() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.announce()
+}
+
+// announce wakes the waiting calls. The caller holds mu.
+func (c *Collection) announce() {
+	for _, r := range c.replicas {
+		r.announced = r.fitness()
+	}
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil
 	}
 }
 
-// nextChange returns a channel that is closed at the next news of any replica.
+// nextChange returns a channel that is closed when any replica next changes.
 func (c *Collection) nextChange() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -199,17 +216,22 @@ func (c *Collection) nextChange() <-chan struct{} {
 type need struct {
 	enough fitness             // any more is no advantage
 	suits  func(*replica) bool // or nil; it is called under Collection.mu
+	view   *readreplica.ViewID // one that the replica must hold, or nil
 	issuer shardclient.Issuer  // unless zero, the replica that a hedged call asks first
 }
 
 // fittest returns the fittest of the replicas that suit a need.
-func (c *Collection) fittest(n need) (replicas []*replica, best fitness) {
+func (c *Collection) fittest(n need) ([]*replica, fitness) {
+	return c.fittestIn(make([]*replica, 0, usualReplicas), n)
+}
+
+// fittestIn is apart so that fittest is inlined, and its callers can keep the list on their stacks.
+func (c *Collection) fittestIn(replicas []*replica, n need) (_ []*replica, best fitness) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	replicas = make([]*replica, 0, len(c.replicas))
 	for _, r := range c.replicas {
 		f := min(r.fitness(), n.enough)
-		if f < best || n.suits != nil && !n.suits(r) {
+		if f < best || n.suits != nil && !n.suits(r) || n.view != nil && !slices.Contains(r.views, *n.view) {
 			continue
 		}
 		if f > best {
@@ -266,22 +288,6 @@ func (c *Collection) Clock() (latest hlc.Timestamp) {
 		}
 	}
 	return latest
-}
-
-// ShardClocks is shardclient.Status.Clocks at present, by the replicas that have heard best.
-func (c *Collection) ShardClocks() (clocks []hlc.Timestamp) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.client.now()
-	for _, r := range c.replicas {
-		for shard := range r.remote.Clocks {
-			if shard == len(clocks) {
-				clocks = append(clocks, 0)
-			}
-			clocks[shard] = max(clocks[shard], r.remote.ClockAt(shard, now))
-		}
-	}
-	return clocks
 }
 
 // errEnded returns why the collection takes no more calls, or nil.

@@ -27,7 +27,7 @@ type deleteRecord struct {
 // add notes the parts of a write that have been applied.
 func (d *deleteRecord) add(w *shardclient.Write, outcome *shardclient.Outcome) {
 	for shard, at := range outcome.Times {
-		if at == 0 || w.Retry.DryRun {
+		if at == 0 || w.Retry.DryRun || w.Retry.AuditOnly {
 			continue
 		}
 		applied := protocol.MirroredWrite{Time: at, Deletes: w.Parts[shard].Deletes}

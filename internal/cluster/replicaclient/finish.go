@@ -47,27 +47,35 @@ func (c *Collection) Leased() bool {
 // Local implements readreplica.Finisher.
 func (*Collection) Local() *readreplica.Replica { return nil }
 
-// TryFinish implements readreplica.Finisher.
-func (*Collection) TryFinish(*readreplica.Request, []readreplica.Outcome) (readreplica.Reply, bool) {
-	return readreplica.Reply{}, false
-}
-
 // Finish implements readreplica.Finisher.
 func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, buf []readreplica.Outcome) (readreplica.Reply, error) {
-	for i := range request.Reads {
-		if !replicarpc.CanFinish(&request.Reads[i]) {
-			return failEach(request, buf, readreplica.ErrNeedsMirrors), nil
-		}
+	if !canSend(request) {
+		return failEach(request, buf, readreplica.ErrNeedsMirrors), nil
 	}
-	at, asked := request.At, c.client.ticketClock()
+	asked := c.client.ticketClock()
 	finished := replicarpc.Finished{Outcomes: buf[len(buf):]}
 	err := c.sendFinish(ctx, request, &finished)
+	return c.replyOf(ctx, request, asked, &finished, err)
+}
+
+func canSend(request *readreplica.Request) bool {
+	for i := range request.Reads {
+		if !replicarpc.CanFinish(&request.Reads[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// replyOf returns the outcome of a request that was sent at some time by the tickets' clock.
+func (c *Collection) replyOf(ctx context.Context, request *readreplica.Request, asked time.Duration, finished *replicarpc.Finished, err error) (readreplica.Reply, error) {
+	at := request.At
 	if errors.Is(err, failure.Overloaded) { // Only its code and its text have crossed the network.
 		err = admission.ErrReplicasBusy
 	}
 	switch {
 	case err != nil && at.Taken():
-		return failEach(request, buf, err), nil
+		return failEach(request, nil, err), nil
 	case err != nil && errors.Is(err, ctx.Err()):
 		return readreplica.Reply{}, failure.Unavailable.Errorf("waiting for a read replica: %w", err)
 	case err != nil:
@@ -83,9 +91,7 @@ func (c *Collection) Finish(ctx context.Context, request *readreplica.Request, b
 
 // sendFinish sends a request to the replica that gave its snapshot, or to any if it has none. One that may move is hedged on the others.
 func (c *Collection) sendFinish(ctx context.Context, request *readreplica.Request, finished *replicarpc.Finished) error {
-	body := c.marshal(ctx, &replicarpc.Finish{
-		Ticket: request.At.Ticket(), MayMove: request.MayMove, Freshness: request.Freshness, View: request.View, Reads: request.Reads,
-	})
+	body := c.marshal(ctx, new(finishMessage(request)))
 	lane := transport.Fast
 	if len(body) > maxQuickBytes || slices.ContainsFunc(request.Reads, mayBeLong) {
 		lane = transport.Bulk
@@ -94,15 +100,27 @@ func (c *Collection) sendFinish(ctx context.Context, request *readreplica.Reques
 	if request.At.Taken() && !hedged {
 		return c.redeem(ctx, request.At.Issuer, lane, body, finished)
 	}
-	n := need{enough: ready, issuer: request.At.Issuer}
-	if some, _ := c.Holds(request.View); some {
-		n.suits = func(r *replica) bool { return slices.Contains(r.views, request.View) }
-	}
+	n := c.needOf(request)
 	if lane == transport.Fast {
 		return c.askHedged(ctx, n, snapshotTimeout, protocol.KindFinish, body, finished)
 	}
 	_, err := c.ask(ctx, n, lane, protocol.KindFinish, body, finished)
 	return err
+}
+
+func finishMessage(request *readreplica.Request) replicarpc.Finish {
+	return replicarpc.Finish{
+		Ticket: request.At.Ticket(), MayMove: request.MayMove, Freshness: request.Freshness, View: request.View, Reads: request.Reads,
+	}
+}
+
+// needOf says which replicas can take a request that is not bound to its ticket's.
+func (c *Collection) needOf(request *readreplica.Request) need {
+	n := need{enough: ready, issuer: request.At.Issuer}
+	if some, _ := c.Holds(request.View); some {
+		n.view = &request.View
+	}
+	return n
 }
 
 // mayBeLong reports whether a read may take long, or return many whole rows.

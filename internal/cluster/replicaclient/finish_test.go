@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
@@ -37,5 +38,19 @@ func TestASearchThatMayMoveLeavesItsTicketsReplica(t *testing.T) {
 	reply, err := c.Finish(ctx, &readreplica.Request{At: shardclient.Snapshot{Issuer: stopped, Time: 5}, MayMove: true}, nil)
 	if err != nil || reply.At.Issuer != healthy || reply.At.Time != 9 {
 		t.Errorf("the search was finished at %+v: %v", reply.At, err)
+	}
+
+	pool, blocked := task.NewPool(1), make(chan bool, 1)
+	defer pool.Close()
+	f := readreplica.Finishing{Request: readreplica.Request{At: shardclient.Snapshot{Issuer: stopped, Time: 5}, MayMove: true}}
+	pool.Start(ctx, task.Func(func(batched *task.Task) task.Status {
+		status := c.StepFinish(ctx, batched, &f)
+		if status == task.Done {
+			blocked <- batched.MayBlock()
+		}
+		return status
+	}))
+	if <-blocked || f.Err != nil || f.Reply.At.Issuer != healthy {
+		t.Errorf("in a batch, it needed a goroutine or was finished at %+v: %v", f.Reply.At, f.Err)
 	}
 }

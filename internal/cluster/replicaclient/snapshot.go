@@ -5,13 +5,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 )
 
-// maxSnapshotCalls is how many requests for the same freshness may be under way. Further queries share the
-// next, so the calls to a replica do not grow with the queries that are waiting for its barriers.
-const maxSnapshotCalls = 4
+const (
+	// maxSnapshotCalls is how many requests for the same freshness may begin together. Further queries share the
+	// next, so the calls to a replica do not grow with the queries that are waiting for its barriers.
+	maxSnapshotCalls = 4
+	// One more may begin each snapshotCallGap, up to maxSpacedCalls. Otherwise a query that follows a burst would wait for two barriers.
+	snapshotCallGap, maxSpacedCalls = 3 * time.Millisecond, 16
+)
 
 type snapshotCallback = func(shardclient.Snapshot, error)
 
@@ -27,6 +32,7 @@ type snapshotGroup struct {
 	calls   int
 	waiting []snapshotCallback
 	since   time.Time // when the first of those arrived
+	timed   bool      // a timer will make their call, unless another call ends first
 }
 
 // request passes done a snapshot that fetch, called on another goroutine, has returned.
@@ -41,24 +47,42 @@ func (q *snapshotQueue) request(want shardclient.Freshness, done snapshotCallbac
 		g = &snapshotGroup{}
 		q.groups[want] = g
 	}
-	if g.calls == maxSnapshotCalls {
-		if g.waiting == nil {
-			g.since = time.Now()
-		}
-		g.waiting = append(g.waiting, done)
+	if g.calls < maxSnapshotCalls {
+		g.calls++
+		go q.call(want, []snapshotCallback{done}, fetch)
 		return
 	}
-	g.calls++
-	go func() {
-		for batch := []snapshotCallback{done}; batch != nil; {
-			at, err := fetch()
-			served, next := q.ended(want, batch, err)
-			for _, done := range served {
-				done(at, err)
-			}
-			batch = next
+	if g.waiting == nil {
+		g.since = time.Now()
+	}
+	g.waiting = append(g.waiting, done)
+	if !g.timed && g.calls < maxSpacedCalls {
+		g.timed = true
+		time.AfterFunc(snapshotCallGap, func() { q.call(want, q.takeWaiting(g), fetch) })
+	}
+}
+
+// takeWaiting returns the queries that have waited for a timer, and counts their call. It is nil if they have had one meanwhile.
+func (q *snapshotQueue) takeWaiting(g *snapshotGroup) (batch []snapshotCallback) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	batch, g.waiting, g.timed = g.waiting, nil, false
+	if batch != nil {
+		g.calls++
+	}
+	return batch
+}
+
+// call fetches a snapshot for a batch of queries, and then for any that have been waiting meanwhile.
+func (q *snapshotQueue) call(want shardclient.Freshness, batch []snapshotCallback, fetch func() (shardclient.Snapshot, error)) {
+	for batch != nil {
+		at, err := fetch()
+		served, next := q.ended(want, batch, err)
+		for _, done := range served {
+			done(at, err)
 		}
-	}()
+		batch = next
+	}
 }
 
 // ended takes the end of a batch's call. It returns who gets its result, and the next batch if there is one.
@@ -79,22 +103,17 @@ func (q *snapshotQueue) ended(want shardclient.Freshness, batch []snapshotCallba
 	return batch, next
 }
 
-// RequestThen implements readreplica.Snapshots.
-func (c *Collection) RequestThen(want shardclient.Freshness, done func(shardclient.Snapshot, error)) {
+// Request implements readreplica.Snapshots.
+func (c *Collection) Request(want shardclient.Freshness, waiting *task.Task) shardclient.Pending {
+	pending, done := shardclient.NewPending(waiting)
 	c.snapshots.request(want, done, func() (shardclient.Snapshot, error) {
 		reply, err := c.Finish(context.Background(), &readreplica.Request{Freshness: want}, nil)
 		return reply.At, err
 	})
-}
-
-// Request implements readreplica.Snapshots.
-func (c *Collection) Request(want shardclient.Freshness) shardclient.Pending {
-	pending, done := shardclient.NewPending()
-	c.RequestThen(want, done)
 	return pending
 }
 
 // Acquire implements readreplica.Snapshots.
 func (c *Collection) Acquire(ctx context.Context, want shardclient.Freshness) (shardclient.Snapshot, error) {
-	return c.Request(want).Wait(ctx)
+	return c.Request(want, nil).Wait(ctx)
 }

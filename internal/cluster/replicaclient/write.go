@@ -78,6 +78,8 @@ func (*Collection) CheckBans(context.Context, []schema.Write, shardclient.Retry)
 
 // Write forwards a write. shardclient.Forwarding decides what to send, and what the client may be told.
 func (c *Collection) Write(ctx context.Context, w shardclient.Write) (hlc.Timestamp, []schema.Key, error) {
+	began := time.Now()
+	defer func() { shardclient.WriteTimerOf(ctx).Add(began, shardclient.WriteWait{Forwarded: time.Since(began)}) }()
 	now := c.client.now()
 	w.SetAges(c.client.origin, now)
 	f := shardclient.Forward(now, w, c.client.nextName())
@@ -185,6 +187,9 @@ func (c *Collection) settle(f *shardclient.Forwarding, call *openCall, reply []b
 		c.mu.Lock()
 		call.to.remote.Hear(call.asked, c.client.now(), outcome.Status)
 		c.mu.Unlock()
+	}
+	if banned, ok := errors.AsType[*shardclient.BannedError](outcome.Err); ok {
+		banned.KeyType = c.keyType
 	}
 	return outcome, outcome.Err != nil && f.Failed(outcome.Err)
 }

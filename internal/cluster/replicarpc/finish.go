@@ -2,6 +2,7 @@ package replicarpc
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -52,23 +53,32 @@ func (m *Finish) Encode(w *codec.Writer) {
 	}
 }
 
-// Decode implements codec.Decoder.
+// Decode implements codec.Decoder. It reuses the memory of m.Reads.
 func (m *Finish) Decode(r *codec.Reader) {
 	m.Ticket.Decode(r)
 	m.MayMove, m.Freshness, m.View = r.Bool(), decodeFreshness(r), decodeView(r)
-	m.Reads = make([]readreplica.Read, r.Count(16))
+	m.Reads = resized(m.Reads, r.Count(16))
 	for i := range m.Reads {
 		q := &m.Reads[i]
 		q.Request.Decode(r)
-		q.Asked.Limit, q.ByCell, q.Slow, q.Cells = int(r.Uint()), r.Bool(), r.Bool(), schema.DecodeTags(r)
-		q.Sealed = make([]read.Result, r.Count(1))
+		q.Asked.Limit, q.ByCell, q.Slow = int(r.Uint()), r.Bool(), r.Bool()
+		q.Cells = schema.DecodeTags(r)
+		q.Sealed = resized(q.Sealed, r.Count(1))
 		for part := range q.Sealed {
-			q.Sealed[part].Hits = make([]read.Hit, r.Count(scoreBytes))
+			q.Sealed[part].Hits = resized(q.Sealed[part].Hits, r.Count(scoreBytes))
 			for j := range q.Sealed[part].Hits {
 				decodeScore(r, &q.Sealed[part].Hits[j])
 			}
 		}
 	}
+}
+
+// resized returns a list of n elements, or nil if that is none. They keep whatever they held.
+func resized[T any](list []T, n int) []T {
+	if n == 0 {
+		return nil
+	}
+	return slices.Grow(list[:0], n)[:n]
 }
 
 const scoreBytes = 12

@@ -95,9 +95,12 @@ func BenchmarkRefile(b *testing.B) {
 		}
 		mirror.Append(c)
 	}
-	cells := growing.NewCells(mirror, 0, g.views()[0].Growing)
+	cells := growing.NewCells(0, g.views()[0].Growing, mirror)
 	for b.ReportAllocs(); b.Loop(); {
-		cells = cells.Next(0, g.views()[0].Growing)
+		next := cells.Next(0, g.views()[0].Growing)
+		next.Inherit(cells)
+		next.File()
+		cells = next
 	}
 }
 

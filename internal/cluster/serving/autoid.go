@@ -86,7 +86,8 @@ func (h *Host) TakeAutoIDs(ctx context.Context, id catalog.ID, shard int, n int6
 		return 0, 0, err
 	}
 	if c.remote == nil {
-		return c.takeAutoIDs(ctx, shard, n)
+		first, free, err = c.takeAutoIDs(ctx, shard, n)
+		return first, free, h.Explain(id, err)
 	}
 	var ids replicarpc.AutoIDs
 	err = c.remote.Ask(ctx, transport.Fast, protocol.KindTakeAutoIDs, &replicarpc.TakeAutoIDs{Shard: shard, Count: n}, &ids)
@@ -315,20 +316,31 @@ func (c *Collection) checkSpareAutoIDs(ctx context.Context) error {
 	return nil
 }
 
-// keepCheckingSpareAutoIDs has the spare blocks read as soon as they are reserved, until ctx ends.
-func (h *Host) keepCheckingSpareAutoIDs(ctx context.Context) {
+// spareAutoIDs keeps a spare block of auto IDs for each open collection that has them.
+type spareAutoIDs struct {
+	*registry
+	newCollections wait.Signal // some may have been opened
+	newSpares      wait.Signal // some have gained a spare block
+}
+
+func newSpareAutoIDs(collections *registry) *spareAutoIDs {
+	return &spareAutoIDs{registry: collections, newCollections: wait.NewSignal(), newSpares: wait.NewSignal()}
+}
+
+// keepChecking has the spare blocks read as soon as they are reserved, until ctx ends.
+func (s *spareAutoIDs) keepChecking(ctx context.Context) {
 	ticker := time.NewTicker(sparePause)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-h.newSpares:
+		case <-s.newSpares:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
 		var checks panics.Group
 		checks.SetLimit(spareChecksAtOnce)
-		for _, c := range *h.open.Load() {
+		for _, c := range *s.open.Load() {
 			if c.remote == nil && c.def.Load().Schema.AutoID {
 				checks.Go(func() error { return c.checkSpareAutoIDs(ctx) })
 			}
@@ -337,15 +349,15 @@ func (h *Host) keepCheckingSpareAutoIDs(ctx context.Context) {
 	}
 }
 
-// keepSpareAutoIDs reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
-func (h *Host) keepSpareAutoIDs(ctx context.Context) {
+// keepReserving reserves a spare block for each collection with auto IDs as it is opened, until ctx ends.
+func (s *spareAutoIDs) keepReserving(ctx context.Context) {
 	for {
 		select {
-		case <-h.newCollections:
+		case <-s.newCollections:
 		case <-ctx.Done():
 			return
 		}
-		for h.reserveSpareAutoIDs(ctx) != nil {
+		for s.reserve(ctx) != nil {
 			if wait.Sleep(ctx, sparePause) != nil {
 				return
 			}
@@ -353,10 +365,10 @@ func (h *Host) keepSpareAutoIDs(ctx context.Context) {
 	}
 }
 
-// reserveSpareAutoIDs serves all the collections that have no block with one change of the catalog.
-func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
+// reserve serves all the collections that have no block with one change of the catalog.
+func (s *spareAutoIDs) reserve(ctx context.Context) error {
 	blocks := map[*Collection]idBlock{}
-	for _, c := range *h.open.Load() {
+	for _, c := range *s.open.Load() {
 		if c.remote == nil && c.def.Load().Schema.AutoID && !c.autoIDs.hasAnyBlock() {
 			blocks[c] = idBlock{}
 		}
@@ -366,7 +378,7 @@ func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
 	defer cancel()
-	err := h.State.Update(ctx, func(next *catalog.Catalog) error {
+	err := s.State.Update(ctx, func(next *catalog.Catalog) error {
 		for c := range blocks {
 			blocks[c] = newIDBlock(next.ReserveSpareAutoIDs(c.def.Load()))
 		}
@@ -378,7 +390,7 @@ func (h *Host) reserveSpareAutoIDs(ctx context.Context) error {
 	for c, b := range blocks {
 		c.autoIDs.swapSpare(b)
 	}
-	h.newSpares.Raise()
+	s.newSpares.Raise()
 	return nil
 }
 

@@ -17,29 +17,29 @@ const (
 )
 
 // Refresh reads the catalog now.
-func (h *Host) Refresh(ctx context.Context) error {
+func (r *registry) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogReadTimeout)
 	defer cancel()
-	if err := h.State.Refresh(ctx); err != nil {
+	if err := r.State.Refresh(ctx); err != nil {
 		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
 	}
 	return nil
 }
 
 // Superseded reports whether the logs have told this gateway of a later epoch than def's.
-func (h *Host) Superseded(def *catalog.Collection) bool {
-	c := (*h.open.Load())[def.ID]
+func (r *registry) Superseded(def *catalog.Collection) bool {
+	c := (*r.open.Load())[def.ID]
 	return c != nil && c.Logs.Epoch() > def.Epoch
 }
 
 // Clock returns the present time, or that of the collection's logs if they are ahead of this gateway's clock.
-func (h *Host) Clock(def *catalog.Collection) hlc.Timestamp {
-	return max(hlc.At(time.Now()), h.logTime(def))
+func (r *registry) Clock(def *catalog.Collection) hlc.Timestamp {
+	return max(hlc.At(time.Now()), r.LogTime(def))
 }
 
-// logTime returns the latest time that a collection's logs have shown to this node, or zero.
-func (h *Host) logTime(def *catalog.Collection) (at hlc.Timestamp) {
-	if c := (*h.open.Load())[def.ID]; c != nil {
+// LogTime returns the latest time that a collection's logs have shown to this node, or zero.
+func (r *registry) LogTime(def *catalog.Collection) (at hlc.Timestamp) {
+	if c := (*r.open.Load())[def.ID]; c != nil {
 		if c.remote != nil {
 			return c.remote.Clock()
 		}

@@ -32,8 +32,8 @@ type catchUp struct {
 }
 
 // AdmitReads says that every delete from before a restored collection's opening has been applied to it.
-func (h *Host) AdmitReads(id catalog.ID) {
-	if c := (*h.open.Load())[id]; c != nil {
+func (r *registry) AdmitReads(id catalog.ID) {
+	if c := (*r.open.Load())[id]; c != nil {
 		c.catchUp.replayed.Store(true)
 	}
 }

@@ -72,6 +72,7 @@ type Collection struct {
 	lastTest     recentTest
 	cutOffChecks atomic.Int64 // see watchReplicaIsolation
 	samples      sampleRelay
+	pool         samplePool
 	catchUp      catchUp
 
 	changing  sync.Mutex
@@ -181,7 +182,7 @@ func (c *Collection) release(budget int) int {
 	if len(held) == 0 {
 		return 0
 	}
-	oldest := min(held[0].Oldest, c.oldestLocatable(held), c.oldestShared(held))
+	oldest := min(held[0].Oldest, c.oldestLocatable(held), c.oldestShared(held), oldestForText(held))
 	held = slices.DeleteFunc(held, func(h *heldView) bool {
 		return h.Number < oldest && h.Readers.Load() == 0 && h.usedUntil.Load() < wait.Elapsed()
 	})
@@ -217,11 +218,11 @@ const damageReportInterval = time.Second
 
 // keepReportingDamage has the coordinator replace the base files that the newest views' atlases
 // lack, until ctx ends. Meanwhile every search visits those regions whole.
-func (h *Host) keepReportingDamage(ctx context.Context) {
+func (r *registry) keepReportingDamage(ctx context.Context) {
 	for wait.Sleep(ctx, damageReportInterval) == nil {
-		for id, c := range *h.open.Load() {
+		for id, c := range *r.open.Load() {
 			if held := c.views(); len(held) > 0 {
-				h.ReportDamage(ctx, id, held[0].Atlas.Damaged)
+				r.ReportDamage(ctx, id, held[0].Atlas.Damaged)
 			}
 		}
 	}

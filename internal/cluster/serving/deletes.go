@@ -20,17 +20,17 @@ type RecentDeletes = replicarpc.Changes
 
 // DeletesAfter returns every delete later than after that has been acknowledged so far. If the
 // mirrors no longer reach back that far, the result begins at a published view's frontier instead.
-func (h *Host) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
-	return h.recentChanges(ctx, id, replicarpc.AskChanges{After: after, DeletesOnly: true})
+func (r *registry) DeletesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	return r.recentChanges(ctx, id, replicarpc.AskChanges{After: after, DeletesOnly: true})
 }
 
 // ChangesAfter is DeletesAfter for every write, whether or not it deleted anything.
-func (h *Host) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
-	return h.recentChanges(ctx, id, replicarpc.AskChanges{After: after})
+func (r *registry) ChangesAfter(ctx context.Context, id catalog.ID, after hlc.Timestamp) (RecentDeletes, error) {
+	return r.recentChanges(ctx, id, replicarpc.AskChanges{After: after})
 }
 
-func (h *Host) recentChanges(ctx context.Context, id catalog.ID, ask replicarpc.AskChanges) (recent RecentDeletes, err error) {
-	c, err := h.AwaitOpen(ctx, id)
+func (r *registry) recentChanges(ctx context.Context, id catalog.ID, ask replicarpc.AskChanges) (recent RecentDeletes, err error) {
+	c, err := r.AwaitOpen(ctx, id)
 	if err != nil {
 		return recent, err
 	}
@@ -39,7 +39,7 @@ func (h *Host) recentChanges(ctx context.Context, id catalog.ID, ask replicarpc.
 	} else {
 		recent, err = c.recentChanges(ctx, ask)
 	}
-	return recent, h.Explain(id, err)
+	return recent, r.Explain(id, err)
 }
 
 func (c *Collection) recentChanges(ctx context.Context, ask replicarpc.AskChanges) (RecentDeletes, error) {
@@ -89,9 +89,9 @@ func changesIn(at shardclient.Snapshot, after hlc.Timestamp) (RecentDeletes, boo
 
 // KeepChanges has the mirrors keep some collections' changes from now until release is called,
 // as far as the memory for long reads allows. It passes over any that this gateway has not opened.
-func (h *Host) KeepChanges(ids ...catalog.ID) (release func()) {
+func (r *registry) KeepChanges(ids ...catalog.ID) (release func()) {
 	var held []*heldView
-	for id, c := range *h.open.Load() {
+	for id, c := range *r.open.Load() {
 		if views := c.views(); len(views) > 0 && slices.Contains(ids, id) {
 			views[0].Readers.Add(1)
 			held = append(held, views[0])

@@ -35,7 +35,7 @@ func (idleLogs) Epoch() catalog.Epoch { return 0 }
 
 // newCollection returns a collection with no views, on a gateway of its own.
 func newCollection(t testing.TB) *Collection {
-	g := &Host{Node: cluster.Node{Net: listen(t)}, metrics: newMetrics(nil)}
+	g := &Host{registry: newRegistry(cluster.Node{Net: listen(t)}), metrics: newMetrics(nil)}
 	c := &Collection{host: g, replica: readreplica.NewHost(g.Net).Attach(idleLogs{})}
 	c.reader = reader.NewHost(fanout.NewClient(g.Net, nil), slog.Default(), nil, g.metrics.keyedToQuery).Open(c.replica, nil)
 	return c

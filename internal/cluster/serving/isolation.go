@@ -16,22 +16,22 @@ import (
 // another service. That service may be down or slow for every gateway, so this one becomes unready
 // only while another proves, by prompt reads of its own, that clients are better off there.
 
-// watchIsolation keeps h.readiness.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
-func (h *Host) watchIsolation(ctx context.Context) {
+// watchIsolation keeps r.isolatedChecks up to date until ctx ends. It sends nothing while all is well.
+func (r *readiness) watchIsolation(ctx context.Context) {
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
-		names := failingReads(ctx, h.unreachableCollections())
-		for _, c := range h.outdatedCollections() {
-			h.State.Poll() // so that it is ready again as soon as the store is back
+		names := failingReads(ctx, r.unreachableCollections())
+		for _, c := range r.outdatedCollections() {
+			r.State.Poll() // so that it is ready again as soon as the store is back
 			names = append(names, c.name)
 		}
-		if h.State.CatalogWait(time.Now()) >= RefreshTimeout && h.State.CatalogBehind() {
-			h.State.Poll()
-			names = append(names, h.unknownCollections(ctx)...)
+		if r.State.CatalogWait(time.Now()) >= RefreshTimeout && r.State.CatalogBehind() {
+			r.State.Poll()
+			names = append(names, r.unknownCollections(ctx)...)
 		}
-		if len(askNodes(ctx, h, h.OtherGateways(), protocol.ProveReadMethod, names)) > 0 {
-			h.readiness.isolatedChecks.Add(1)
+		if len(askNodes(ctx, r.Net, r.OtherGateways(), protocol.ProveReadMethod, names)) > 0 {
+			r.isolatedChecks.Add(1)
 		} else {
-			h.readiness.isolatedChecks.Store(0)
+			r.isolatedChecks.Store(0)
 		}
 	}
 }
@@ -42,9 +42,9 @@ func (h *Host) watchReplicaIsolation(ctx context.Context) {
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
 		var names []string
 		if h.modes.hosting(wait.Elapsed()) {
-			names = failingReads(ctx, h.unreachableCollections())
+			names = failingReads(ctx, h.readiness.unreachableCollections())
 		}
-		onlyHere := len(names) > 0 && len(gather(ctx, h, h.otherReplicaHosts(), protocol.ProveReadMethod, names)) > 0
+		onlyHere := len(names) > 0 && len(gather(ctx, h.Net, h.otherReplicaHosts(), protocol.ProveReadMethod, names)) > 0
 		for _, c := range *h.open.Load() {
 			if onlyHere && slices.Contains(names, c.name) {
 				c.cutOffChecks.Add(1)
@@ -59,12 +59,12 @@ func (h *Host) watchReplicaIsolation(ctx context.Context) {
 func (c *Collection) cutOff() bool { return c.cutOffChecks.Load() >= outageChecks }
 
 // outdatedCollections returns those whose calls are being refused, because they have changed and the catalog cannot be read.
-func (h *Host) outdatedCollections() (outdated []*Collection) {
-	if h.State.CatalogWait(time.Now()) < RefreshTimeout {
+func (r *readiness) outdatedCollections() (outdated []*Collection) {
+	if r.State.CatalogWait(time.Now()) < RefreshTimeout {
 		return nil
 	}
-	for _, c := range *h.open.Load() {
-		if h.Superseded(c.def.Load()) {
+	for _, c := range *r.open.Load() {
+		if r.Superseded(c.def.Load()) {
 			outdated = append(outdated, c)
 		}
 	}
@@ -72,14 +72,14 @@ func (h *Host) outdatedCollections() (outdated []*Collection) {
 }
 
 // unknownCollections names those that other gateways have, and that are newer than this gateway's catalog.
-func (h *Host) unknownCollections(ctx context.Context) []string {
-	names := gather(ctx, h, h.OtherGateways(), protocol.NewCollectionsMethod, h.State.Catalog().Version)
+func (r *readiness) unknownCollections(ctx context.Context) []string {
+	names := gather(ctx, r.Net, r.OtherGateways(), protocol.NewCollectionsMethod, r.State.Catalog().Version)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-func (h *Host) serveNewCollections(_ context.Context, version uint64) (names []string, _ error) {
-	for _, def := range h.State.Catalog().Collections {
+func (r *readiness) serveNewCollections(_ context.Context, version uint64) (names []string, _ error) {
+	for _, def := range r.State.Catalog().Collections {
 		if uint64(def.ID) > version {
 			names = append(names, def.RecordName())
 		}
@@ -109,13 +109,13 @@ func (o *readOutage) lasting() bool {
 
 // unreachableCollections returns those whose reads all fail, and those that have a region
 // to none of whose owners this gateway has been able to connect for several seconds.
-func (h *Host) unreachableCollections() (cutOff []*Collection) {
-	unreachable := h.Net.Unreachable()
+func (r *readiness) unreachableCollections() (cutOff []*Collection) {
+	unreachable := r.Net.Unreachable()
 	reachable := func(p *fanout.Peer) bool { return !slices.Contains(unreachable, p.Addr) }
 	lost := func(region fanout.Part) bool {
 		return len(region.Owners) > 0 && !slices.ContainsFunc(region.Owners, reachable)
 	}
-	for _, c := range *h.open.Load() {
+	for _, c := range *r.open.Load() {
 		if held := c.views(); c.outage.lasting() || len(unreachable) > 0 && len(held) > 0 && slices.ContainsFunc(held[0].Parts, lost) {
 			cutOff = append(cutOff, c)
 		}
@@ -145,18 +145,18 @@ func failingReads(ctx context.Context, collections []*Collection) (names []strin
 
 // serveProveRead handles protocol.KindProveRead. A gateway that has troubles of its own names
 // nothing, so that two cannot both become unready in favour of each other.
-func (h *Host) serveProveRead(ctx context.Context, names []string) ([]string, error) {
-	if !h.Ready() || len(h.outdatedCollections()) > 0 || len(h.unreachableCollections()) > 0 {
+func (r *readiness) serveProveRead(ctx context.Context, names []string) ([]string, error) {
+	if !r.ready() || len(r.outdatedCollections()) > 0 || len(r.unreachableCollections()) > 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
 	defer cancel()
-	if err := h.Refresh(ctx); err != nil {
+	if err := r.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	open := *h.open.Load()
-	for _, def := range h.State.Catalog().Collections {
-		if c := open[def.ID]; slices.Contains(names, def.RecordName()) && c.available() && !h.Superseded(def) {
+	open := *r.open.Load()
+	for _, def := range r.State.Catalog().Collections {
+		if c := open[def.ID]; slices.Contains(names, def.RecordName()) && c.available() && !r.Superseded(def) {
 			return []string{def.RecordName()}, c.testReach(ctx)
 		}
 	}

@@ -118,7 +118,7 @@ func (c *Collection) pinElsewhere(ctx context.Context, at hlc.Timestamp) bool {
 }
 
 // forwardPage has another replica answer a page whose snapshot this one lacks, as it does after a restart or a gap in its
-// feeds. That replica checks its own leases, so the page honours every delete. It returns lacking if no other has the snapshot.
+// replication streams. That replica checks its own leases, so the page honours every delete. It returns lacking if no other has the snapshot.
 func (c *Collection) forwardPage(ctx context.Context, q Query, lacking error) (Answer, error) {
 	if holders := c.findSnapshot(ctx, q.Page.Snapshot); len(holders) > 0 {
 		return c.visit(ctx, holders, q, lacking)
@@ -178,9 +178,9 @@ func (c *Collection) visit(ctx context.Context, others []transport.Addr, q Query
 }
 
 // OtherGateways lists the live gateways but this node.
-func (h *Host) OtherGateways() (addrs []transport.Addr) {
-	for _, m := range h.Meta.Members() {
-		if m.Serves(meta.GatewayRole) && m.Addr != h.Net.Self() {
+func (r *registry) OtherGateways() (addrs []transport.Addr) {
+	for _, m := range r.Meta.Members() {
+		if m.Serves(meta.GatewayRole) && m.Addr != r.Net.Self() {
 			addrs = append(addrs, m.Addr)
 		}
 	}
@@ -201,7 +201,7 @@ func (h *Host) servePin(ctx context.Context, m protocol.SnapshotPin) (none struc
 
 // serveFindSnapshot handles protocol.KindFindSnapshot.
 func (h *Host) serveFindSnapshot(_ context.Context, m protocol.SnapshotPin) (bool, error) {
-	c := h.localReplica(m.Collection)
+	c := h.server.localReplica(m.Collection)
 	h.pins.mu.Lock()
 	defer h.pins.mu.Unlock()
 	return h.pins.find(c, m.Snapshot) != nil, nil

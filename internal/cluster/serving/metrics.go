@@ -67,13 +67,19 @@ var (
 	kindLabels = []string{"collection", "metric", "filter", "limit", "target"}
 	recallDesc = prometheus.NewDesc("tidewater_search_recall",
 		"Measured recall of recent searches, by the shape of their filter, their limit rounded down to a power of two, and the recall asked for.", kindLabels, nil)
-	nprobeDesc = prometheus.NewDesc("tidewater_search_nprobe", "Mean number of cells that those searches probed.", kindLabels, nil)
+	nprobeDesc    = prometheus.NewDesc("tidewater_search_nprobe", "Mean number of cells that those searches probed.", kindLabels, nil)
+	samplesDesc   = prometheus.NewDesc("tidewater_search_samples", "Answers whose recall has been checked. With under a few hundred, searches probe more cells.", kindLabels, nil)
+	cautionDesc   = prometheus.NewDesc("tidewater_search_caution", "By how much searches divide the misses allowed, for the sake of queries that lie between clusters.", kindLabels, nil)
+	blindSpotDesc = prometheus.NewDesc("tidewater_search_blind_spot", "Share of the true neighbours that five times the cells would not have found.", kindLabels, nil)
 )
 
 // Describe implements prometheus.Collector.
 func (recallCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- recallDesc
 	out <- nprobeDesc
+	out <- samplesDesc
+	out <- cautionDesc
+	out <- blindSpotDesc
 }
 
 // Collect implements prometheus.Collector.
@@ -83,6 +89,9 @@ func (r recallCollector) Collect(out chan<- prometheus.Metric) {
 			labels := []string{c.name, e.Metric, e.Filter, strconv.Itoa(e.Limit), strconv.FormatFloat(float64(e.Target), 'g', -1, 32)}
 			out <- prometheus.MustNewConstMetric(recallDesc, prometheus.GaugeValue, e.Recall, labels...)
 			out <- prometheus.MustNewConstMetric(nprobeDesc, prometheus.GaugeValue, e.NProbe, labels...)
+			out <- prometheus.MustNewConstMetric(samplesDesc, prometheus.GaugeValue, float64(e.Samples), labels...)
+			out <- prometheus.MustNewConstMetric(cautionDesc, prometheus.GaugeValue, e.Caution, labels...)
+			out <- prometheus.MustNewConstMetric(blindSpotDesc, prometheus.GaugeValue, e.BlindSpot, labels...)
 		}
 	}
 }

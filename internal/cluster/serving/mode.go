@@ -103,6 +103,14 @@ func (h *Host) awaitMembers() {
 	}
 }
 
+// noteReplicasWanted is told that another node's gateway uses this node's replicas.
+func (h *Host) noteReplicasWanted() {
+	h.modes.noteWanted(wait.Elapsed())
+	if !h.HasReplica() {
+		h.wake.Raise()
+	}
+}
+
 // HasReplica reports whether this node is to follow the logs.
 func (h *Host) HasReplica() bool { return h.modes.mode() == modeLocal }
 
@@ -150,8 +158,8 @@ func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudg
 			h.replace(ctx, c, nil, helpers)
 		}
 	case next == nil:
-		h.following.Lock()
-		defer h.following.Unlock()
+		h.changing.Lock()
+		defer h.changing.Unlock()
 		if v := h.State.View(def.ID); v != nil && h.Opened(def.ID) == c {
 			c.successor.Store(h.openCollection(def, v, false))
 			h.wake.Raise()
@@ -173,8 +181,8 @@ func (h *Host) followMode(ctx context.Context, c *Collection, budget *memoryBudg
 
 // replace puts next, which may be nil, in the place of an open collection.
 func (h *Host) replace(ctx context.Context, c, next *Collection, helpers *sync.WaitGroup) {
-	h.following.Lock()
-	defer h.following.Unlock()
+	h.changing.Lock()
+	defer h.changing.Unlock()
 	id, open := c.Def().ID, maps.Clone(*h.open.Load())
 	if open[id] != c {
 		return
@@ -186,7 +194,7 @@ func (h *Host) replace(ctx context.Context, c, next *Collection, helpers *sync.W
 	}
 	h.open.Store(&open)
 	c.handedOver.Store(next != nil)
-	h.newCollections.Raise()
+	h.spares.newCollections.Raise()
 	helpers.Go(func() {
 		_ = wait.Sleep(ctx, drainTime)
 		c.Logs.Close()

@@ -43,7 +43,7 @@ func TestAPinKeepsOnlyTheDeletesAfterItsSnapshot(t *testing.T) {
 	// A mirror that has skipped writes may have skipped a delete.
 	table.beforeTrim(c, 2, []*growing.Segment{growing.New(20)}, now)
 	if len(p.gaps) != 1 || p.gaps[0].After != 13 || p.gaps[0].Through != 20 {
-		t.Fatalf("the feed skipped (13, 20], and the pin has the gaps %v", p.gaps)
+		t.Fatalf("the replication stream skipped (13, 20], and the pin has the gaps %v", p.gaps)
 	}
 	table.add(c, 14, mirrors, now)
 	table.beforeTrim(c, 2, []*growing.Segment{growing.New(20)}, now)

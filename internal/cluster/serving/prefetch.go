@@ -13,6 +13,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/net/transport"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
 // Before a count can be answered, the gateway must have indexed every unsealed key, and each query node
@@ -23,6 +24,8 @@ import (
 const (
 	// prefetchAbove is the memory of 65,536 integer keys, which a read deals with in about 20 ms.
 	prefetchAbove = 2 << 20
+	// churnUpTo is that of a million. Up to there, deletes do not count if as many rows were written beside them.
+	churnUpTo = 16 * prefetchAbove
 	// prefetchEvery is the pause between looks at the mirrors.
 	prefetchEvery = 50 * time.Millisecond
 	// prefetchTimeout ends one turn. A query node keeps what it has learnt by then.
@@ -33,6 +36,9 @@ const (
 // other replica, so that on average a query node is working for no more than one of them.
 func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 	for wait.Sleep(ctx, prefetchEvery) == nil {
+		if !h.HasReplica() {
+			_ = wait.Sleep(ctx, prefetchTimeout) // It has no mirrors to look at.
+		}
 		for _, c := range *h.open.Load() {
 			if c.logs == nil || c.logs.Idle() {
 				continue
@@ -48,11 +54,8 @@ func (h *Host) keepPrefetchingMasks(ctx context.Context) {
 // prefetchMask takes one turn if the collection has many unsealed deletes, and reports whether it did.
 func (c *Collection) prefetchMask(ctx context.Context) bool {
 	defer c.RecoverPanic("prefetching a mask", nil)
-	views, mirrors, deletes := c.views(), c.mirrors(), 0
-	for _, mirror := range mirrors {
-		deletes += mirror.DeleteMemory()
-	}
-	if deletes < prefetchAbove || len(views) == 0 || c.crashed.Load() != nil {
+	views, mirrors := c.views(), c.mirrors()
+	if !inBulkDelete(mirrors, c.Def().Schema.Dim) || len(views) == 0 || c.crashed.Load() != nil {
 		return false
 	}
 	v := views[0]
@@ -77,4 +80,16 @@ func (c *Collection) prefetchMask(ctx context.Context) bool {
 		mirror.IndexKeys()
 	}
 	return true
+}
+
+// inBulkDelete reports whether some mirrors have many more deletes than steady churn explains. At 60,000 deletes a second
+// over 65,536 are always unsealed, and looking them all up for every replica and view would be constant work that no count may use.
+func inBulkDelete(mirrors []*growing.Segment, dim int) bool {
+	bytes, deletes := 0, 0
+	for _, mirror := range mirrors {
+		bytes, deletes = bytes+mirror.Size(), deletes+mirror.DeleteMemory()
+	}
+	const keyMemory, leastRowBytes = prefetchAbove >> 16, 512
+	rows := max(bytes-deletes, 0) / max(4*dim, leastRowBytes)
+	return deletes >= min(prefetchAbove+rows*keyMemory, churnUpTo)
 }

@@ -35,6 +35,7 @@ type Query struct {
 	patience time.Duration // the least with a silent node, which grows as attempts fail
 	located  []fanout.Part // the only regions that can have an answer, or nil if any may
 	pinned   hlc.Timestamp // the snapshot of a Page, once it is known
+	first    *firstAttempt // or nil
 }
 
 // Answer holds a result for each request of a Query.
@@ -53,7 +54,7 @@ var errNoView = failure.Unavailable.Errorf("this gateway has not yet read a view
 // Read answers q.
 func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error) {
 	for {
-		c, err := h.Readable(ctx, id)
+		c, err := h.collectionFor(ctx, id, &q)
 		if err != nil {
 			return Answer{}, err
 		}
@@ -65,16 +66,24 @@ func (h *Host) Read(ctx context.Context, id catalog.ID, q Query) (Answer, error)
 			return answer, err
 		}
 		// The read has outlived a change of layout, so it may be too long for any bound.
-		q.Freshness.Level = shardclient.Strong
+		q.Freshness.Level, q.first = shardclient.Strong, nil
 	}
 }
 
+// collectionFor returns the collection in which a read has begun, or else the one that is open now.
+func (h *Host) collectionFor(ctx context.Context, id catalog.ID, q *Query) (*Collection, error) {
+	if q.first != nil {
+		return q.first.collection, nil
+	}
+	return h.Readable(ctx, id)
+}
+
 func (c *Collection) readOrForward(ctx context.Context, q Query) (answer Answer, err error) {
-	if c.remote != nil && !q.onlySearches() {
+	if c.remote != nil && !c.onlySearches(&q) {
 		return c.forward(ctx, c.remote, q)
 	}
-	if c.remote != nil {
-		if err := c.remote.Limit.Enter(time.Now()); err != nil {
+	if c.remote != nil && q.first == nil { // A search that has made its first attempt is within the limit already.
+		if err := c.remote.Limit.Enter(ctx, time.Now()); err != nil {
 			return Answer{}, err
 		}
 		defer func() { c.remote.Limit.Leave(time.Now(), err) }()
@@ -86,8 +95,10 @@ func (c *Collection) readOrForward(ctx context.Context, q Query) (answer Answer,
 	return answer, err
 }
 
-func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
+func (c *Collection) read(ctx context.Context, q Query) (final Answer, err error) {
 	h, id := c.host, c.Def().ID
+	var timing reader.Timing // of all the attempts
+	defer func() { final.Timing = timing }()
 	defer c.RecoverPanic("a read", &err)
 	failpoint.Panic("gateway/read", c.name)
 	ctx, stop := fanout.WithStoreDeadline(ctx)
@@ -104,8 +115,13 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 		}
 	}
 	began, succeeded := time.Now(), func() {}
+	if q.first != nil {
+		began = q.first.began
+	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		at, err := reader.BeginSnapshot(ctx, c.Logs, q.Freshness, q.Requests)
+		asked := time.Now()
+		at, err := c.beginSnapshot(ctx, &q)
+		timing.Snapshot += time.Since(asked)
 		if c.awaitNewLogs(ctx, err, pause) {
 			continue
 		}
@@ -113,6 +129,8 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 			return Answer{}, h.Explain(id, err)
 		}
 		answer, err := c.answer(ctx, at, q)
+		timing.Add(answer.Timing)
+		q.first = nil
 		if err := at.Await(ctx); c.awaitNewLogs(ctx, err, pause) {
 			continue
 		} else if err != nil {
@@ -127,8 +145,7 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 		}
 		if err == nil {
 			succeeded()
-			h.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
-			return answer, c.errCrashed() // It may have read what another call's panic left half changed.
+			return answer, c.accept(&answer, began)
 		}
 		if errors.Is(err, replicaclient.ErrSnapshotLost) {
 			err = failure.Unavailable.Errorf("%w", err)
@@ -151,13 +168,26 @@ func (c *Collection) read(ctx context.Context, q Query) (_ Answer, err error) {
 	}
 }
 
+func (c *Collection) beginSnapshot(ctx context.Context, q *Query) (*reader.Snapshot, error) {
+	if q.first != nil {
+		return q.first.at, nil
+	}
+	return reader.BeginSnapshot(ctx, c.Logs, q.Freshness, q.Requests)
+}
+
 // newLogsWait is how long a new collection's logs may take to start. That needs many more syncs than a failover.
 const newLogsWait = 15 * time.Second
 
 // awaitNewLogs pauses, and reports true, if a read got no snapshot only because its collection has just been created.
 func (c *Collection) awaitNewLogs(ctx context.Context, err error, pause time.Duration) bool {
-	return errors.Is(err, shardclient.ErrNeverFed) && !c.Def().Dropping() &&
+	return errors.Is(err, shardclient.ErrNothingReplicated) && !c.Def().Dropping() &&
 		failpoint.Wall().Sub(c.Def().Created().Time()).Abs() < newLogsWait && wait.Sleep(ctx, pause) == nil
+}
+
+// accept is the last step of a read that has succeeded. It fails if that may have read what another call's panic left half changed.
+func (c *Collection) accept(answer *Answer, began time.Time) error {
+	c.host.metrics.snapshotAge.Observe(began.Sub(answer.Snapshot.Time()).Seconds())
+	return c.errCrashed()
 }
 
 // awaitRetry waits until a read that has failed may be tried again, and reports false if its turn does not
@@ -200,6 +230,9 @@ func giveUp(err error) error {
 // answer tries the views that the gateway holds, newest first. A read by key first
 // tries just the regions that the directory names.
 func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (answer Answer, err error) {
+	if q.first != nil && !fanout.Retryable(q.first.err) {
+		return q.first.answer, q.first.err
+	}
 	if q.Page != nil {
 		return c.answerPinned(ctx, at.Snapshot, q)
 	}
@@ -220,7 +253,7 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 	}
 	var storeFailure error // says more than that the nodes have dropped an older view
 	triedNewer := false
-	for _, v := range views {
+	for _, v := range q.inOrderOfTrial(views) {
 		// The mirrors are trimmed past a view that was released during an earlier try. The newest
 		// view takes its turn, once, unless it has been tried or would wait for the store again.
 		if held := c.views(); !slices.Contains(held, v) {
@@ -241,5 +274,16 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 }
 
 func (c *Collection) answerFrom(ctx context.Context, v *heldView, at *reader.Snapshot, q Query) (Answer, error) {
-	return c.reader.Answer(ctx, v.Routes, at, reader.Query{Requests: q.Requests, Recall: q.Recall, Reserve: q.Reserve, Timeout: q.patience, Located: q.located})
+	if q.first != nil && q.first.view == v {
+		return q.first.answer, q.first.err
+	}
+	if c.mayLackImport(v) {
+		return Answer{}, errViewPredatesImport
+	}
+	return c.reader.Answer(ctx, v.Routes, at, q.inView())
+}
+
+// inView returns what to ask of each view.
+func (q *Query) inView() reader.Query {
+	return reader.Query{Requests: q.Requests, Recall: q.Recall, Reserve: q.Reserve, Timeout: q.patience, Located: q.located}
 }

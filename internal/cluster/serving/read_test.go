@@ -49,6 +49,7 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 			cells, err := cellmap.NewCache(store).Open(t.Context(), regions, dim, vector.L2)
 			must(t, err)
 			coll := newCollection(t)
+			coll.def.Store(&catalog.Collection{})
 			views := map[uint64]*heldView{}
 			for n := uint64(1); n <= 5; n++ {
 				v := &view.View{Number: view.Number(n), Stamp: n, Frontier: hlc.Timestamp(n), Regions: regions}

@@ -39,6 +39,10 @@ const (
 
 // readiness is what a gateway remembers of the collections that it cannot read.
 type readiness struct {
+	*registry
+	gateway   bool
+	startedAt uint64 // the catalog's version then; collections with higher IDs are new
+
 	// started is set once the gateway has been able to read every collection, or has tried for settling.
 	started atomic.Bool
 	outages sync.Map // from catalog.ID to outage; only watchOutages writes it
@@ -46,6 +50,15 @@ type readiness struct {
 	isolatedChecks atomic.Int64
 	// unprovenChecks counts the latest checks, in a row, at which a collection was down and only idle ones were available.
 	unprovenChecks atomic.Int64
+}
+
+// newReadiness also registers the handlers by which other gateways compare themselves with this one.
+func newReadiness(collections *registry, gateway bool) *readiness {
+	r := &readiness{registry: collections, gateway: gateway, startedAt: collections.State.Catalog().Version}
+	protocol.AvailableMethod.Serve(r.Net, maxAvailableCalls, r.serveAvailable)
+	protocol.NewCollectionsMethod.Serve(r.Net, maxAvailableCalls, r.serveNewCollections)
+	protocol.ProveReadMethod.Serve(r.Net, maxAvailableCalls, r.serveProveRead)
+	return r
 }
 
 // outage counts the latest checks, in a row, at which a collection was unavailable here, and at
@@ -91,16 +104,16 @@ func (c *Collection) whyUnavailable() string {
 
 // unavailable returns the collections that this gateway cannot read, and whether there is any that it can.
 // It leaves out those that are being created, dropped or restarted after a panic.
-func (h *Host) unavailable() (down []*catalog.Collection, someAvailable bool) {
-	open := *h.open.Load()
-	for _, def := range h.State.Catalog().Collections {
+func (r *readiness) unavailable() (down []*catalog.Collection, someAvailable bool) {
+	open := *r.open.Load()
+	for _, def := range r.State.Catalog().Collections {
 		c := open[def.ID]
 		if c.available() {
 			someAvailable = true
 			continue
 		}
-		creating := uint64(def.ID) > h.startedAt && (c == nil || time.Since(c.opened) < settling && !c.Logs.Stale())
-		dropping := h.State.Catalog().Closed(def.ID) || c != nil && c.Logs.Epoch() == catalog.DropEpoch
+		creating := uint64(def.ID) > r.startedAt && (c == nil || time.Since(c.opened) < settling && !c.Logs.Stale())
+		dropping := r.State.Catalog().Closed(def.ID) || c != nil && c.Logs.Epoch() == catalog.DropEpoch
 		panicked := c != nil && (c.crashed.Load() != nil || c.justRestarted())
 		if !creating && !dropping && !panicked {
 			down = append(down, def)
@@ -109,32 +122,32 @@ func (h *Host) unavailable() (down []*catalog.Collection, someAvailable bool) {
 	return down, someAvailable
 }
 
-// Ready reports whether a load balancer should send clients to this gateway. It should if the gateway
+// ready reports whether a load balancer should send clients to this gateway. It should if the gateway
 // can read every collection, or if it can read some and no other gateway is known to read the rest.
 // A node that is no gateway need not wait for its replicas, since gateways find out about those by polling.
-func (h *Host) Ready() bool {
-	if !h.modes.gateway {
+func (r *readiness) ready() bool {
+	if !r.gateway {
 		return true
 	}
-	if h.readiness.isolatedChecks.Load() >= outageChecks {
+	if r.isolatedChecks.Load() >= outageChecks {
 		return false
 	}
-	down, someAvailable := h.unavailable()
+	down, someAvailable := r.unavailable()
 	if len(down) == 0 {
 		return true
 	}
-	if h.readiness.unprovenChecks.Load() >= outageChecks {
+	if r.unprovenChecks.Load() >= outageChecks {
 		return false
 	}
-	onlyHere := func(def *catalog.Collection) bool { return h.readiness.outageOf(def.ID).onlyHere >= outageChecks }
-	return someAvailable && h.readiness.started.Load() && !slices.ContainsFunc(down, onlyHere)
+	onlyHere := func(def *catalog.Collection) bool { return r.outageOf(def.ID).onlyHere >= outageChecks }
+	return someAvailable && r.started.Load() && !slices.ContainsFunc(down, onlyHere)
 }
 
 // outageProblems describes the collections that this gateway cannot read, whether or not it is ready.
-func (h *Host) outageProblems() (problems []protocol.Problem) {
-	down, _ := h.unavailable()
+func (r *readiness) outageProblems() (problems []protocol.Problem) {
+	down, _ := r.unavailable()
 	for _, def := range down {
-		o := h.readiness.outageOf(def.ID)
+		o := r.outageOf(def.ID)
 		if o.checks < outageChecks {
 			continue
 		}
@@ -144,42 +157,42 @@ func (h *Host) outageProblems() (problems []protocol.Problem) {
 		}
 		problems = append(problems, protocol.Problem{
 			Kind:   "collection_unavailable",
-			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*h.open.Load())[def.ID].whyUnavailable()),
+			Detail: fmt.Sprintf("this gateway cannot read collection %q, and %s; %s", def.Name, others, (*r.open.Load())[def.ID].whyUnavailable()),
 		})
 	}
 	return problems
 }
 
-// watchOutages keeps h.readiness up to date until ctx ends. It sends nothing while all is well.
-func (h *Host) watchOutages(ctx context.Context) {
+// watchOutages keeps r up to date until ctx ends. It sends nothing while all is well.
+func (r *readiness) watchOutages(ctx context.Context) {
 	began := time.Now()
 	for wait.Sleep(ctx, outageCheckEvery) == nil {
-		down, _ := h.unavailable()
+		down, _ := r.unavailable()
 		if len(down) == 0 || time.Since(began) > settling {
-			h.readiness.started.Store(true)
+			r.started.Store(true)
 		}
-		if len(down) == 0 && h.mayBeCutOff() {
-			h.proveSome()
+		if len(down) == 0 && r.mayBeCutOff() {
+			r.proveSome()
 		}
-		if len(down) > 0 && !h.proveSome() {
-			h.readiness.unprovenChecks.Add(1)
+		if len(down) > 0 && !r.proveSome() {
+			r.unprovenChecks.Add(1)
 		} else {
-			h.readiness.unprovenChecks.Store(0)
+			r.unprovenChecks.Store(0)
 		}
 		ids := make([]catalog.ID, len(down))
 		for i, def := range down {
 			ids[i] = def.ID
 		}
-		h.readiness.record(ids, askNodes(ctx, h, h.OtherGateways(), protocol.AvailableMethod, ids))
+		r.record(ids, askNodes(ctx, r.Net, r.OtherGateways(), protocol.AvailableMethod, ids))
 	}
 }
 
 // mayBeCutOff reports whether this node has lost etcd or some peer. Idle collections would not notice a cut by themselves.
-func (h *Host) mayBeCutOff() bool { return !h.Meta.Connected() || len(h.Net.Unreachable()) > 0 }
+func (r *readiness) mayBeCutOff() bool { return !r.Meta.Connected() || len(r.Net.Unreachable()) > 0 }
 
 // proveSome reports whether any collection is proven. If not, it wakes some idle ones, so that the next check can tell.
-func (h *Host) proveSome() bool {
-	open := *h.open.Load()
+func (r *readiness) proveSome() bool {
+	open := *r.open.Load()
 	for _, c := range open {
 		if c.proven() {
 			return true
@@ -212,15 +225,15 @@ func (r *readiness) record(down, elsewhere []catalog.ID) {
 }
 
 // askNodes returns those of some collections that any of some other nodes names in its answer to a call.
-func askNodes[ID catalog.ID | string](ctx context.Context, h *Host, others []transport.Addr, method protocol.Method[[]ID, []ID], ids []ID) []ID {
+func askNodes[ID catalog.ID | string](ctx context.Context, net *transport.Network, others []transport.Addr, method protocol.Method[[]ID, []ID], ids []ID) []ID {
 	if len(ids) == 0 {
 		return nil
 	}
-	return gather(ctx, h, others, method, ids)
+	return gather(ctx, net, others, method, ids)
 }
 
 // gather puts one question to a sample of some nodes, which it reorders, and joins their answers.
-func gather[Question, ID any](ctx context.Context, h *Host, others []transport.Addr, method protocol.Method[Question, []ID], question Question) []ID {
+func gather[Question, ID any](ctx context.Context, net *transport.Network, others []transport.Addr, method protocol.Method[Question, []ID], question Question) []ID {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), maxPeersAsked)]
 	ctx, cancel := context.WithTimeout(ctx, outageCheckEvery)
@@ -229,17 +242,41 @@ func gather[Question, ID any](ctx context.Context, h *Host, others []transport.A
 	var calls sync.WaitGroup
 	for i, addr := range others {
 		// A gateway that does not answer is no better a choice than this one.
-		calls.Go(func() { replies[i], _ = method.Call(ctx, h.Net, addr, question) })
+		calls.Go(func() { replies[i], _ = method.Call(ctx, net, addr, question) })
 	}
 	calls.Wait()
 	return slices.Concat(replies...)
 }
 
 // serveAvailable handles protocol.KindAvailable. An idle collection may be down here too, so it is woken for the next call.
-func (h *Host) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
-	open := *h.open.Load()
+func (r *readiness) serveAvailable(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *r.open.Load()
 	for _, id := range ids {
 		open[id].wake()
 	}
 	return slices.DeleteFunc(ids, func(id catalog.ID) bool { return !open[id].proven() }), nil
+}
+
+// staleDefinitionAfter is several times what it takes to read the catalog once the logs have told of a change.
+const staleDefinitionAfter = 2 * time.Second
+
+// problems lists the collections that this gateway cannot read, and those that it refuses to serve
+// because it cannot read their new definitions.
+func (r *readiness) problems() []protocol.Problem {
+	if !r.gateway {
+		return nil
+	}
+	problems := r.outageProblems()
+	if r.State.CatalogBehind() && r.State.CatalogWait(time.Now()) > staleDefinitionAfter { // A dropped collection's logs may go before they tell of it.
+		problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: "the catalog has changed, and this gateway cannot read it"})
+	}
+	for _, c := range *r.open.Load() {
+		problems = append(problems, c.catchUpProblems()...)
+		since := c.supersededAt.Load()
+		if since != nil && time.Since(*since) > staleDefinitionAfter {
+			problems = append(problems, protocol.Problem{Kind: "catalog_stale", Detail: fmt.Sprintf(
+				"collection %q was changed or dropped, and this gateway refuses calls for it until it can read the catalog", c.def.Load().Name)})
+		}
+	}
+	return problems
 }

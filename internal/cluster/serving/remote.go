@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/reader"
 	"github.com/parcelbright/tidewater/internal/cluster/replicaclient"
 	"github.com/parcelbright/tidewater/internal/cluster/replicarpc"
+	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -21,14 +23,21 @@ const (
 )
 
 // onlySearches reports whether every request of a query begins with an ask that needs neither mirrors nor the directory of keys.
-func (q *Query) onlySearches() bool {
+func (c *Collection) onlySearches(q *Query) bool {
 	for i := range q.Requests {
 		r := &q.Requests[i]
-		if _, byKey, _ := r.Filter.Keys(); byKey || !r.Approximate() {
+		if _, byKey, _ := r.Filter.Keys(); byKey || !r.Approximate() && !c.searchesLargeField(r) {
 			return false
 		}
 	}
 	return q.Page == nil
+}
+
+// searchesLargeField reports whether a request is an ordinary search of text or a further vector, in a large collection.
+// Its fan-out is wide, and would otherwise fall on the few nodes that run read replicas.
+func (c *Collection) searchesLargeField(r *read.Request) bool {
+	held := c.views()
+	return r.From == read.ByField && !r.Exact && len(held) > 0 && !held[0].CountsTermsExactly()
 }
 
 // forward has a replica's node answer a query.
@@ -38,11 +47,13 @@ func (c *Collection) forward(ctx context.Context, replicas *replicaclient.Collec
 	if q.Page != nil {
 		m.Paged, m.Snapshot = true, q.Page.Snapshot
 	}
+	began := time.Now()
 	answer, err := replicas.Read(ctx, m, q.Reserve)
+	timing := reader.Timing{Forwarded: time.Since(began)}
 	if err != nil {
-		return Answer{}, c.host.Explain(c.Def().ID, err)
+		return Answer{Timing: timing}, c.host.Explain(c.Def().ID, err)
 	}
-	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: replicas.Epoch()}, nil
+	return Answer{Results: answer.Results, Snapshot: answer.Snapshot, Token: answer.Token, Epoch: replicas.Epoch(), Timing: timing}, nil
 }
 
 // usableViews returns the views that a read should try, in order. It is empty if no remote replica holds any.

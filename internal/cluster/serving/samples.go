@@ -12,7 +12,7 @@ import (
 // relayedSamples is how many samples of recall a replica keeps. A gateway that starts is calibrated by them at once.
 const relayedSamples = 256
 
-// sampleRelay passes the stateless gateways' samples among them. The zero value is empty.
+// sampleRelay keeps recent samples for the gateways that ask for them. The zero value is empty.
 type sampleRelay struct {
 	mu     sync.Mutex
 	next   uint64   // counts all the samples so far

@@ -11,7 +11,9 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/fanout"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/readreplica"
@@ -38,43 +40,74 @@ const (
 
 var errNoReplica = failure.NotServed.Errorf("this node has no read replica of the collection")
 
-func (h *Host) serveReplicas() {
-	replicarpc.PollMethod.Serve(h.Net, maxReplicaCalls, h.servePoll)
-	serveReplica(h, protocol.KindFinish, (*Collection).serveFinish)
-	serveReplica(h, protocol.KindForwardRead, (*Collection).serveRead)
-	serveReplica(h, protocol.KindForwardInsert, (*Collection).serveWrite)
-	serveReplica(h, protocol.KindForwardDelete, (*Collection).serveWrite)
-	serveReplica(h, protocol.KindTakeAutoIDs, func(c *Collection, ctx context.Context, m *replicarpc.TakeAutoIDs) (replicarpc.Message, error) {
+// replicaServer answers those calls.
+type replicaServer struct {
+	*registry
+	polled   func() // is told of each poll
+	handlers task.Goroutines[func()]
+	// Most searches are finished in batches, which they enter through batchQueue. The others take turns in finishes.
+	batches              *task.Pool
+	batchQueue, finishes *admission.Queue
+	// forwardedBytes is the memory of the reads that other nodes have forwarded.
+	forwardedBytes atomic.Int64
+}
+
+// newReplicaServer also registers its handlers.
+func newReplicaServer(collections *registry, polled func()) *replicaServer {
+	s := &replicaServer{registry: collections, polled: polled, finishes: admission.NewFinishQueue(1)}
+	s.handlers.Run = func(handler func()) { handler() }
+	s.batches, s.batchQueue = task.NewPool(admission.FinishWorkers()), admission.NewFinishQueue(2*task.BatchSize)
+	replicarpc.PollMethod.Serve(s.Net, maxReplicaCalls, s.servePoll)
+	s.batchFinishes(replicaHandler(s, protocol.KindFinish, s.serveFinish))
+	serveReplica(s, protocol.KindForwardRead, s.serveRead)
+	serveReplica(s, protocol.KindForwardInsert, (*Collection).serveWrite)
+	serveReplica(s, protocol.KindForwardDelete, (*Collection).serveWrite)
+	serveReplica(s, protocol.KindTakeAutoIDs, func(c *Collection, ctx context.Context, m *replicarpc.TakeAutoIDs) (replicarpc.Message, error) {
 		first, free, err := c.takeAutoIDs(ctx, m.Shard, m.Count)
 		return &replicarpc.AutoIDs{First: first, Free: free}, err
 	})
-	serveReplica(h, protocol.KindRecentChanges, func(c *Collection, ctx context.Context, m *replicarpc.AskChanges) (replicarpc.Message, error) {
+	serveReplica(s, protocol.KindRecentChanges, func(c *Collection, ctx context.Context, m *replicarpc.AskChanges) (replicarpc.Message, error) {
 		changes, err := c.recentChanges(ctx, *m)
 		return &changes, err
 	})
-	serveReplica(h, protocol.KindUnsealedRows, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
+	serveReplica(s, protocol.KindUnsealedRows, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
 		written, deleted, err := c.UnsealedRows(ctx)
 		return &replicarpc.UnsealedRows{Written: written, Deleted: deleted}, err
 	})
-	serveReplica(h, protocol.KindUnsealedBans, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
+	serveReplica(s, protocol.KindUnsealedBans, func(c *Collection, ctx context.Context, _ *replicarpc.None) (replicarpc.Message, error) {
 		records, err := c.UnsealedBans(ctx)
 		return &replicarpc.UnsealedBans{Records: records}, err
 	})
+	return s
+}
+
+// close ends the idle goroutines.
+func (s *replicaServer) close() {
+	s.batches.Close()
+	s.handlers.Close()
 }
 
 // serveReplica handles one kind of replicarpc.Call. The handler's context ends if the gateway cancels the call.
 func serveReplica[Body any, P interface {
 	*Body
 	replicarpc.Message
-}](h *Host, kind transport.Kind, handler func(*Collection, context.Context, P) (replicarpc.Message, error)) {
+}](s *replicaServer, kind transport.Kind, handler func(*Collection, context.Context, P) (replicarpc.Message, error)) {
+	s.Net.Handle(kind, replicaHandler(s, kind, handler))
+}
+
+// replicaHandler returns a transport handler that gives each call a goroutine.
+func replicaHandler[Body any, P interface {
+	*Body
+	replicarpc.Message
+}](s *replicaServer, kind transport.Kind, handler func(*Collection, context.Context, P) (replicarpc.Message, error)) func(transport.Request) {
 	answer := func(ctx context.Context, request []byte) (_ []byte, err error) {
-		defer h.Panics.Recover("", "a gateway's call", &err)
+		defer s.Panics.Recover("", "a gateway's call", &err)
 		body := P(new(Body))
 		call := replicarpc.Call{Body: body}
 		if err := codec.UnmarshalInPlace(request, &call); err != nil {
 			return nil, failure.Invalid.Errorf("message of kind %d: %w", kind, err)
 		}
-		reply, err := h.answerCall(ctx, &call, func(ctx context.Context, c *Collection) (replicarpc.Message, error) { return handler(c, ctx, body) })
+		reply, err := s.answerCall(ctx, &call, func(ctx context.Context, c *Collection) (replicarpc.Message, error) { return handler(c, ctx, body) })
 		if err != nil {
 			return nil, err
 		}
@@ -82,14 +115,14 @@ func serveReplica[Body any, P interface {
 		return protocol.MarshalLarge(&reply, usualSize), nil
 	}
 	var calls atomic.Int32
-	h.Net.Handle(kind, func(r transport.Request) {
+	return func(r transport.Request) {
 		if calls.Add(1) > maxReplicaCalls {
 			calls.Add(-1)
-			r.Fail(failure.Overloaded.Errorf("the read replica on %s has too many calls under way; retry later", h.Name))
+			r.Fail(failure.Overloaded.Errorf("the read replica on %s has too many calls under way; retry later", s.Name))
 			return
 		}
 		ctx, stop := r.Context()
-		go func() {
+		s.handlers.Go(func() {
 			defer calls.Add(-1)
 			defer stop()
 			if reply, err := answer(ctx, r.Body); err != nil {
@@ -97,15 +130,15 @@ func serveReplica[Body any, P interface {
 			} else {
 				r.Reply(reply)
 			}
-		}()
-	})
+		})
+	}
 }
 
 // answerCall fails only if another replica might do better.
-func (h *Host) answerCall(ctx context.Context, call *replicarpc.Call, handler func(context.Context, *Collection) (replicarpc.Message, error)) (reply replicarpc.Reply, err error) {
+func (s *replicaServer) answerCall(ctx context.Context, call *replicarpc.Call, handler func(context.Context, *Collection) (replicarpc.Message, error)) (reply replicarpc.Reply, err error) {
 	dropped := replicarpc.Reply{Epoch: catalog.DropEpoch, Err: shardclient.ErrDropped}
-	c := h.localReplica(call.Collection)
-	if c == nil && h.State.Catalog().Closed(call.Collection) {
+	c := s.localReplica(call.Collection)
+	if c == nil && s.State.Catalog().Closed(call.Collection) {
 		return dropped, nil
 	}
 	if c == nil {
@@ -131,24 +164,21 @@ func (h *Host) answerCall(ctx context.Context, call *replicarpc.Call, handler fu
 }
 
 // localReplica returns a collection if its replica is in this process and can be used, and otherwise nil.
-func (h *Host) localReplica(id catalog.ID) *Collection {
-	c := h.Opened(id)
+func (s *replicaServer) localReplica(id catalog.ID) *Collection {
+	c := s.Opened(id)
 	if c == nil || c.remote != nil || len(c.views()) == 0 || c.crashed.Load() != nil {
 		return nil
 	}
 	return c
 }
 
-func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replicarpc.Polled, _ error) {
-	now, current := wait.Elapsed(), h.State.Catalog()
-	h.modes.noteWanted(now)
-	if !h.HasReplica() {
-		h.wake.Raise()
-	}
+func (s *replicaServer) servePoll(_ context.Context, poll replicarpc.Poll) (polled replicarpc.Polled, _ error) {
+	now, current := wait.Elapsed(), s.State.Catalog()
+	s.polled()
 	for _, use := range poll.Collections {
 		id := use.Collection
 		replica := replicarpc.Replica{Collection: id}
-		switch c := h.localReplica(id); {
+		switch c := s.localReplica(id); {
 		case c != nil:
 			replica.Status = c.logs.Status()
 			replica.Status.Ready = replica.Status.Ready && !c.stuck() && !c.cutOff()
@@ -165,7 +195,7 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 		case current.Closed(id):
 			replica.Status.Epoch = catalog.DropEpoch
 		default:
-			h.State.Poll()
+			s.State.Poll()
 			continue
 		}
 		polled.Replicas = append(polled.Replicas, replica)
@@ -173,7 +203,7 @@ func (h *Host) servePoll(_ context.Context, poll replicarpc.Poll) (polled replic
 	return polled, nil
 }
 
-func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ replicarpc.Message, err error) {
+func (s *replicaServer) serveFinish(c *Collection, ctx context.Context, m *replicarpc.Finish) (_ replicarpc.Message, err error) {
 	request := readreplica.Request{Freshness: m.Freshness, View: m.View, Reads: m.Reads}
 	if m.Ticket.Issuer != 0 {
 		request.At, err = c.logs.Redeem(m.Ticket)
@@ -185,10 +215,10 @@ func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ r
 		return nil, err
 	}
 	if slices.ContainsFunc(m.Reads, func(q readreplica.Read) bool { return !q.Slow }) { // Slow reads have a queue of their own.
-		if err := c.host.finishes.Acquire(ctx, 0); err != nil {
+		if err := s.finishes.Acquire(ctx, 0); err != nil {
 			return nil, err
 		}
-		release := sync.OnceFunc(c.host.finishes.Release)
+		release := sync.OnceFunc(s.finishes.Release)
 		defer release()
 		if slices.ContainsFunc(m.Reads, func(q readreplica.Read) bool { return q.Request.Filter != nil }) {
 			defer time.AfterFunc(maxFilteredSlotTime, release).Stop()
@@ -198,8 +228,8 @@ func (c *Collection) serveFinish(ctx context.Context, m *replicarpc.Finish) (_ r
 	return &replicarpc.Finished{Ticket: reply.At.Ticket(), Time: reply.Time, Outcomes: reply.Outcomes}, cmp.Or(err, c.errCrashed())
 }
 
-func (c *Collection) serveRead(ctx context.Context, m *replicarpc.Read) (replicarpc.Message, error) {
-	share := memoryShare{total: &c.host.forwardedBytes}
+func (s *replicaServer) serveRead(c *Collection, ctx context.Context, m *replicarpc.Read) (replicarpc.Message, error) {
+	share := memoryShare{total: &s.forwardedBytes}
 	defer share.set(0)
 	q := Query{Freshness: m.Freshness, Recall: m.Recall, Requests: m.Requests, Reserve: share.reserve}
 	if m.Paged {

@@ -17,10 +17,10 @@ const findViewsWithin, openViewsWithin = time.Second, time.Minute
 // views, which takes seconds if they are large. Clients must find its port shut until
 // then. If it kept their calls waiting those would time out, and if it refused them
 // a load balancer would send it ever more, as the least busy.
-func (h *Host) AwaitViews(ctx context.Context) {
+func (r *registry) AwaitViews(ctx context.Context) {
 	began := time.Now()
-	for slices.ContainsFunc(h.State.Catalog().Collections, func(def *catalog.Collection) bool {
-		c := (*h.open.Load())[def.ID]
+	for slices.ContainsFunc(r.State.Catalog().Collections, func(def *catalog.Collection) bool {
+		c := (*r.open.Load())[def.ID]
 		return worthAwaiting(c != nil, c != nil && len(c.views()) > 0, time.Since(began))
 	}) && wait.Sleep(ctx, firstPause) == nil {
 	}

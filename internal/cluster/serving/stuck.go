@@ -146,7 +146,7 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 		if h.HasReplica() {
 			peers = h.otherReplicas
 		}
-		elsewhere := askNodes(ctx, h, peers(), protocol.UpToDateMethod, ids)
+		elsewhere := askNodes(ctx, h.Net, peers(), protocol.UpToDateMethod, ids)
 		for i, v := range views {
 			v.dispensable.Store(slices.Contains(elsewhere, ids[i]))
 			c := open[ids[i]]
@@ -171,8 +171,8 @@ func (h *Host) watchStuckViews(ctx context.Context) {
 }
 
 // serveUpToDate handles protocol.KindUpToDate.
-func (h *Host) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
-	open := *h.open.Load()
+func (r *registry) serveUpToDate(_ context.Context, ids []catalog.ID) ([]catalog.ID, error) {
+	open := *r.open.Load()
 	return slices.DeleteFunc(ids, func(id catalog.ID) bool {
 		return !open[id].available() || open[id].views()[0].outdated.Load() || open[id].proxied.Load()
 	}), nil

@@ -10,7 +10,7 @@ import (
 
 // A test read goes to every query node, and whatever makes one gateway doubt itself, such as overload, may make
 // hundreds do so. Their tests would then keep the cluster overloaded. So all gateways together make no more than
-// testersAtOnce of them would. See journal/bugs/bug-340-test-reads-sustain-an-overload.md.
+// testersAtOnce of them would. See journal/cluster/hundreds-of-gateways.md.
 const testersAtOnce = 8
 
 // testRead looks for one key in every region, of each held view in turn until one is served.

@@ -29,6 +29,14 @@ func (h *Host) ExpiryTime(def *catalog.Collection) time.Time {
 	return now
 }
 
+// KnownExpiryTime is ExpiryTime if that would not wait, and otherwise reports false.
+func (h *Host) KnownExpiryTime(def *catalog.Collection) (now time.Time, ok bool) {
+	if !def.StampsRows() {
+		return time.Time{}, true
+	}
+	return h.wall.Peek()
+}
+
 // StampTime returns the time from which a new row's TTL counts. It is ExpiryTime plus the clock's doubt. While no vote has checked
 // that, it is no earlier than the logs' time: a row that is stamped by a slow clock is lost.
 func (h *Host) StampTime(def *catalog.Collection) time.Time {
@@ -36,7 +44,7 @@ func (h *Host) StampTime(def *catalog.Collection) time.Time {
 	if checked {
 		return now.Add(h.wall.Doubt())
 	}
-	return slices.MaxFunc([]time.Time{now, h.logTime(def).Time()}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{now, h.LogTime(def).Time()}, time.Time.Compare)
 }
 
 // FreshExpiryTime is ExpiryTime after a new vote, for a change of TTL, whose time is kept for good.

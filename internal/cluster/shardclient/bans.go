@@ -19,20 +19,22 @@ var ErrBanned = errors.New("a banned key cannot be written until its ban is lift
 type BannedError struct {
 	// Keys lists the write's banned keys in order, up to protocol.MaxNamedBans for each shard.
 	Keys []schema.Key
+	// KeyType is that of the collection. It is not encoded, so whoever passes on a decoded error must set it.
+	KeyType schema.Type
 }
 
 func (e *BannedError) Error() string {
-	return fmt.Sprintf("%v: %s", ErrBanned, schema.NameKeys(e.Keys))
+	return fmt.Sprintf("%v: %s", ErrBanned, schema.NameKeys(e.KeyType, e.Keys))
 }
 
 func (e *BannedError) Unwrap() error { return ErrBanned }
 
 // noteBanned adds the keys that one shard has refused to those of the others, and returns the error that names them all.
-func (c *Call) noteBanned(keys []schema.Key) error {
+func (c *Call) noteBanned(keyType schema.Type, keys []schema.Key) error {
 	c.banned = append(c.banned, keys...)
 	slices.SortFunc(c.banned, schema.Key.Compare)
 	c.banned = slices.Compact(c.banned)
-	return failure.Invalid.Errorf("%w", &BannedError{c.banned})
+	return failure.Invalid.Errorf("%w", &BannedError{c.banned, keyType})
 }
 
 // MayHaveBans reports whether some shard is known to have had a ban, or not to know. It is safe for concurrent use.
@@ -41,8 +43,8 @@ func (m *Machine) MayHaveBans() bool {
 	return slices.ContainsFunc(m.links, func(l *link) bool { return !l.withoutBans.Load() })
 }
 
-// noteBans takes a leader's word on whether the shard may have bans. A reply may be older than the feed, so a ban in the feed prevails.
-func (l *link) noteBans(mayHave bool) { l.withoutBans.Store(!mayHave && !l.fedBans) }
+// noteBans takes a leader's word on whether the shard may have bans. A reply may be older than the replication stream, so a ban in the stream prevails.
+func (l *link) noteBans(mayHave bool) { l.withoutBans.Store(!mayHave && !l.streamedBans) }
 
 func (l *link) errLoadingBans() error {
 	return failure.Unavailable.Errorf("shard %s takes no rows until its leader has read its bans from the object store; "+

@@ -22,7 +22,7 @@ const (
 	// counts against a query's bound. The contract allows a second. A working log is not so far
 	// behind, but one that has just regained its majority is, until its next tick.
 	maxLogLag = 800 * time.Millisecond
-	// maxBarriers bounds the barriers that wait for a slow feed.
+	// maxBarriers bounds the barriers that wait for a slow replication stream, and a shard's grants that wait for a slower shard's.
 	maxBarriers = 64
 )
 
@@ -38,6 +38,7 @@ type query struct {
 	want    Freshness
 	arrived time.Duration
 	done    func(Snapshot, error)
+	queryTimes
 }
 
 // Peek returns a snapshot for a query that arrived by now, if it need not wait.
@@ -64,7 +65,7 @@ func (m *Machine) LatelyUnleased(now time.Duration) bool {
 // mayLackLease reports whether some shard's lease has run out, or may have been revoked.
 func (m *Machine) mayLackLease(now time.Duration) bool {
 	h, ok := m.backdated()
-	return !ok || now >= h.leased || now-protocol.Notice >= h.unrevoked
+	return !ok || now >= h.leased || now-notice(h.waived) >= h.unrevoked
 }
 
 // Acquire calls done once, with a snapshot for a query that arrived by now.
@@ -76,26 +77,32 @@ func (m *Machine) Acquire(now time.Duration, want Freshness, done func(Snapshot,
 		done(Snapshot{}, m.closed)
 	} else {
 		m.noteUse(now)
-		m.wanted, m.queries = now, append(m.queries, query{want, now, done})
+		m.wanted, m.queries = now, append(m.queries, query{want: want, arrived: now, done: done})
 		if want.Level != Strong {
 			m.doubted = now
 		}
 	}
 }
 
-// formBarrier makes a barrier of the shards' latest grants.
-func (m *Machine) formBarrier() {
+// formBarrier is told of a grant from a link, and makes a barrier that began with the slowest shard's latest probe. Each other shard
+// gives its first grant since then. A later one would name a time that the slowest has yet to tick to, and so cost a second trip through it.
+func (m *Machine) formBarrier(now time.Duration, from *link) {
 	// The first grants of a new collection carry the time zero. Waiting for a time above
 	// that makes the first snapshot wait for each log's first entry.
 	b := barrier{began: never, time: 1, clock: m.fastestClock()}
 	for _, l := range m.links {
-		b.began, b.time = min(b.began, l.grant.Probe), max(b.time, l.grant.Newest)
+		b.began = min(b.began, l.grant.Probe)
 	}
 	n := len(m.barriers)
 	if b.began <= m.began || n > 0 && b.began <= m.barriers[n-1].began {
 		return
 	}
+	for _, l := range m.links {
+		l.grants = slices.DeleteFunc(l.grants, func(g protocol.Grant) bool { return g.Probe < b.began })
+		b.time = max(b.time, l.grants[0].Newest)
+	}
 	m.barriers = append(m.barriers[:min(n, maxBarriers-1)], b)
+	m.noteGranted(now, b.began, from)
 }
 
 // target returns the timestamp that every shard must reach, or 0.
@@ -106,10 +113,10 @@ func (m *Machine) target() hlc.Timestamp {
 	return m.barriers[len(m.barriers)-1].time
 }
 
-// advance completes the barriers that the feeds have reached, publishes the
-// horizon, and answers the queries that it satisfies.
-func (m *Machine) advance(now time.Duration) {
-	h := horizon{time: hlc.Max, leased: never, unrevoked: never, issuer: m.issuer()}
+// advance completes the barriers that the replication streams have reached, publishes the
+// horizon, and answers the queries that it satisfies. A link has just brought news.
+func (m *Machine) advance(now time.Duration, from *link) {
+	h := horizon{time: hlc.Max, leased: never, unrevoked: never, waived: m.waives(), issuer: m.issuer()}
 	for _, l := range m.links {
 		h.time, h.leased, h.unrevoked = min(h.time, l.have()), min(h.leased, l.leased), min(h.unrevoked, l.unrevoked)
 	}
@@ -123,7 +130,7 @@ func (m *Machine) advance(now time.Duration) {
 	h.lag = max(m.beganClock.Time().Sub(h.time.Time())-maxLogLag, 0)
 	old := m.horizon.Load()
 	if old != nil && slices.EqualFunc(old.shards, m.links, func(s *growing.Segment, l *link) bool { return s == l.mirror }) {
-		if old.time == h.time && old.began == h.began && old.leased == h.leased && old.unrevoked == h.unrevoked {
+		if old.time == h.time && old.began == h.began && old.leased == h.leased && old.unrevoked == h.unrevoked && old.waived == h.waived {
 			return
 		}
 		h.shards = old.shards
@@ -136,13 +143,14 @@ func (m *Machine) advance(now time.Duration) {
 	published := h
 	m.horizon.Store(&published)
 	h, _ = m.backdated()
-	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, m.beganClock, now) })
+	m.queries = slices.DeleteFunc(m.queries, func(q query) bool { return q.answer(&h, m.beganClock, now, from) })
 }
 
 // answer ends the query if the horizon decides it. The leaders' clock is that of its barrier.
 // Logs that have just regained their majority are far behind that clock, until their next tick.
-func (q *query) answer(h *horizon, clock hlc.Timestamp, now time.Duration) bool {
+func (q *query) answer(h *horizon, clock hlc.Timestamp, now time.Duration, from *link) bool {
 	if s, ok := h.serve(q.want, q.arrived, now); ok {
+		s.wait = q.wait(now, from)
 		q.done(s, nil)
 		return true
 	}
@@ -170,17 +178,17 @@ func (m *Machine) expireQueries(now time.Duration) time.Duration {
 	return never
 }
 
-// ErrNeverFed is matched by the error of a query that has waited in vain for some shard's first feed.
-var ErrNeverFed = errors.New("a shard has sent nothing yet")
+// ErrNothingReplicated is matched by the error of a query that has waited in vain for the first piece of some shard's replication stream.
+var ErrNothingReplicated = errors.New("a shard has sent nothing yet")
 
-type neverFed struct{ error }
+type nothingReplicated struct{ error }
 
-func (e neverFed) Unwrap() []error { return []error{e.error, ErrNeverFed} }
+func (e nothingReplicated) Unwrap() []error { return []error{e.error, ErrNothingReplicated} }
 
 func (m *Machine) whyStalled(now time.Duration) error {
 	err := m.blameShard(now)
 	if slices.ContainsFunc(m.links, func(l *link) bool { return l.have() == 0 }) {
-		return neverFed{err}
+		return nothingReplicated{err}
 	}
 	return err
 }
@@ -196,7 +204,7 @@ func (m *Machine) blameShard(now time.Duration) error {
 			slowest = l
 		}
 	}
-	return failure.Unavailable.Errorf("shard %s is behind: its feed has reached %v and the query needs %v; retry",
+	return failure.Unavailable.Errorf("shard %s is behind: its replication stream has reached %v and the query needs %v; retry",
 		slowest.name, slowest.have(), m.target())
 }
 

@@ -69,10 +69,10 @@ func (e *StaleError) Error() string {
 func (p *part) settleEdit(outcome protocol.Outcome) {
 	switch {
 	case outcome.Verdict == protocol.RowsMissing:
-		p.end(ErrRowsMissing(outcome.Skipped))
+		p.end(ErrRowsMissing(p.link.keyType, outcome.Skipped))
 	case outcome.Verdict == protocol.Overflow:
 		p.end(failure.Invalid.Errorf("an array of key %s would be over its max_capacity, or its dynamic fields over %d bytes",
-			schema.NameKeys(outcome.Skipped), schema.MaxJSON))
+			schema.NameKeys(p.link.keyType, outcome.Skipped), schema.MaxJSON))
 	case p.doubts > 0: // An earlier attempt may still apply, so the part must not be sent again under another ID.
 		p.end(failure.Unavailable.Errorf("shard %s has changed too much since the rows were read", p.link.name))
 	default:
@@ -90,7 +90,7 @@ func (c *Call) errStale() error {
 }
 
 // ErrRowsMissing returns the error of an edit that needs rows for some keys that have none.
-func ErrRowsMissing(keys []schema.Key) error {
+func ErrRowsMissing(keyType schema.Type, keys []schema.Key) error {
 	return failure.Invalid.Errorf("these keys have no row, and the call either has on_missing set to error "+
-		"or lacks a field that an insert needs: %s", schema.NameKeys(keys))
+		"or lacks a field that an insert needs: %s", schema.NameKeys(keyType, keys))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -41,7 +42,13 @@ func (f *Forwarded) Encode(w *codec.Writer) {
 			f.Parts[i].Encode(w)
 		}
 	}
+	if f.Audit != "" {
+		w.Extension(forwardedAudit, func() { w.Text(string(f.Audit)) })
+	}
 }
+
+// forwardedAudit is an extension of a Forwarded, which must therefore end its message.
+const forwardedAudit = codec.Tag(1) | codec.Required
 
 // Decode implements codec.Decoder.
 func (f *Forwarded) Decode(r *codec.Reader) {
@@ -69,6 +76,13 @@ func (f *Forwarded) Decode(r *codec.Reader) {
 			f.Parts[i].Decode(r)
 		}
 	}
+	r.TrailingExtensions(func(tag codec.Tag) bool {
+		if tag != forwardedAudit {
+			return false
+		}
+		f.Audit = audit.Cause(r.Text())
+		return true
+	})
 }
 
 func (f *Forwarded) durations() [5]*time.Duration {
@@ -109,7 +123,7 @@ func (o *Outcome) Decode(r *codec.Reader) {
 }
 
 // sentinels are the errors that callers match. Their positions are sent, so add new ones at the end.
-var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined, ErrNeverFed, ErrStalled, ErrCopied}
+var sentinels = []error{ErrSuperseded, ErrTwins, ErrBanned, ErrDropped, ErrClosed, ErrResend, ErrTicket, ErrRedefined, ErrNothingReplicated, ErrStalled, ErrCopied}
 
 // EncodeError writes an error, which may be nil, with its text, its code and whichever of this package's errors it matches.
 func EncodeError(w *codec.Writer, err error) {
@@ -141,20 +155,20 @@ func DecodeError(r *codec.Reader) error {
 		return nil
 	}
 	code, reason := failure.Code(r.Byte()), failure.Reason(r.Byte())
-	return &decodedError{code.WithReason(reason, r.Text()), r.Uint(), schema.DecodeKeys(r), decodeNumbers[int](r)}
+	return &decodedError{code.WithReason(reason, r.Text()), r.Uint(), BannedError{Keys: schema.DecodeKeys(r)}, decodeNumbers[int](r)}
 }
 
 type decodedError struct {
 	error
 	matches uint64 // a bit for each of sentinels
-	banned  []schema.Key
+	banned  BannedError
 	stale   []int
 }
 
 func (e *decodedError) Unwrap() []error {
 	switch {
-	case len(e.banned) > 0:
-		return []error{e.error, &BannedError{e.banned}}
+	case len(e.banned.Keys) > 0:
+		return []error{e.error, &e.banned}
 	case len(e.stale) > 0:
 		return []error{e.error, &StaleError{e.stale}}
 	}

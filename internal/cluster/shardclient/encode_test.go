@@ -43,7 +43,7 @@ func TestEveryFieldOfAWriteIsForwarded(t *testing.T) {
 	sent.Retry.CheckFirst = false // The gateway acts on that itself.
 	sent.Parts, sent.Expiries = []schema.Write{{Deletes: []schema.Key{{Int: 1}}}}, []hlc.Timestamp{5}
 	sent.Bans = [][]ban.Record{(&ban.Order{}).Records(sent.Parts[0].Deletes)}
-	sent.Edits = []*protocol.Edit{nil}
+	sent.Edits, sent.Audit = []*protocol.Edit{nil}, "delete"
 	write := reflect.ValueOf(sent.Write)
 	for i := range write.NumField() {
 		if write.Field(i).IsZero() {
@@ -65,7 +65,7 @@ func TestErrorsKeepTheirIdentityWhenForwarded(t *testing.T) {
 	if declared != len(sentinels) {
 		t.Errorf("the package exports %d errors, and sentinels lists %d", declared, len(sentinels))
 	}
-	banned := new(Call).noteBanned([]schema.Key{{Str: "a"}})
+	banned := new(Call).noteBanned(0, []schema.Key{{Str: "a"}})
 	doubted := &Forwarding{doubts: 1}
 	for _, sent := range []error{&StaleError{[]int{2}}, banned, doubted.GiveUp(banned), ErrDropped, doubted.GiveUp(ErrDropped), doubted.GiveUp(ErrClosed), new(link).errSuperseded(ErrTwins)} {
 		var got Outcome

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -29,9 +30,9 @@ type Hub struct {
 func NewHub(net *transport.Network) *Hub {
 	h := &Hub{net: net}
 	net.Handle(protocol.KindFeed, func(r transport.Request) {
-		var feed protocol.Feed
-		if codec.UnmarshalInPlace(r.Body, &feed) == nil {
-			h.deliver(feed.Shard, func(m *Machine, now time.Duration) { m.Feed(now, &feed) })
+		var piece protocol.Feed
+		if codec.UnmarshalInPlace(r.Body, &piece) == nil {
+			h.deliver(piece.Shard, func(m *Machine, now time.Duration) { m.Replicate(now, &piece) })
 		}
 	})
 	net.Handle(protocol.KindReply, func(r transport.Request) {
@@ -44,6 +45,12 @@ func NewHub(net *transport.Network) *Hub {
 		var vouch protocol.Vouch
 		if codec.Unmarshal(r.Body, &vouch) == nil {
 			h.deliver(vouch.Shard, func(m *Machine, now time.Duration) { m.Vouch(now, r.From, &vouch) })
+		}
+	})
+	net.Handle(protocol.KindElected, func(r transport.Request) {
+		var elected protocol.Elected
+		if codec.Unmarshal(r.Body, &elected) == nil {
+			h.deliver(elected.Shard, func(m *Machine, now time.Duration) { m.Elected(now, r.From, &elected) })
 		}
 	})
 	protocol.MirrorMethod.Serve(net, maxMirrorCalls, h.mirror)
@@ -71,7 +78,7 @@ func (h *Hub) Followers() (n int) {
 
 func (h *Hub) deliver(shard catalog.ShardID, event func(*Machine, time.Duration)) {
 	if f, ok := h.followers.Load(shard.Collection); ok {
-		f.(*Follower).do(event)
+		f.(*Follower).post(event)
 	}
 }
 
@@ -101,6 +108,7 @@ type Follower struct {
 	origin time.Time
 	clock  clock
 
+	mailbox mailbox
 	onPanic func(recovered any)
 	broken  chan struct{} // closed when the machine has panicked
 
@@ -152,7 +160,7 @@ func (f *Follower) SetMembers(shards []catalog.Shard) {
 }
 
 // Trim forgets the writes at or below floor, which a published view must hold.
-// At full load that takes tens of milliseconds, so it holds up no feed or write.
+// At full load that takes tens of milliseconds, so it holds up no replication stream or write.
 func (f *Follower) Trim(floor hlc.Timestamp) {
 	f.do(func(m *Machine, now time.Duration) { m.NoteSealed(now, floor) })
 	for _, mirror := range f.Mirrors() {
@@ -166,7 +174,7 @@ func (f *Follower) Mirror(ask protocol.AskMirror) (mirror protocol.Mirror) {
 	return mirror
 }
 
-// Mirrors returns each shard's mirror. One is replaced if its feed skips writes.
+// Mirrors returns each shard's mirror. One is replaced if its replication stream skips writes.
 func (f *Follower) Mirrors() []*growing.Segment {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -219,7 +227,7 @@ func (f *Follower) Acquire(ctx context.Context, want Freshness) (Snapshot, error
 	if s, ok := f.Peek(want); ok {
 		return s, nil
 	}
-	return f.Request(want).Wait(ctx)
+	return f.Request(want, nil).Wait(ctx)
 }
 
 // Pending is a snapshot that has been requested.
@@ -228,23 +236,37 @@ type Pending struct {
 	broken <-chan struct{}
 }
 
-// NewPending returns a Pending whose result is whatever is passed to done.
-func NewPending() (_ Pending, done func(Snapshot, error)) {
+// NewPending returns a Pending whose result is whatever is passed to done, which also wakes a task that may be nil.
+func NewPending(waiting *task.Task) (_ Pending, done func(Snapshot, error)) {
 	result := make(promise[Snapshot], 1)
-	return Pending{result: result}, result.keep
+	return Pending{result: result}, func(at Snapshot, err error) {
+		result.keep(at, err)
+		waiting.Wake()
+	}
 }
 
-// Request begins to acquire a snapshot, so that the query can do other work meanwhile.
-func (f *Follower) Request(want Freshness) Pending {
-	result := make(promise[Snapshot], 1)
-	f.RequestThen(want, result.keep)
-	return Pending{result, f.broken}
+// Request begins to acquire a snapshot, so that the query can do other work meanwhile. The result wakes a task, which may be nil.
+func (f *Follower) Request(want Freshness, waiting *task.Task) Pending {
+	pending, done := NewPending(waiting)
+	pending.broken = f.broken
+	f.RequestThen(want, done)
+	return pending
 }
 
 // RequestThen passes a snapshot to done, on any goroutine and perhaps before it returns. Done must neither
 // block nor call the Follower. It is never called if the machine panics.
 func (f *Follower) RequestThen(want Freshness, done func(Snapshot, error)) {
-	f.do(func(m *Machine, now time.Duration) { m.Acquire(now, want, done) })
+	f.post(func(m *Machine, now time.Duration) { m.Acquire(now, want, done) })
+}
+
+// Ready reports whether Wait would return at once. A panic of the machine makes that so, but wakes no task.
+func (p Pending) Ready() bool {
+	select {
+	case <-p.broken:
+		return true
+	default:
+		return len(p.result) > 0
+	}
 }
 
 // Wait returns the snapshot. It may be called once at most.
@@ -266,14 +288,19 @@ func (f *Follower) Check(s Snapshot) error { return f.machine.Check(f.now(), s) 
 // that its condition skipped.
 // Any error but failure.Unknown means that no part of it was applied, or ever will be.
 func (f *Follower) Write(ctx context.Context, w Write) (hlc.Timestamp, []schema.Key, error) {
-	call, err := f.await(ctx, func(m *Machine, now time.Duration, done func(hlc.Timestamp, error)) *Call {
+	start := func(m *Machine, now time.Duration, done func(hlc.Timestamp, error)) *Call {
 		w.SetAges(f.origin, now)
 		return m.Write(now, w, done)
+	}
+	timer, began, posted := WriteTimerOf(ctx), time.Now(), f.now()
+	ended, err := await(ctx, f, start, func(_ *Machine, call *Call, err error) result[*Call] {
+		timer.Add(began, call.wait(posted, f.now()))
+		return result[*Call]{call, err}
 	})
-	if call == nil {
+	if err != nil {
 		return 0, nil, err
 	}
-	return timeOf(call.time, err), call.Skipped(), err
+	return timeOf(ended.value.time, ended.err), ended.value.Skipped(), ended.err
 }
 
 // timeOf returns the timestamp with which a call ends, given the highest that any of its parts got.
@@ -307,26 +334,6 @@ func (w *Write) SetAges(origin time.Time, now time.Duration) {
 		}
 		w.SentAge = max(w.SentAge, 1)
 	}
-}
-
-// await starts a call, and returns it once it has ended. It is nil only if the machine has panicked.
-func (f *Follower) await(ctx context.Context, start func(*Machine, time.Duration, func(hlc.Timestamp, error)) *Call) (*Call, error) {
-	result := make(promise[hlc.Timestamp], 1)
-	var call *Call
-	f.do(func(m *Machine, now time.Duration) { call = start(m, now, result.keep) })
-	select {
-	case r := <-result:
-		if call != nil {
-			return call, r.err
-		}
-	case <-f.broken:
-	case <-ctx.Done():
-		f.do(func(*Machine, time.Duration) { call.Abandon(failure.Unavailable.Errorf("%w", ctx.Err())) })
-		if len(result) > 0 && call != nil { // Both hold unless the machine has panicked.
-			return call, (<-result).err
-		}
-	}
-	return nil, failure.Unknown.Errorf("a bug stopped this gateway from following the collection's logs")
 }
 
 // Close fails whatever is waiting and gives up the leases.

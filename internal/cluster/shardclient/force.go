@@ -14,6 +14,7 @@ func (m *Machine) enterLogEpoch(l *link, epoch uint64) {
 	floor, _ := l.mirror.Bounds()
 	l.logEpoch, l.mirror = epoch, growing.New(floor)
 	l.leader, l.grant, l.offer, l.leased = "", protocol.Grant{}, protocol.Grant{}, 0
+	l.term, l.grants = 0, nil
 	m.began, m.barriers = 0, nil
 	m.forced++
 	m.horizon.Store(nil)

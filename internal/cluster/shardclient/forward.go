@@ -130,15 +130,14 @@ func (f *Follower) WriteForwarded(ctx context.Context, w *Forwarded) Outcome {
 			return Outcome{Err: err, Status: f.Status()}
 		}
 	}
-	call, err := f.await(ctx, func(m *Machine, now time.Duration, done func(hlc.Timestamp, error)) *Call {
+	start := func(m *Machine, now time.Duration, done func(hlc.Timestamp, error)) *Call {
 		return m.WriteForwarded(now, w, done)
-	})
-	if call == nil {
+	}
+	outcome, err := await(ctx, f, start, func(m *Machine, call *Call, err error) Outcome { return m.Outcome(f.now(), call, err) })
+	if err != nil {
 		return Outcome{Err: err}
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.machine.Outcome(f.now(), call, err)
+	return outcome
 }
 
 // Size returns roughly how many bytes w takes when encoded, and how many rows it inserts.

@@ -26,4 +26,7 @@ type Freshness struct {
 	Level Level
 	Bound time.Duration // for Bounded
 	Token hlc.Timestamp // at any level, the least timestamp that will do
+	// Waited is at most how long ago the query arrived, if it has done other work first. It owes no delete
+	// that was acknowledged since, so an older proof of the leases will do. It is not sent to another node.
+	Waited time.Duration
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -18,7 +19,7 @@ const (
 	// lease has all but this much left when a leader fails.
 	barrierEvery = 100 * time.Millisecond
 	// patience is how long a leader may leave probes unanswered before its peers
-	// are asked too. No election is over sooner, so waiting costs nothing.
+	// are asked too. The winner of an early election announces itself, and no other is over sooner.
 	patience = 200 * time.Millisecond
 	// searchEvery is the pause between probes while no leader is known.
 	searchEvery = 25 * time.Millisecond
@@ -26,7 +27,7 @@ const (
 	// before they are told. Counting those, and not time, keeps a gateway that is
 	// itself starved of CPU from blaming the leader.
 	strandedAfter = 12
-	// acknowledgeBytes is how much of a feed may go unacknowledged until the next
+	// acknowledgeBytes is how much of a replication stream may go unacknowledged until the next
 	// probe. It is a fraction of what the leader sends ahead.
 	acknowledgeBytes = 1 << 20
 	// maxMirrorBytes is several times what a shard may leave unsealed. A mirror
@@ -36,7 +37,7 @@ const (
 	// maxUrgentBytes is the most writes that may share a message with a probe.
 	// More take the slower lane, where they hold up no barrier or search.
 	maxUrgentBytes = 256 << 10
-	// keptTakedowns covers over a second of a feed in which every entry has a delete.
+	// keptTakedowns covers over a second of a replication stream in which every entry has a delete.
 	keptTakedowns = 128
 	// minLeap is the least step forward of a leader's clock that is remembered. Smaller ones
 	// cannot be told from variation in the latency of replies.
@@ -49,10 +50,11 @@ const (
 type link struct {
 	id      catalog.ShardID
 	name    string
+	keyType schema.Type
 	members []transport.Addr
 	former  []transport.Addr // before the last change; they vote until their successors can
 
-	leader   transport.Addr   // who sent grant, unless it has since denied leading
+	leader   transport.Addr   // who sent grant or has been elected since, unless it has since denied leading
 	hint     transport.Addr   // who else is said to lead
 	hinters  []transport.Addr // who have named a leader since the last search for one
 	unheard  int              // searches that had hinters, since a leader last replied
@@ -65,29 +67,33 @@ type link struct {
 	watched  hlc.Timestamp // the reading of clock from which leaps is complete
 
 	throttled, largeThrottled bool // as in the leader's last reply
-	slowStart                 slowStart
+	smallStart, largeStart    slowStart
 
-	probed   time.Duration  // when the last probe left
-	awaiting time.Duration  // since when a grant has been due; 0 if none is
-	grant    protocol.Grant // that answered the latest probe
-	offer    protocol.Grant // a lease that counts once the feed reaches it
-	leased   time.Duration  // when the lease ends
-	tickedTo hlc.Timestamp  // the last TickTo sent
+	probed   time.Duration    // when the last probe left
+	awaiting time.Duration    // since when a grant has been due; 0 if none is
+	grant    protocol.Grant   // that answered the latest probe
+	grants   []protocol.Grant // since the last barrier began, ending with grant
+	offer    protocol.Grant   // a lease that counts once the replication stream reaches it
+	leased   time.Duration    // when the lease ends
+	tickedTo hlc.Timestamp    // the last TickTo sent
 
 	since     hlc.Timestamp // no revocation at or before it touches the lease
 	unrevoked time.Duration // the latest moment at which the lease is known to have stood
 	canvassed time.Duration // when the replicas were last asked to vouch for it
 	vouchers  []voucher     // for moments after unrevoked
 
+	waived     hlc.Timestamp // the Through of the last waiver
+	slowGrants float64       // a moving share of the grants
+
 	logEpoch       uint64 // of the log that mirror copies
 	mirror         *growing.Segment
-	floor          hlc.Timestamp // how far the shard has trimmed, as its feed last said
-	unacknowledged int           // bytes of the feed
+	floor          hlc.Timestamp // how far the shard has trimmed, as its replication stream last said
+	unacknowledged int           // bytes of the replication stream
 	gap            bool          // a piece has been dropped for want of an earlier one, and the leader not yet told
-	takedowns      []feedMark    // the last pieces of the feed for which deletes were waiting, oldest first
+	takedowns      []streamMark  // the last pieces of the replication stream that were urgent, as all with deletes are, oldest first
 
-	fedBans     bool        // the feed has brought a ban
-	withoutBans atomic.Bool // it has not, and the leader last said that the shard has none
+	streamedBans bool        // the replication stream has brought a ban
+	withoutBans  atomic.Bool // it has not, and the leader last said that the shard has none
 
 	parts  map[uint64]*part // started and not ended, by number
 	queued []*part          // to be attempted in the next request
@@ -96,8 +102,8 @@ type link struct {
 	insertAnswered, deleteAnswered           answer
 }
 
-// feedMark says that the feed had reached a timestamp by an elapsed time.
-type feedMark struct {
+// streamMark says that the replication stream had reached a timestamp by an elapsed time.
+type streamMark struct {
 	have hlc.Timestamp
 	at   time.Duration
 }
@@ -106,7 +112,7 @@ func (l *link) noteTakedown(now time.Duration) {
 	if len(l.takedowns) == 2*keptTakedowns {
 		l.takedowns = slices.Delete(l.takedowns, 0, keptTakedowns)
 	}
-	l.takedowns = append(l.takedowns, feedMark{l.have(), now})
+	l.takedowns = append(l.takedowns, streamMark{l.have(), now})
 }
 
 // leap records that a leader's clock stepped forward, as it does when the replicas' wall clocks
@@ -131,7 +137,7 @@ func (l *link) setClock(now time.Duration, clock hlc.Timestamp) {
 }
 
 // logTimeAt returns a time that the shard's log had reached at an elapsed time. The leader's
-// clock gives one that is early by the latency of its reply. The feed corrects that where it
+// clock gives one that is early by the latency of its reply. The replication stream corrects that where it
 // matters: a delete that was acknowledged just before that moment is never after the result.
 func (l *link) logTimeAt(at time.Duration) hlc.Timestamp {
 	t := l.clock.Add(at - l.clockAt)
@@ -155,32 +161,32 @@ func (l *link) have() hlc.Timestamp {
 	return newest
 }
 
-// apply adds a piece of the feed to the mirror, unless that would leave a gap.
+// apply adds a piece of the replication stream to the mirror, unless that would leave a gap.
 // The leader sends again what is reported as missing, or stays unacknowledged.
-func (l *link) apply(feed *protocol.Feed) {
+func (l *link) apply(piece *protocol.Feed) {
 	have := l.have()
-	l.floor = max(l.floor, feed.Floor)
-	if feed.After > have {
-		if feed.After != feed.Floor {
+	l.floor = max(l.floor, piece.Floor)
+	if piece.After > have {
+		if piece.After != piece.Floor {
 			l.gap = true
 			return
 		}
-		l.mirror = growing.New(feed.After)
+		l.mirror = growing.New(piece.After)
 	}
-	for _, c := range feed.Changes {
+	for _, c := range piece.Changes {
 		if c.Time > have {
 			l.mirror.Append(c)
 			l.unacknowledged += c.Size()
 		}
 		if len(c.Bans) > 0 {
-			l.fedBans = true
+			l.streamedBans = true
 			l.noteBans(true)
 		}
 	}
-	if l.mirror.Advance(feed.Through); l.mirror.Size() > maxMirrorBytes {
-		l.mirror.Trim(feed.Floor)
+	if l.mirror.Advance(piece.Through); l.mirror.Size() > maxMirrorBytes {
+		l.mirror.Trim(piece.Floor)
 	}
-	if feed.Urgent {
+	if piece.Urgent {
 		l.unacknowledged = acknowledgeBytes
 	}
 	l.takeLease()
@@ -199,12 +205,15 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 		l.unheard = 0
 	}
 	if reply.Grant.Probe > l.grant.Probe {
-		if from != l.leader || reply.Term != l.term {
+		overtaken := reply.Term < l.term && !l.lost(now) // by a later leader's announcement
+		if !overtaken && (from != l.leader || reply.Term != l.term) {
 			l.follow(from, reply.Term)
 		}
 		if l.grant, l.awaiting = reply.Grant, 0; l.probed > l.grant.Probe {
 			l.awaiting = now
 		}
+		l.grants = append(l.grants[:min(len(l.grants), maxBarriers-1)], l.grant)
+		l.considerWaiver(now, reply)
 		if l.grant.Leased {
 			l.offer = l.grant
 			l.takeLease()
@@ -213,11 +222,24 @@ func (l *link) hear(now time.Duration, from transport.Addr, reply *protocol.Repl
 	if from == l.leader {
 		l.full, l.diskFull = reply.Full, reply.DiskFull
 		l.throttled, l.largeThrottled = reply.Throttled, reply.LargeThrottled
+		if l.throttled {
+			l.smallStart.restart(now)
+		}
 		if l.largeThrottled {
-			l.slowStart.restart(now)
+			l.largeStart.restart(now)
 		}
 		l.setClock(now, reply.Clock)
 		l.noteBans(reply.MayHaveBans)
+	}
+}
+
+// turnTo probes a replica that says it has been elected. Writes go along with the probe, unless the shard's clock must be read first.
+func (l *link) turnTo(now time.Duration, leader transport.Addr, term uint64) {
+	l.hint, l.probed, l.awaiting = leader, 0, 0
+	if l.clockAt != 0 && now < l.clockAt+patience {
+		l.follow(leader, term)
+	} else {
+		l.leader = ""
 	}
 }
 
@@ -259,8 +281,8 @@ func (l *link) probe(now time.Duration) {
 }
 
 // probeDue returns when the next probe should leave, given the arrival of the
-// last query that needs a barrier.
-func (l *link) probeDue(wanted time.Duration) time.Duration {
+// last query that needs a barrier, and the pause between other barriers.
+func (l *link) probeDue(wanted, pause time.Duration) time.Duration {
 	switch {
 	case l.probed == 0:
 		return 0
@@ -269,7 +291,7 @@ func (l *link) probeDue(wanted time.Duration) time.Duration {
 	case wanted >= l.probed:
 		return wanted + 1
 	}
-	return l.probed + barrierEvery
+	return l.probed + pause
 }
 
 // owed reports whether the leader needs a request without waiting for a probe.

@@ -48,7 +48,7 @@ func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
 			asked = append(asked, to)
 		}
 	})
-	m.Feed(2, &protocol.Feed{Through: 1})
+	m.Replicate(2, &protocol.Feed{Through: 1})
 	m.Reply(2, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 1, Leased: true}})
 	for range 2 { // as any later catalog does
 		m.SetMembers([]catalog.Shard{{Members: []transport.Addr{"leader", "stays", "learns"}}})
@@ -66,7 +66,7 @@ func TestAReplicaThatIsBeingReplacedIsAskedToVouch(t *testing.T) {
 	}
 }
 
-// A new shard's first grant has no timestamp to give, and may arrive before its feed.
+// A new shard's first grant has no timestamp to give, and may arrive before its replication stream.
 func TestTheFirstSnapshotWaitsForAnEntry(t *testing.T) {
 	c := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
 	m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
@@ -74,7 +74,7 @@ func TestTheFirstSnapshotWaitsForAnEntry(t *testing.T) {
 	m.Acquire(1, Freshness{Level: Strong}, func(s Snapshot, _ error) { got = append(got, s) })
 	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 2}})
 	m.Step(3)
-	m.Feed(4, &protocol.Feed{Through: 100})
+	m.Replicate(4, &protocol.Feed{Through: 100})
 	m.Step(4)
 	if len(got) != 1 || got[0].Time != 100 {
 		t.Errorf("the query got the snapshots %+v, want one at 100", got)
@@ -88,10 +88,10 @@ func TestATokenFromAnOutageWaitsForTheNextTick(t *testing.T) {
 	m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
 	var got []error
 	m.Acquire(1, Freshness{Level: Session, Token: stopped.Add(4 * time.Second)}, func(_ Snapshot, err error) { got = append(got, err) })
-	m.Feed(3, &protocol.Feed{Through: stopped})
+	m.Replicate(3, &protocol.Feed{Through: stopped})
 	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Clock: clock, Grant: protocol.Grant{Probe: 2, Newest: stopped}})
 	m.Step(3)
-	m.Feed(4, &protocol.Feed{After: stopped, Through: clock})
+	m.Replicate(4, &protocol.Feed{After: stopped, Through: clock})
 	m.Step(4)
 	if len(got) != 1 || got[0] != nil {
 		t.Errorf("the query got %v", got)
@@ -106,10 +106,10 @@ func TestATokenAheadOfTheLog(t *testing.T) {
 		m := NewMachine(c, 0, 1, func(transport.Addr, transport.Lane, transport.Kind, []byte) {})
 		var got []error
 		m.Acquire(1, Freshness{Level: Session, Token: newest.Add(ahead)}, func(_ Snapshot, err error) { got = append(got, err) })
-		m.Feed(3, &protocol.Feed{Through: newest})
+		m.Replicate(3, &protocol.Feed{Through: newest})
 		m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 2, Newest: newest}})
 		m.Step(3)
-		m.Feed(4, &protocol.Feed{After: newest, Through: newest.Add(200 * time.Millisecond)})
+		m.Replicate(4, &protocol.Feed{After: newest, Through: newest.Add(200 * time.Millisecond)})
 		m.Step(4)
 		if len(got) != 1 || (got[0] == nil) != served {
 			t.Errorf("a query whose token is %v ahead got %v", ahead, got)
@@ -147,10 +147,10 @@ func TestASnapshotAfterAnOutageWaitsForATick(t *testing.T) {
 	clock := newest.Add(6 * time.Second)
 	var got []hlc.Timestamp
 	m.Acquire(1, Freshness{Level: Bounded, Bound: DefaultBound}, func(s Snapshot, _ error) { got = append(got, s.Time) })
-	m.Feed(3, &protocol.Feed{Through: newest})
+	m.Replicate(3, &protocol.Feed{Through: newest})
 	m.Reply(3, "leader", &protocol.Reply{Holder: 1, Leader: "leader", Clock: clock, Grant: protocol.Grant{Probe: 2, Newest: newest, Leased: true}})
 	m.Step(3)
-	m.Feed(4, &protocol.Feed{After: newest, Through: clock})
+	m.Replicate(4, &protocol.Feed{After: newest, Through: clock})
 	m.Step(4)
 	if len(got) != 1 || got[0] < clock.Add(-time.Second) {
 		t.Errorf("with the leader's clock at %v, the query got the snapshots %v", clock, got)

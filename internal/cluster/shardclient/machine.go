@@ -50,18 +50,18 @@ type Machine struct {
 	forced    uint64 // counts the log epochs that it has entered
 
 	// epoch is the highest that any shard has reported. Like horizon, it is stored before
-	// any acknowledgement of the feed leaves.
+	// any acknowledgement of the replication stream leaves.
 	epoch atomic.Uint64
 
 	Suspensions
 
-	// horizon is stored before any acknowledgement of the feed leaves, so a query
+	// horizon is stored before any acknowledgement of the replication stream leaves, so a query
 	// sent after a delete was acknowledged finds that delete in the mirrors.
 	horizon    atomic.Pointer[horizon]
 	unleased   atomic.Int64  // the latest elapsed time at which it replaced a horizon that may have lacked a lease
 	began      time.Duration // of the newest complete barrier
 	beganClock hlc.Timestamp // that barrier's clock
-	barriers   []barrier     // whose T the feeds have yet to reach, oldest first
+	barriers   []barrier     // whose T the replication streams have yet to reach, oldest first
 	wanted     time.Duration // when the last query that needs a new barrier arrived
 	doubted    time.Duration // when the last of those arrived that a lease might serve instead
 	queries    []query       // waiting, oldest first
@@ -78,7 +78,7 @@ func NewMachine(c *catalog.Collection, floor hlc.Timestamp, holder protocol.Hold
 	m := &Machine{holder: holder, send: send, sendLarge: send.Inline(), pacer: protocol.Pacer{Longest: requestEvery}}
 	for i, shard := range c.Shards {
 		m.links = append(m.links, &link{
-			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), members: shard.Members,
+			id: catalog.ShardID{Collection: c.ID, Index: i}, name: c.ShardName(i), keyType: c.Schema.Key.Type, members: shard.Members,
 			mirror: growing.New(floor), parts: map[uint64]*part{},
 		})
 	}
@@ -113,17 +113,17 @@ func (m *Machine) Floors() []hlc.Timestamp {
 	return floors
 }
 
-// Feed applies a piece of a shard's feed.
-func (m *Machine) Feed(now time.Duration, feed *protocol.Feed) {
-	if l := m.link(feed.Shard); l != nil && feed.LogEpoch == l.logEpoch && m.learnEpoch(feed.Epoch) {
-		if len(feed.Changes) > 0 {
+// Replicate applies a piece of a shard's replication stream.
+func (m *Machine) Replicate(now time.Duration, piece *protocol.Feed) {
+	if l := m.link(piece.Shard); l != nil && piece.LogEpoch == l.logEpoch && m.learnEpoch(piece.Epoch) {
+		if len(piece.Changes) > 0 {
 			m.noteUse(now)
 		}
-		l.apply(feed)
-		if feed.Urgent {
+		l.apply(piece)
+		if piece.Urgent {
 			l.noteTakedown(now)
 		}
-		m.advance(now)
+		m.advance(now, l)
 	}
 }
 
@@ -146,11 +146,18 @@ func (m *Machine) Reply(now time.Duration, from transport.Addr, reply *protocol.
 		}
 	}
 	if m.learnEpoch(reply.Epoch) && reply.Grant.Probe != 0 {
-		m.formBarrier()
-		m.advance(now)
+		m.formBarrier(now, l)
+		m.advance(now, l)
 		m.startHeld(now)
-	} else if l.slowStart.active(now) && !l.largeThrottled {
+	} else if l.pacing(now) {
 		m.startHeld(now) // or a new call would take the room of those that have waited
+	}
+}
+
+// Elected takes a replica's word that it has begun to lead.
+func (m *Machine) Elected(now time.Duration, from transport.Addr, e *protocol.Elected) {
+	if l := m.link(e.Shard); l != nil && e.LogEpoch == l.logEpoch && e.Term > l.term {
+		l.turnTo(now, from, e.Term)
 	}
 }
 
@@ -186,12 +193,12 @@ func (m *Machine) Step(now time.Duration) (wake time.Duration) {
 	if m.due() <= now && m.pacer.Take(now, m.waiting()) {
 		// Shards are probed together, which makes barriers complete sooner and
 		// lets messages to one node share a packet.
-		background := false
+		background, pause := false, m.barrierPause()
 		for _, l := range m.links {
-			background = background || now >= l.probed+barrierEvery
+			background = background || now >= l.probed+pause
 		}
 		for _, l := range m.links {
-			m.request(now, l, background || l.probeDue(m.wanted) <= now)
+			m.request(now, l, background || l.probeDue(m.wanted, pause) <= now)
 		}
 	}
 	return min(deadline, max(m.due(), m.pacer.Next()))
@@ -208,12 +215,12 @@ func (m *Machine) waiting() int {
 
 // due returns when some shard next needs a request.
 func (m *Machine) due() time.Duration {
-	due := never
+	due, pause := never, m.barrierPause()
 	for _, l := range m.links {
 		if l.owed(m.target()) {
 			return 0
 		}
-		due = min(due, l.probeDue(m.wanted))
+		due = min(due, l.probeDue(m.wanted, pause))
 	}
 	return due
 }
@@ -231,6 +238,10 @@ func (m *Machine) request(now time.Duration, l *link, probe bool) {
 	if probe {
 		req.Probe = now
 		l.probe(now)
+		m.noteProbed(now)
+		if l.waives() {
+			req.Waived = l.waived
+		}
 	}
 	if l.lost(now) {
 		m.broadcast(l, &req)

@@ -1,9 +1,9 @@
 // Package shardclient is a read replica's side of a collection's logs: it sends writes
-// to them, follows their feeds, and chooses the timestamp at which each query reads. To a shard, any
+// to them, follows their replication streams, and chooses the timestamp at which each query reads. To a shard, any
 // node that does so is a gateway. A gateway without a replica uses only Ticket, Remote and Forwarding.
 //
 // Invariant: no level ever answers early. A snapshot is handed out only when
-// every shard's feed is gapless through it, and it is as fresh as was asked.
+// every shard's replication stream is gapless through it, and it is as fresh as was asked.
 package shardclient
 
 import (
@@ -11,7 +11,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -30,6 +29,7 @@ type Snapshot struct {
 
 	taken   time.Duration
 	staleAt time.Duration // when a bounded query may no longer reply; 0 for never
+	wait    SnapshotWait
 }
 
 // Taken reports whether s is a snapshot, and not the zero value.
@@ -49,15 +49,16 @@ func (s *Snapshot) Check(now time.Duration) error {
 	return nil
 }
 
-// horizon is what the gateway knows at one moment. It is immutable, so that
-// queries can judge it without a lock.
+// horizon is what the read replica knows of its replication streams and leases at one moment, and has nothing to do
+// with the horizon of retries. It is immutable, so that queries can judge it without a lock.
 type horizon struct {
-	time   hlc.Timestamp // every feed is gapless through it
+	time   hlc.Timestamp // every replication stream is gapless through it
 	began  time.Duration // when the newest barrier whose T is at or below time began
 	lag    time.Duration // how much older than that barrier its timestamp makes it look; see maxLogLag
 	leased time.Duration // when the first of the shards' leases ends
 	// unrevoked is a moment at which none of them had been revoked.
 	unrevoked time.Duration
+	waived    bool // see Machine.waives
 	shards    []*growing.Segment
 	issuer    Issuer
 }
@@ -75,7 +76,8 @@ func (h *horizon) serve(want Freshness, arrived, now time.Duration) (Snapshot, b
 	if h.began > arrived {
 		return s, true // Strong, which satisfies every level and needs no lease.
 	}
-	leased := now < h.leased && arrived < h.unrevoked+protocol.Notice
+	arrived -= want.Waited
+	leased := now < h.leased && arrived < h.unrevoked+notice(h.waived) || h.began > arrived
 	switch want.Level {
 	case Session:
 		return s, s.Age <= DefaultBound && leased

@@ -23,7 +23,7 @@ type voucher struct {
 func (m *Machine) Vouch(now time.Duration, from transport.Addr, v *protocol.Vouch) {
 	if l := m.link(v.Shard); l != nil && v.Holder == m.holder {
 		l.count(voucher{from, v.Asked, v.Electorate})
-		m.advance(now)
+		m.advance(now, l)
 	}
 }
 
@@ -66,7 +66,7 @@ func (l *link) witnesses() []transport.Addr {
 func (m *Machine) seekVouchers(now time.Duration) time.Duration {
 	wake := never
 	for _, l := range m.links {
-		if len(m.queries) == 0 || now >= m.leaseEnd(l.leased) || m.doubted < m.backdate(l.unrevoked)+protocol.Notice {
+		if len(m.queries) == 0 || now >= m.leaseEnd(l.leased) || m.doubted < m.backdate(l.unrevoked)+notice(m.waives()) {
 			continue
 		}
 		if now >= l.canvassed+searchEvery {

@@ -1,10 +1,12 @@
 package shardclient
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -89,6 +91,46 @@ func TestAConditionalDeleteWaitsForABusyShard(t *testing.T) {
 		}
 		if now < c.ended || now > c.ended+time.Second || (err == nil) != c.succeeds {
 			t.Errorf("%s: it ended after %v with %v", name, now, err)
+		}
+	}
+}
+
+// Bug 1930: if a refused delete's time ran out while a repeat of it was under way, its outcome was unknown.
+func TestALargeDeleteThatIsAlwaysRefusedEndsAsRefused(t *testing.T) {
+	const step = 10 * time.Millisecond
+	type due struct {
+		at    time.Duration
+		reply *protocol.Reply
+	}
+	large := Write{Parts: []schema.Write{{Deletes: make([]schema.Key, 100_000)}}}
+	for refusalTakes := step; refusalTakes <= 800*time.Millisecond; refusalTakes += 5 * step {
+		now, replies := step, []due{{0, &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: 1}}}}
+		collection := &catalog.Collection{Shards: []catalog.Shard{{Members: []transport.Addr{"leader"}}}}
+		m := NewMachine(collection, 0, 1, func(_ transport.Addr, _ transport.Lane, _ transport.Kind, body []byte) {
+			var req protocol.Request
+			_ = codec.Unmarshal(body, &req)
+			replies = append(replies, due{now, &protocol.Reply{Holder: 1, Leader: "leader", Grant: protocol.Grant{Probe: req.Probe}}})
+			for _, a := range req.Attempts {
+				busy := []protocol.Outcome{{Number: a.Number, Verdict: protocol.Busy}}
+				replies = append(replies, due{now + refusalTakes, &protocol.Reply{Holder: 1, Leader: "leader", Outcomes: busy}})
+			}
+		})
+		var err error
+		m.Write(now, large, func(_ hlc.Timestamp, why error) { err = why })
+		for ; err == nil && now < 2*writeWait; now += step {
+			waiting := replies
+			replies = nil
+			for _, d := range waiting {
+				if d.at <= now {
+					m.Reply(now, "leader", d.reply)
+				} else {
+					replies = append(replies, d)
+				}
+			}
+			m.Step(now)
+		}
+		if !errors.Is(err, failure.Overloaded) {
+			t.Errorf("with refusals that take %v, it ended after %v with %v", refusalTakes, now, err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 )
 
@@ -29,6 +30,9 @@ const (
 	resendAfter = 600 * time.Millisecond
 	// busyPause is the least pause before a refused attempt is repeated.
 	busyPause = 50 * time.Millisecond
+	// lastRepeat is how long before its deadline a refused large delete is last repeated, since an unanswered
+	// repeat would make its outcome unknown. A leader with a full backlog has taken 750 ms to answer.
+	lastRepeat = 1500 * time.Millisecond
 )
 
 // Write is one client's call.
@@ -50,6 +54,8 @@ type Write struct {
 	// Bans is nil, or has the bans and lifts of each shard. A part that has any is acknowledged as a delete is.
 	Bans    [][]ban.Record
 	BanMode protocol.BanMode
+	// Audit is logged with each part that deletes keys. It needs compat.Audited.
+	Audit audit.Cause
 }
 
 // ErrSuperseded is matched by the error of a write that some shard refused because of its
@@ -111,7 +117,8 @@ func (r *Retry) life() time.Duration {
 // Call is a Write in progress.
 type Call struct {
 	parts     []part
-	open      int // parts not yet ended
+	open      int   // parts not yet ended
+	last      *part // to have ended, or nil
 	started   time.Duration
 	deadline  time.Duration
 	guarded   bool
@@ -137,12 +144,13 @@ type part struct {
 	size          int           // of the write
 	queued, ended bool
 	inWindow      bool
-	inSlowStart   bool
+	slowStart     *slowStart    // in which it counts, or nil
 	fixedExpiry   bool          // a gateway chose Expiry, and may have given it to other replicas too
 	applied       hlc.Timestamp // or zero
 	doubts        int           // attempts that were sent and not refused
 	attempts      int
 	resendAt      time.Duration
+	firstSentAt   time.Duration
 	sentAt        time.Duration // of the last attempt, or zero once that is answered
 	busy          bool          // the last outcome was Busy, or its window is full
 	loadingBans   bool          // the last outcome was LoadingBans
@@ -164,7 +172,7 @@ func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Time
 		if w.Bans != nil {
 			bans = w.Bans[i]
 		}
-		if takedown := w.Confirm || len(write.Deletes)+len(bans) > 0; takedown || write.Rows.Len() > 0 || w.editOf(i) != nil {
+		if takedown := w.Confirm || len(write.Deletes)+len(bans) > 0; takedown || write.Rows.Len() > 0 || w.editOf(i) != nil || w.Retry.Carried.IsFor(i) {
 			if c.dryRun && !takedown {
 				write = schema.Write{Deletes: write.Rows.Keys}
 			}
@@ -174,7 +182,10 @@ func (m *Machine) write(now, started time.Duration, w Write, expiries []hlc.Time
 			p := &c.parts[len(c.parts)-1]
 			p.Condition, p.Bans, p.BanMode = w.Condition, bans, w.BanMode
 			p.Edit = w.editOf(i)
-			p.size += p.Edit.Size()
+			if len(write.Deletes) > 0 && !c.dryRun {
+				p.Audit = w.Audit
+			}
+			p.size += p.Edit.Size() + len(p.Audit) + len(p.Guard.Names) + len(p.Guard.Carried.Entries)
 			if expiries != nil && !p.ClientExpiry {
 				p.Expiry, p.fixedExpiry = expiries[i], true
 			}
@@ -237,7 +248,7 @@ func (c *Call) start(now time.Duration) bool {
 	for i := range c.parts {
 		p := &c.parts[i]
 		p.link.parts[p.Number] = p
-		p.link.slowStart.begin(p)
+		p.enterSlowStart()
 		p.enqueue()
 	}
 	return true
@@ -287,7 +298,8 @@ func (p *part) enqueue() {
 
 // takeAttempts empties the queue, and returns the attempts with their size.
 func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, size int) {
-	attempts = make([]protocol.Attempt, 0, len(l.queued))
+	const likelyMost = 256 // The rest of a long queue will probably find its window full.
+	attempts = make([]protocol.Attempt, 0, min(len(l.queued), likelyMost))
 	for _, p := range l.queued {
 		if p.ended || !p.enterWindow() {
 			continue
@@ -316,7 +328,7 @@ func (l *link) takeAttempts(now time.Duration) (attempts []protocol.Attempt, siz
 			p.Sent = l.clock.Add(p.call.started - l.clockAt)
 		}
 		p.resendAt = now + resendAfter<<min(p.attempts, 3) + protocol.TransferTime(p.size)
-		p.sentAt = now
+		p.sentAt, p.firstSentAt = now, cmp.Or(p.firstSentAt, now)
 		p.doubts, p.attempts, p.busy = p.doubts+1, p.attempts+1, false
 		attempts, size = append(attempts, p.Attempt), size+p.Size()
 	}
@@ -346,7 +358,7 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 	case protocol.Copied:
 		p.end(p.superseded(ErrCopied))
 	case protocol.Banned:
-		p.end(p.call.noteBanned(outcome.Skipped))
+		p.end(p.call.noteBanned(p.link.keyType, outcome.Skipped))
 	case protocol.Stale, protocol.RowsMissing, protocol.Overflow:
 		p.settleEdit(outcome)
 	case protocol.Redefined:
@@ -374,6 +386,9 @@ func (p *part) settle(now time.Duration, outcome protocol.Outcome) {
 		}
 		if p.busy && p.largeDelete() {
 			p.resendAt += busyPause << min(p.attempts, 3) // The leader must decode it each time.
+			if !p.call.dryRun && p.resendAt > p.call.deadline-lastRepeat {
+				p.resendAt = max(p.resendAt, p.call.deadline) // The call then ends, or gains more time.
+			}
 		}
 	}
 }
@@ -384,10 +399,11 @@ func (p *part) end(err error) {
 		return
 	}
 	p.leaveWindow()
-	p.link.slowStart.end(p)
+	p.leaveSlowStart()
 	p.ended, p.Write, p.Bans, p.Edit = true, schema.Write{}, nil, nil
 	delete(p.link.parts, p.Number)
 	c := p.call
+	c.last = p
 	outranks := errors.Is(err, ErrCopied) || c.dryRun && errors.Is(err, ErrSuperseded) && !errors.Is(c.err, ErrCopied)
 	if c.err == nil || errors.Is(err, ErrBanned) || outranks && c.banned == nil {
 		c.err = err

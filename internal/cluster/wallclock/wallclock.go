@@ -94,6 +94,12 @@ func (c *Clock) Now() (now time.Time, checked bool) {
 	}
 }
 
+// Peek is Now if that would not wait, and otherwise reports false.
+func (c *Clock) Peek() (now time.Time, ok bool) {
+	now, by := c.corrected()
+	return now, by != nil
+}
+
 // Doubt returns by how much Now may be slow. Rows are stamped that much later, since one that is stamped too early is lost.
 func (c *Clock) Doubt() time.Duration {
 	if _, by := c.corrected(); by != nil {

@@ -83,7 +83,7 @@ func (n *node) passesIfAbsent(s *schema.Schema, negated bool) []Path {
 }
 
 func (n *node) isCondition() bool {
-	return n.op >= opAnd && n.op <= opAtMost && n.op != opLength || n.op == opSpatial
+	return n.op >= opAnd && n.op <= opAtMost && n.op != opLength || n.op == opSpatial || n.matchesText()
 }
 
 func (n *node) eachDescendant(visit func(*node)) {

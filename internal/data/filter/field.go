@@ -29,7 +29,7 @@ func ParseField(source string, s *schema.Schema) (Field, error) {
 	switch {
 	case schema.CheckName("field", name) != nil && name != schema.DynamicField:
 		return Field{}, fmt.Errorf("%.80q is not the name of a field", source)
-	case name == s.Vector:
+	case name == s.Vector || s.Attr(name) >= 0 && s.Attrs[s.Attr(name)].Type.IsVector():
 		return Field{}, fmt.Errorf("field %q is a vector, not a scalar", name)
 	case name != s.Key.Name && s.Attr(name) < 0 && !s.Dynamic:
 		return Field{}, fmt.Errorf("field %q does not exist", name)

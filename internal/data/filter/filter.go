@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/data/analysis"
 	"github.com/parcelbright/tidewater/internal/data/geo"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -31,6 +32,8 @@ type Expr struct {
 	keys   keySet
 	weight int
 	costly bool
+
+	textPlan *TextPlan
 }
 
 // node is an operator and its arguments.
@@ -42,8 +45,9 @@ type node struct {
 	// dynamic says that opPath reads the dynamic fields. A row that has none holds a null
 	// there, but that only makes each of them missing.
 	dynamic bool
-	strict  bool       // of a comparison: see strict.go
-	spatial *geo.Query // made from the values of an opSpatial
+	strict  bool              // of a comparison: see strict.go
+	spatial *geo.Query        // made from the values of an opSpatial
+	matcher *analysis.Matcher // made from the values of an opTextMatch or an opPhraseMatch
 }
 
 type op uint8
@@ -80,6 +84,9 @@ const (
 	// These are only ever the operands of a Sieve's tests.
 	opElements   // each of an Array field's
 	opCoordinate // of a point: 0 for x, and 1 for y
+
+	opTextMatch
+	opPhraseMatch
 )
 
 // wellFormed reports whether n has what its operator reads.
@@ -93,6 +100,8 @@ func (n *node) wellFormed() bool {
 		return len(n.args) == 1 && len(n.values) == 2
 	case n.op == opSpatial:
 		return len(n.args) == 1 && n.spatial != nil
+	case n.matchesText():
+		return len(n.args) == 1 && n.matcher != nil
 	case n.op <= opPath:
 		return len(n.args) == 0
 	case n.op <= opOr:
@@ -105,7 +114,8 @@ func (n *node) wellFormed() bool {
 
 func newExpr(root node) *Expr {
 	weight := root.weight()
-	return &Expr{root: root, keys: root.keys(), weight: weight, costly: weight > costlyWeight || root.size() > costlyBytes}
+	costly := weight > costlyWeight || root.size() > costlyBytes
+	return &Expr{root: root, keys: root.keys(), weight: weight, costly: costly, textPlan: root.textPlan()}
 }
 
 // Match reports whether a row passes. It allocates only for numbers that
@@ -192,6 +202,9 @@ func decode(r *codec.Reader, depth int) node {
 	}
 	if n.op == opSpatial {
 		_ = n.prepareSpatial() // If it fails, n is not well formed.
+	}
+	if n.matchesText() {
+		_ = n.prepareText() // likewise
 	}
 	if !n.wellFormed() {
 		r.Fail("the filter is malformed or too deep")

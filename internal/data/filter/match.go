@@ -71,7 +71,7 @@ func (r *row) test(n *node) truth {
 	case opIsNull:
 		v := r.value(&n.args[0])
 		return truthOf(v.Null() || v.Type == schema.JSON && v.Bytes == nil)
-	case opIn, opLike, opContainsAny, opContainsAll, opSpatial:
+	case opIn, opLike, opContainsAny, opContainsAll, opSpatial, opTextMatch, opPhraseMatch:
 		v := r.value(&n.args[0])
 		if v.Null() {
 			return unknown
@@ -106,6 +106,8 @@ func (r *row) fits(v schema.Value, n *node) bool {
 		return r.containsAny(v, n.values)
 	case opSpatial:
 		return r.relates(v, n.spatial)
+	case opTextMatch, opPhraseMatch:
+		return r.hasText(v, n.matcher)
 	}
 	return r.containsAll(v, n.values)
 }

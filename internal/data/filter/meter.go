@@ -97,6 +97,14 @@ func (m *Meter) spend(work int) bool {
 	return m.err == nil
 }
 
+// SpendOnRows counts work that finds or scores rows, and reports whether the read may go on. It is not held against the filter.
+func (m *Meter) SpendOnRows(work int) bool {
+	if m != nil {
+		m.earned += int64(work)
+	}
+	return m.spend(work)
+}
+
 // Match is Expr.Match, with its work counted.
 func (m *Meter) Match(e *Expr, key schema.Key, attrs []byte) bool {
 	if e == nil {
@@ -138,7 +146,7 @@ func (e *Expr) Costly() bool { return e != nil && e.costly }
 // weight estimates the cost of testing a short row against n and its arguments.
 func (n *node) weight() (weight int) {
 	switch n.op {
-	case opPath, opLike, opContainsAny, opLength, opSpatial, opElement:
+	case opPath, opLike, opContainsAny, opLength, opSpatial, opElement, opTextMatch, opPhraseMatch:
 		weight = scanWeight
 	case opContainsAll:
 		weight = scanWeight * (1 + len(n.values))

@@ -58,6 +58,10 @@ func (p *parser) call(function string) (t term) {
 		t = p.arrayCall(function, opContainsAny, true)
 	case "json_contains_all", "array_contains_all":
 		t = p.arrayCall(function, opContainsAll, true)
+	case "text_match":
+		t = p.textCall(function, opTextMatch)
+	case "phrase_match":
+		t = p.textCall(function, opPhraseMatch)
 	default:
 		relation, known := spatialFunctions[function]
 		if !known {
@@ -78,7 +82,7 @@ func (p *parser) field(name string) term {
 		if t.typ == schema.String {
 			t.op = opStringKey
 		}
-	case name == s.Vector:
+	case name == s.Vector || t.attr >= 0 && s.Attrs[t.attr].Type.IsVector():
 		p.fail("vector field %q cannot be filtered", name)
 	case t.attr >= 0 && !s.Attrs[t.attr].Hidden():
 		t.node, t.typ, t.element = attrNode(s, t.attr), s.Attrs[t.attr].Type, s.Attrs[t.attr].Element

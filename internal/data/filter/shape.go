@@ -15,6 +15,7 @@ var operatorNames = [...]string{
 	opEqual: "eq", opLess: "lt", opAtMost: "le",
 	opAdd: "add", opSubtract: "sub", opMultiply: "mul", opDivide: "div", opQuotient: "quo", opModulo: "mod", opPower: "pow",
 	opSpatial: "spatial", opElement: "element", opShiftTime: "shift", opBucket: "bucket",
+	opTextMatch: "text_match", opPhraseMatch: "phrase_match",
 }
 
 // Shape describes a filter without its values, for example "and(in(category),lt(price,?))".

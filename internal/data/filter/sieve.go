@@ -93,7 +93,7 @@ func (n *node) indexable() bool {
 	return n.weight() <= maxOperandWeight && n.size() <= maxOperandBytes && !n.anyNode((*node).isPattern)
 }
 
-func (n *node) isPattern() bool { return n.op == opLike }
+func (n *node) isPattern() bool { return n.op == opLike || n.matchesText() }
 
 // anyNode reports whether n, or any node under it, meets a condition.
 func (n *node) anyNode(meets func(*node) bool) bool {

@@ -32,6 +32,10 @@ func (n *node) work() int {
 	switch n.op {
 	case opLike:
 		work += len(n.values[0].Bytes)
+	case opTextMatch:
+		work += textByteWork
+	case opPhraseMatch:
+		work += textByteWork + len(n.values[1].Bytes)
 	case opPath, opContainsAll:
 		work += len(n.values)
 	}

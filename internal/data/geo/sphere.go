@@ -78,6 +78,11 @@ func crossesMeridian(ring geom.Sequence) bool {
 // degreesEast returns how far east one goes from a longitude to another, from 0 to 360.
 func degreesEast(from, to float64) float64 { return to - from - 360*math.Floor((to-from)/360) }
 
+// Metres returns the distance between two longitudes and latitudes.
+func Metres(x1, y1, x2, y2 float64) float64 {
+	return distance(geom.XY{X: x1, Y: y1}, geom.XY{X: x2, Y: y2})
+}
+
 // distance is the haversine formula.
 func distance(a, b geom.XY) float64 {
 	north, east := math.Sin((b.Y-a.Y)*radians/2), math.Sin((b.X-a.X)*radians/2)

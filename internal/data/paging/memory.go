@@ -87,6 +87,9 @@ func (m *Memory) RetainedPage(name []byte, q *read.Request, hits []read.Hit, off
 	if q.Page != nil && q.Page.Like != nil {
 		query = codec.Marshal(q.Page.Like)
 	}
+	if q.Field != nil {
+		query = slices.Concat(query, codec.Marshal(q.Field))
+	}
 	key := sha256.Sum256(slices.Concat(name, query))
 	shown := m.getKeys(key)
 	shown = shown[:min(len(shown), offset)]

@@ -7,6 +7,7 @@ package paging
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"slices"
 
@@ -28,7 +29,9 @@ func TailRecall(target float32, last, rows int) float32 {
 // Searcher answers requests that have a read.Page.
 type Searcher struct {
 	// Read answers a request that has none, at a recall, and always from the same snapshot.
-	Read   func(ctx context.Context, q read.Request, recall float32) (read.Result, error)
+	Read func(ctx context.Context, q read.Request, recall float32) (read.Result, error)
+	// Weigh gives a BM25 query the collection's statistics: if exact is set, those of that very snapshot.
+	Weigh  func(ctx context.Context, q *read.FieldQuery, exact bool) (*read.FieldQuery, error)
 	Schema *schema.Schema
 	Recall float32 // the client's, or 0 for the default
 	Small  bool    // an exact search of the collection takes only milliseconds
@@ -39,12 +42,16 @@ func (s *Searcher) Search(ctx context.Context, q read.Request) (hits []read.Hit,
 	page := q.Page
 	q.Page = nil
 	if page.Like != nil {
-		q.Vector, err = s.vectorOf(ctx, *page.Like, page.Scope)
-		if err != nil {
-			return nil, err
-		}
+		q.Source, err = s.like(ctx, q.Source, *page.Like, page.Scope)
+	}
+	if err == nil && q.Field != nil && q.Field.Scoring == read.BM25 {
+		q.Field, err = s.Weigh(ctx, q.Field, q.Exact || page.Iterator)
 	}
 	switch {
+	case errors.Is(err, errLikeNull):
+		return nil, nil
+	case err != nil:
+		return nil, err
 	case page.Group != nil:
 		return s.grouped(ctx, q, page.Group)
 	case page.Iterator:
@@ -60,17 +67,36 @@ func (s *Searcher) hits(ctx context.Context, q read.Request, recall float32) ([]
 	return result.Hits, err
 }
 
-func (s *Searcher) vectorOf(ctx context.Context, key schema.Key, scope *filter.Expr) ([]float32, error) {
+// errLikeNull says that a search by ID names a row whose field is null. Nothing is like that.
+var errLikeNull = errors.New("the row has no value to search for")
+
+// like returns a source whose query is the vector, or the text, that some row has in the source's field.
+func (s *Searcher) like(ctx context.Context, source read.Source, key schema.Key, scope *filter.Expr) (read.Source, error) {
 	get := read.Scan(scope.Among(s.Schema, []schema.Key{key}), 1)
-	get.WantVector = true
+	get.WantVector, get.WantAttrs = source.Field == nil, source.Field != nil
 	rows, err := s.hits(ctx, get, 0)
 	if err != nil {
-		return nil, err
+		return source, err
 	}
 	if len(rows) == 0 {
-		return nil, failure.Invalid.Errorf("cannot search by ID %.80v, because no row has it", key)
+		return source, failure.Invalid.Errorf("cannot search by ID %.80v, because no row has it", key.Spell(s.Schema.Key.Type))
 	}
-	return rows[0].Vector, nil
+	if source.Field == nil {
+		source.Vector = rows[0].Vector
+		return source, nil
+	}
+	source.Field = new(*source.Field)
+	switch v := schema.Attr(rows[0].Attrs, source.Field.Attr); v.Type {
+	case 0:
+		err = errLikeNull
+	case schema.String:
+		err = source.Field.Text.SetText(v.Bytes)
+	case schema.Dense:
+		source.Vector = v.Floats(source.Field.Precision)
+	default:
+		source.Field.Value = v
+	}
+	return source, err
 }
 
 // laterPage returns the first page as an ordinary search serves it, and then the best of the other rows. A row

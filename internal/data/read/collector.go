@@ -73,16 +73,18 @@ type Merged struct {
 // names, and calls it only for those that it would otherwise return. It may reorder the parts' hits.
 func (c Collector) Merge(asked Collector, parts []Result, hides func(part int, key schema.Key) bool) Merged {
 	var out Merged
-	lists := make([][]Hit, 0, 16)
+	lists, offered := make([][]Hit, 0, 16), 0
 	for _, part := range parts {
 		out.Count += part.Count
+		out.Terms.Add(part.Terms)
 		lists = append(lists, part.Hits)
+		offered += len(part.Hits)
 	}
 	if c.Facets != nil {
 		out.Buckets = mergeBuckets(parts)
 	}
 	ScoreCopiesAlike(lists...)
-	out.Hits = make([]Hit, 0, min(c.Limit, 128))
+	out.Hits = make([]Hit, 0, min(c.Limit, offered))
 	var listed keySet
 	for len(out.Hits) < c.Limit {
 		hit, from := TakeBest(lists)
@@ -90,7 +92,7 @@ func (c Collector) Merge(asked Collector, parts []Result, hides func(part int, k
 		case from < 0:
 			return out
 		case hides(from, hit.Key):
-		case listed.has(out.Hits, hit.Key):
+		case listed.has(out.Hits, &hit):
 			out.Duplicates++
 		default:
 			out.Hits = append(out.Hits, hit)
@@ -122,8 +124,10 @@ func TakeBest(lists [][]Hit) (hit Hit, from int) {
 // keySet finds keys in a list of distinct hits that only grows. It allocates nothing while the list is short.
 type keySet map[schema.Key]struct{}
 
-func (s *keySet) has(hits []Hit, key schema.Key) bool {
+// has reports whether some hits, which are in order, have the key of the one that would follow them.
+func (s *keySet) has(hits []Hit, next *Hit) bool {
 	const short = 32
+	key := next.Key
 	if len(hits) <= short {
 		for i := range hits {
 			if hits[i].Key == key {
@@ -131,6 +135,9 @@ func (s *keySet) has(hits []Hit, key schema.Key) bool {
 			}
 		}
 		return false
+	}
+	if hits[0].Distance == 0 && next.Distance == 0 && hits[0].Values == next.Values { // so they are in the order of their keys
+		return hits[len(hits)-1].Key == key
 	}
 	if *s == nil {
 		*s = make(keySet, cap(hits))

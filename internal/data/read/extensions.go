@@ -8,7 +8,14 @@ const (
 	tagFacets
 	tagAfter
 	tagPage
+	tagField
 )
+
+// tagGuessed has no contents. A reader that skips it only prunes less.
+const tagGuessed = codec.Tag(6)
+
+// tagFused has no contents, and follows tagPage. A reader that skips it may let a takedown reach only some of a call's results.
+const tagFused = codec.Tag(7)
 
 func (q *Request) encodeExtensions(w *codec.Writer) {
 	if q.Order != nil {
@@ -22,6 +29,15 @@ func (q *Request) encodeExtensions(w *codec.Writer) {
 	}
 	if q.Page != nil {
 		w.Extension(tagPage, func() { q.Page.encode(w) })
+	}
+	if q.Field != nil {
+		w.Extension(tagField, func() { q.Field.Encode(w) })
+	}
+	if q.Guessed {
+		w.Extension(tagGuessed, func() {})
+	}
+	if q.Page != nil && q.Page.Fused {
+		w.Extension(tagFused, func() {})
 	}
 	w.EndExtensions()
 }
@@ -37,6 +53,14 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 			q.After = DecodeCursor(r)
 		case tagPage:
 			q.Page = decodePage(r)
+		case tagField:
+			q.Field = decodeFieldQuery(r)
+		case tagGuessed:
+			q.Guessed = true
+		case tagFused:
+			if q.Page != nil {
+				q.Page.Fused = true
+			}
 		default:
 			return false
 		}
@@ -48,6 +72,7 @@ func (q *Request) decodeExtensions(r *codec.Reader) {
 const (
 	tagValues = codec.Tag(iota+1) | codec.Required
 	tagBuckets
+	tagTerms
 )
 
 func (a *Result) encodeExtensions(w *codec.Writer) {
@@ -55,6 +80,14 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 		w.Extension(tagValues, func() {
 			for i := range a.Hits {
 				w.Bytes([]byte(a.Hits[i].Values))
+			}
+		})
+	}
+	if len(a.Terms) > 0 {
+		w.Extension(tagTerms, func() {
+			w.Count(len(a.Terms))
+			for _, n := range a.Terms {
+				w.Int(n)
 			}
 		})
 	}
@@ -70,12 +103,16 @@ func (a *Result) encodeExtensions(w *codec.Writer) {
 }
 
 func (a *Result) decodeExtensions(r *codec.Reader) {
-	a.Buckets = nil
+	a.Buckets, a.Terms = nil, nil
 	r.Extensions(func(tag codec.Tag) bool {
 		switch tag {
 		case tagValues:
 			for i := range a.Hits {
 				a.Hits[i].Values = string(r.Bytes())
+			}
+		case tagTerms:
+			for range r.Count(1) {
+				a.Terms = append(a.Terms, r.Int())
 			}
 		case tagBuckets:
 			for range r.Count(3) {

@@ -27,6 +27,8 @@ type Page struct {
 	Spacing float32
 	// Ahead has the keys of the iterator's next rows, if an earlier page found them.
 	Ahead []schema.Key
+	// Fused says that the call's results will be ranked together, so a takedown must hide a row from all of them or none.
+	Fused bool
 }
 
 // Grouping keeps the best few rows for each value of a field. Null is a value like any other.

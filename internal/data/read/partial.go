@@ -13,6 +13,7 @@ import (
 type Partial struct {
 	collector Collector
 	count     int64
+	terms     TermCounts
 	hits      []Hit // fewer than twice the limit, unordered
 	full      bool  // the limit of hits are no worse than worst
 	worst     Hit
@@ -70,6 +71,9 @@ func (p *Partial) NeedsAttrs() bool { return p.fields != nil }
 
 // Add takes so many rows without looking at them. See NeedsRows.
 func (p *Partial) Add(rows int64) { p.count += rows }
+
+// AddTerms takes the counts of some rows' terms.
+func (p *Partial) AddTerms(counts TermCounts) { p.terms.Add(counts) }
 
 // Offer takes one row.
 func (p *Partial) Offer(hit Hit) {
@@ -145,7 +149,7 @@ func (p *Partial) Hits() []Hit {
 
 // Result returns what has been collected. It shares p's memory.
 func (p *Partial) Result() Result {
-	result := Result{Hits: p.Hits()}
+	result := Result{Hits: p.Hits(), Terms: p.terms}
 	if p.collector.Count {
 		result.Count = p.count
 	}

@@ -51,6 +51,15 @@ func Scan(which *filter.Expr, limit int) Request {
 	return Request{Source: Source{From: AllRows}, Filter: which, Collector: Collector{Limit: limit}}
 }
 
+// FirstLimit returns the limit with which to begin a scan that has none, and whether
+// it is sure to be enough.
+func FirstLimit(which *filter.Expr) (limit int, whole bool) {
+	if keys, limited, _ := which.Keys(); limited && len(keys) <= MaxLimit {
+		return max(len(keys), 1), true
+	}
+	return MaxLimit, false
+}
+
 // Count returns a request for the number of rows that pass a filter, which may be nil.
 func Count(which *filter.Expr) Request {
 	return Request{Source: Source{From: AllRows}, Filter: which, Collector: Collector{Count: true}}
@@ -63,9 +72,10 @@ type SourceKind uint8
 const (
 	ByVector SourceKind = iota // each row is at its distance from Source.Vector
 	AllRows                    // every row is at distance zero, so they are in the order of their keys
+	ByField                    // each row is at the exact distance that Source.Field gives it; unless Exact, a dense field may miss a few
 )
 
-// Source says which rows a read considers, and gives each a distance. All but From are for ByVector.
+// Source says which rows a read considers, and gives each a distance.
 type Source struct {
 	From   SourceKind
 	Metric vector.Metric
@@ -74,10 +84,12 @@ type Source struct {
 	// Floor leaves out the rows that are nearer. Only an exact search of a segment can have one.
 	Floor  Bound
 	Vector []float32
+	// Field is set for ByField. With AllRows, it asks for Result.Terms: see CountTerms.
+	Field *FieldQuery
 }
 
-// Ranked reports whether the rows are ordered by their distance from Vector.
-func (s *Source) Ranked() bool { return s.From == ByVector }
+// Ranked reports whether the rows are ordered by their distances.
+func (s *Source) Ranked() bool { return s.From != AllRows }
 
 // Approximate reports whether the source may miss rows, and estimate their distances.
 func (s *Source) Approximate() bool { return s.From == ByVector && !s.Exact }
@@ -101,6 +113,8 @@ type Visibility struct {
 type Hints struct {
 	// MaxDistance lets a ranked source leave out the rows that are farther.
 	MaxDistance Bound
+	// Guessed says that MaxDistance is a generous guess, so an approximate source may prune more by its codes.
+	Guessed bool
 	// Precise has an approximate source rank its rows by their raw vectors, and prune less by their codes.
 	Precise bool
 	// LongRows has an approximate source under IP also consider each region's unusually long rows, whatever their cells.
@@ -173,8 +187,10 @@ func (q *Request) Decode(r *codec.Reader) {
 		most = maxScan
 	}
 	switch {
-	case q.From > AllRows || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most:
+	case q.From > ByField || q.Metric > vector.Cosine || q.Limit < 0 || q.Limit > 2*most:
 		r.Fail("source, metric or limit out of range")
+	case q.From == ByField && q.Field == nil:
+		r.Fail("a search of a field names none")
 	case q.Ranked() && q.Aggregates():
 		r.Fail("an aggregate needs a source that yields every row")
 	case q.Ranked() && q.Order != nil:

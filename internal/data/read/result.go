@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -43,6 +44,8 @@ type Result struct {
 	Count int64
 	// Buckets are those of Collector.Facets, in no order.
 	Buckets []Bucket
+	// Terms answers CountTerms.
+	Terms TermCounts
 	// Complete lists the regions that an approximate search searched whole, though it was not asked to.
 	Complete []uint32
 }
@@ -56,7 +59,7 @@ func (a *Result) Size() (size int64) {
 	for i := range a.Buckets {
 		size += int64(a.Buckets[i].size())
 	}
-	return size + int64(4*len(a.Complete))
+	return size + int64(4*len(a.Complete)+10*len(a.Terms))
 }
 
 // Encode implements codec.Encoder.
@@ -82,12 +85,17 @@ func (a *Result) Encode(w *codec.Writer) {
 }
 
 // Decode implements codec.Decoder.
-func (a *Result) Decode(r *codec.Reader) {
+func (a *Result) Decode(r *codec.Reader) { a.DecodeAfter(r, []Hit{}) }
+
+// DecodeAfter is Decode for a caller that reuses memory. It appends the hits to room, which they then share, and returns that.
+func (a *Result) DecodeAfter(r *codec.Reader, room []Hit) []Hit {
 	a.Count, a.Complete = r.Int(), nil
 	for range r.Count(1) {
 		a.Complete = append(a.Complete, uint32(r.Uint()))
 	}
-	a.Hits = make([]Hit, r.Count(8))
+	first := len(room)
+	room = append(room, make([]Hit, r.Count(8))...)
+	a.Hits = slices.Clip(room[first:])
 	for i := range a.Hits {
 		hit := &a.Hits[i]
 		hit.Key.Decode(r)
@@ -96,4 +104,5 @@ func (a *Result) Decode(r *codec.Reader) {
 		hit.Vector, hit.Attrs = r.Floats(), r.Bytes()
 	}
 	a.decodeExtensions(r)
+	return room
 }

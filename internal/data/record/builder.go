@@ -46,7 +46,9 @@ func Rows(source Source, s *schema.Schema, options Options, visit func(*schema.R
 		size += 16 + len(row.Key.Str) + 4*s.Dim + len(row.Attrs)
 		if size >= batchBytes {
 			full := batch
-			batch, size = &schema.Rows{Vectors: make([]float32, 0, len(full.Vectors))}, 0
+			rows := full.Len() + full.Len()/16 + 1 // Rows differ in size, and one too many would copy the batch.
+			batch = &schema.Rows{Keys: make([]schema.Key, 0, rows), Vectors: make([]float32, 0, rows*s.Dim), Attrs: make([][]byte, 0, rows)}
+			size = 0
 			stopped = visit(full)
 		}
 		return stopped
@@ -122,7 +124,7 @@ func (b *builder) targetOf(name string) (target, error) {
 	switch attr, hidden := s.Attr(name), (&schema.Field{Name: name}).Hidden(); {
 	case !utf8.ValidString(name):
 		return target{}, fmt.Errorf("column name %q is not UTF-8", name)
-	case name == s.Vector:
+	case name == s.Vector && !s.PlacedByKey():
 		return target{isVector: true}, nil
 	case name == s.Key.Name && b.WithoutKeys:
 		return target{}, fmt.Errorf("the collection chooses its own IDs, so a row cannot have %q", name)
@@ -188,6 +190,9 @@ func (b *builder) fill(r Record) error {
 	b.key, b.vector = schema.Value{}, b.vector[:0]
 	b.extras = Record{Names: b.extras.Names[:0], Values: b.extras.Values[:0]}
 	clear(b.attrs)
+	if b.schema.PlacedByKey() { // The gateway fills it in.
+		b.vector = append(b.vector, make([]float32, b.schema.Dim)...)
+	}
 	for i, value := range r.Values {
 		if err := b.take(i, value); err != nil {
 			return fmt.Errorf("column %q: %w", r.Names[i], err)
@@ -198,6 +203,9 @@ func (b *builder) fill(r Record) error {
 
 func (b *builder) checkRequiredColumns() error {
 	required := []string{b.schema.Key.Name, b.schema.Vector}
+	if b.schema.PlacedByKey() {
+		required = required[:1]
+	}
 	if b.WithoutKeys {
 		required = required[1:]
 	}
@@ -215,7 +223,7 @@ func (b *builder) take(column int, value any) (err error) {
 	switch {
 	case t.ignored || value == nil:
 	case t.isVector:
-		err = b.takeVector(value)
+		b.vector, err = appendDense(b.vector, value, b.schema.Dim, b.schema.Precision)
 	case value == Text("") && (hasDefault || t.into == &b.key): // An empty cell is then no string.
 	case t.field != nil:
 		*t.into, err = b.convert(value, t.field)

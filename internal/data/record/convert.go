@@ -29,12 +29,16 @@ func (b *builder) convert(value any, f *schema.Field) (schema.Value, error) {
 
 // typed reads JSON and Text as a field calls for, and returns other values as they are.
 func typed(value any, f *schema.Field) any {
+	isList := f.Type == schema.Dense || f.Type == schema.Binary // appendDense reads the text of those itself.
 	switch x := value.(type) {
 	case JSON:
-		if f.Type != schema.JSON || x[0] == 'n' {
+		if f.Type != schema.JSON && !isList || x[0] == 'n' {
 			return parseJSON(x)
 		}
 	case Document:
+		if isList {
+			return typed(x.value(), f)
+		}
 		if f.Type != schema.JSON && f.Type != schema.String { // which keep its text
 			return parseJSON(x.value())
 		}
@@ -117,6 +121,8 @@ func (b *builder) convertTyped(value any, f *schema.Field) (schema.Value, error)
 		return b.toTimestamp(value)
 	case schema.Geometry:
 		return toGeometry(value)
+	case schema.Dense, schema.Binary, schema.Sparse:
+		return toVectorAttr(value, f)
 	}
 	return schema.Value{}, errNoFit
 }

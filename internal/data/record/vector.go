@@ -10,18 +10,17 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-func (b *builder) takeVector(value any) (err error) {
-	s := b.schema
+// appendDense appends to an empty vector the elements of a value for a field of some dimension and precision.
+func appendDense(vector []float32, value any, dim int, p schema.Precision) ([]float32, error) {
 	// pymilvus's bulk writer saves a 16-bit vector as a list of its bytes, in Parquet and NumPy.
-	if list, _ := value.([]any); s.Precision.Size() == 2 && len(list) == 2*s.Dim {
+	if list, _ := value.([]any); p.Size() == 2 && len(list) == 2*dim {
 		if packed, ok := asBytes(list); ok {
-			b.vector = slices.Grow(b.vector, s.Dim)[:s.Dim]
-			s.Precision.Unpack(b.vector, packed)
-			return nil
+			vector = slices.Grow(vector, dim)[:dim]
+			p.Unpack(vector, packed)
+			return vector, nil
 		}
 	}
-	b.vector, err = appendVector(b.vector, withoutQuotes(value), s.Precision)
-	return err
+	return appendVector(vector, withoutQuotes(value), p)
 }
 
 // withoutQuotes reads the strings in a list as numbers. Infer does not, since it would take a list of codes for a vector.

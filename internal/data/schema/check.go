@@ -22,6 +22,9 @@ const (
 
 // Check says what, if anything, is wrong with a schema.
 func (s *Schema) Check() error {
+	if err := s.checkVectorFields(); err != nil {
+		return err
+	}
 	switch {
 	case s.Key.Type != Int64 && s.Key.Type != String:
 		return failure.Invalid.Errorf("the primary key must be one Int64 or VarChar field")
@@ -36,6 +39,9 @@ func (s *Schema) Check() error {
 		return err
 	}
 	named, count := []Field{s.Key, {Name: s.Vector}}, 2
+	if s.PlacedByKey() {
+		named, count = named[:1], 1
+	}
 	for i, f := range s.Attrs {
 		if f.Hidden() {
 			continue
@@ -97,6 +103,9 @@ func (f *Field) Check(v Value) error {
 			return failure.Invalid.With("the value is null, and the field is not nullable")
 		}
 		return nil
+	}
+	if f.Computed() {
+		return invalid("a BM25 function computes it from field %q, so a row cannot give it", f.BM25Of)
 	}
 	if f.Type == Array {
 		return f.checkArray(v)

@@ -53,6 +53,8 @@ const (
 	Absent Presence = iota
 	Present
 	TakenDown // absent, and known to have been deleted
+	// DeletedAtVersion is TakenDown by a versioned delete. The key's row is an Edit.Tombstone, and a newer patch may insert it.
+	DeletedAtVersion
 )
 
 // Edited is the result of an edit.
@@ -71,11 +73,14 @@ type OverflowError struct {
 	Op  FieldOp
 }
 
-func (e *OverflowError) Error() string {
+func (e *OverflowError) Error() string { return "the edit would take a value past its limit" }
+
+// Describe names the row and the limit.
+func (e *OverflowError) Describe(keyType Type) string {
 	if e.Op.Kind == MergeJSON {
-		return fmt.Sprintf("the dynamic fields of key %.200s would be over the limit of %d bytes", e.Key, MaxJSON)
+		return fmt.Sprintf("the dynamic fields of key %.200s would be over the limit of %d bytes", e.Key.Spell(keyType), MaxJSON)
 	}
-	return fmt.Sprintf("the array of key %.200s would be over its max_capacity of %d", e.Key, e.Op.Capacity)
+	return fmt.Sprintf("the array of key %.200s would be over its max_capacity of %d", e.Key.Spell(keyType), e.Op.Capacity)
 }
 
 // Apply edits the rows that current returns, and changes none of its inputs. It does not fail
@@ -108,7 +113,7 @@ func (e *Edit) Apply(current func(Key) (Row, Presence), maxBytes int) (result Ed
 		switch {
 		case maxBytes < 0:
 			return Edited{}, ErrEditTooLarge
-		case state.presence == Absent && e.OnMissing == InsertMissing:
+		case e.OnMissing == InsertMissing && (state.presence == Absent || state.presence == DeletedAtVersion && e.outranks(patch, state.row)):
 			*state = keyState{e.newRow(patch), Present, true}
 		case state.presence == Present && e.IsNewer(patch, state.row):
 			state.row, err = e.patch(state.row, patch)

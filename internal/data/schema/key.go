@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -28,7 +29,10 @@ func (k Key) Hash() uint64 {
 	return codec.Mix(uint64(k.Int))
 }
 
-var tableSeed = maphash.MakeSeed()
+var (
+	tableSeed = maphash.MakeSeed()
+	intSeeds  = [2]uint64{rand.Uint64(), rand.Uint64()}
+)
 
 // SeededHash is for hash tables in memory. It differs from one process to the next, so
 // that no client can choose keys that collide. Anybody can find such keys for Hash.
@@ -36,7 +40,7 @@ func (k Key) SeededHash() uint64 {
 	if k.Str != "" {
 		return maphash.String(tableSeed, k.Str)
 	}
-	return maphash.Comparable(tableSeed, k.Int)
+	return codec.Mix(codec.Mix(uint64(k.Int)^intSeeds[0]) + intSeeds[1])
 }
 
 // Shard returns which of n shards orders the writes to k. It uses the hash's
@@ -45,19 +49,28 @@ func (k Key) Shard(n int) int { return int((k.Hash() >> 32) * uint64(n) >> 32) }
 
 // Compare orders keys by value.
 func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Int, other.Int), cmp.Compare(k.Str, other.Str))
+	if k.Int != other.Int {
+		return cmp.Compare(k.Int, other.Int)
+	}
+	return strings.Compare(k.Str, other.Str)
 }
 
-// String shows k as a filter would spell it.
-func (k Key) String() string {
-	if k.Str != "" {
+// String is Spell for diagnostics, where the type is unknown. It shows the empty string as 0, so no user should read it.
+func (k Key) String() string { return k.Spell(Int64) }
+
+// Spell shows k as a filter would. Only the type of its collection's keys tells 0 from "".
+func (k Key) Spell(keyType Type) string {
+	if k.IsText(keyType) {
 		return strconv.Quote(k.Str)
 	}
 	return strconv.FormatInt(k.Int, 10)
 }
 
+// IsText reports whether k is a string, given the type of its collection's keys.
+func (k Key) IsText(keyType Type) bool { return k.Str != "" || k.Int == 0 && keyType == String }
+
 // NameKeys lists keys for an error message, as many as fit in a few lines.
-func NameKeys(keys []Key) string {
+func NameKeys(keyType Type, keys []Key) string {
 	const room = 1024
 	var text strings.Builder
 	for i, key := range keys {
@@ -68,7 +81,7 @@ func NameKeys(keys []Key) string {
 			text.WriteString("and more")
 			break
 		}
-		fmt.Fprintf(&text, "%.*s", room, key)
+		fmt.Fprintf(&text, "%.*s", room, key.Spell(keyType))
 	}
 	return text.String()
 }
@@ -83,10 +96,10 @@ func (k Key) Encode(w *codec.Writer) {
 
 // Decode implements codec.Decoder.
 func (k *Key) Decode(r *codec.Reader) {
-	if length := r.Uint(); length == 0 {
+	if r.SkipZero() {
 		*k = Key{Int: r.Int()}
 	} else {
-		*k = Key{Str: string(r.Take(int(min(length, math.MaxInt32))))}
+		*k = Key{Str: string(r.Take(int(min(r.Uint(), math.MaxInt32))))}
 	}
 }
 

@@ -27,6 +27,9 @@ const (
 	Array     // see ArrayValue
 	Timestamp // an Int64 of microseconds since 1970
 	Geometry  // well-known binary; see package geo
+	Dense     // a further vector, packed at its field's Precision
+	Binary    // a vector of bits
+	Sparse    // see SparseValue
 )
 
 // types says what each type is. The row of an unknown type is zero.
@@ -50,6 +53,10 @@ var types = [math.MaxUint8 + 1]struct {
 	Array:     {"Array", Array, Array, nil}, // Field.Check checks each element.
 	Timestamp: {"Timestamptz", Int64, Timestamp, checkTimestamp},
 	Geometry:  {"Geometry", Geometry, Geometry, checkGeometry},
+
+	Dense:  {"FloatVector", Dense, Dense, checkVectorBytes},
+	Binary: {"BinaryVector", Binary, Binary, checkVectorBytes},
+	Sparse: {"SparseFloatVector", Sparse, Sparse, checkSparse},
 }
 
 // String returns the name by which Milvus clients know t.

@@ -17,6 +17,10 @@ const (
 	referenceRank = 20
 )
 
+// MaxRouteFactor times the nprobe is the most cells that a query gets for being hard. Most queries
+// of text reached a limit of 2, and so were all treated alike; see journal/search/effort-on-text.md.
+const MaxRouteFactor = 4
+
 // adaptiveLimit spends nprobe where it is needed. It returns a limit below which lie
 // between a quarter of nprobe and most of the squared distances to cells.
 //

@@ -54,7 +54,13 @@ func (d *searchState) addWitness(cell Probe, square float32) {
 // addWitnesses takes the first few cells of a route, and the first of each other generation.
 // A distance times unit is a squared Euclidean one.
 func (d *searchState) addWitnesses(route []Probe, unit float32) {
+	var seen [256]int32 // a cache of regions, plus one, whose generations have a witness
 	for i, cell := range route {
+		slot := &seen[uint8(cell.Region)]
+		if i >= nearWitnesses && int(*slot) == cell.Region+1 {
+			continue
+		}
+		*slot = int32(cell.Region + 1)
 		generation := d.table.ages[cell.Region].generation
 		if i < nearWitnesses || !slices.ContainsFunc(d.witnesses, func(w witness) bool { return w.generation == generation }) {
 			d.addWitness(cell, unit*cell.Distance)
@@ -146,17 +152,17 @@ func (d *searchState) findFormerCells(near Probe, witnesses []Probe, unit, margi
 		if bound := root(square) + m.Length; !(bound*bound > square+(1-marginalShare)*margin) {
 			return
 		}
-		d.passed = vector.Resize(d.passed, len(t.ages))
-		some := false
-		for r := range t.ages {
-			age := &t.ages[r]
-			d.passed[r] = age.horizon < known || age.horizon >= m.Generation || age.generation == generation || r < len(skip) && skip[r]
-			some = some || !d.passed[r]
+		d.among = d.among[:0]
+		for _, r := range t.withHorizons(known, m.Generation) {
+			if t.ages[r].generation != generation && !(int(r) < len(skip) && skip[r]) {
+				d.among = append(d.among, r)
+			}
 		}
-		if some {
+		if len(d.among) > 0 {
 			if len(d.witnesses) == 0 {
 				d.addWitness(near, square)
 				d.addWitnesses(witnesses, unit)
+				d.keepRegionScores()
 			}
 			d.searchFormerRegions(square, m.Length, margin)
 		}
@@ -164,7 +170,44 @@ func (d *searchState) findFormerCells(near Probe, witnesses []Probe, unit, margi
 	}
 }
 
-// searchFormerRegions looks in the regions that are not set in d.passed, for a query that lies at a
+// keepRegionScores sets aside the score of every region, for scoreRegionsAmong.
+func (d *searchState) keepRegionScores() {
+	if d.table.above != nil {
+		return
+	}
+	if d.table.metric == vector.IP { // The route's scores were not distances from this point.
+		d.scoreRegions(nil)
+	}
+	d.keptScores = append(d.keptScores[:0], d.regions...)
+}
+
+// scoreRegionsAmong is scoreRegions for only those of d.among. In a flat table it takes no time for the others.
+func (d *searchState) scoreRegionsAmong() {
+	t := d.table
+	if t.above != nil {
+		d.passed = vector.Resize(d.passed, len(t.regions))
+		for r := range d.passed {
+			d.passed[r] = true
+		}
+		for _, r := range d.among {
+			d.passed[r] = false
+		}
+		d.scoreRegions(d.passed)
+		return
+	}
+	d.closeRegions()
+	d.narrowed, d.regions = true, d.regions[:0]
+	for _, r := range d.among {
+		score := d.keptScores[r]
+		if score == infinity && t.regions[r].cells > 0 { // The route had opened it.
+			score = kernel.SquaredL2(d.query, t.regions[r].origin)
+		}
+		d.regions = append(d.regions, score)
+	}
+	d.regions = kernel.PadLanes(d.regions)
+}
+
+// searchFormerRegions looks in the regions of d.among, for a query that lies at a
 // squared distance from a centroid which has moved by so much since their horizons.
 func (d *searchState) searchFormerRegions(square, moved, margin float32) {
 	t := d.table
@@ -179,7 +222,7 @@ func (d *searchState) searchFormerRegions(square, moved, margin float32) {
 	// gained centroids near the query have come nearer since, and are not counted.
 	counts := func(nearest float32) bool { return nearest > square+moved*moved/4 || moved*moved < margin }
 
-	d.scoreRegions(d.passed)
+	d.scoreRegionsAmong()
 	d.outlooks = vector.Resize(d.outlooks, len(t.ages))
 	for wanted, seen := t.assignRegions(), 0; wanted > 0 && seen < maxFormerRegions; {
 		regions, block := d.takeRegions(wanted), len(d.firsts)

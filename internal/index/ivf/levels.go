@@ -223,6 +223,11 @@ func (d *searchState) ruleOutSkipped(first int) {
 
 // toPositions turns indexes of d.regions into positions in the table.
 func (d *searchState) toPositions(chosen []uint32) []uint32 {
+	if d.narrowed {
+		for i, at := range chosen {
+			chosen[i] = d.among[at]
+		}
+	}
 	if d.table.above != nil {
 		for i, at := range chosen {
 			found := d.above.found[at]

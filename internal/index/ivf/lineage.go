@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 )
@@ -64,7 +65,9 @@ func (l *Lineage) Encode(w *codec.Writer) {
 // Decode implements codec.Decoder.
 func (l *Lineage) Decode(r *codec.Reader) {
 	*l = Lineage{Horizon: r.Uint32(), Sibling: r.Uint32()}
-	for range r.Count(8 * len(Moves{})) {
+	cells := r.Count(8 * len(Moves{}))
+	l.Moves = slices.Grow(l.Moves, cells)
+	for range cells {
 		var moves Moves
 		for i := range moves {
 			moves[i] = Move{r.Uint32(), r.Float32()}
@@ -77,11 +80,26 @@ func (l *Lineage) Decode(r *codec.Reader) {
 // any other use. Without it, a table assumes that every row is in its nearest cell.
 func (t *Table) SetLineages(of func(position int) (id uint32, lineage *Lineage)) {
 	t.ages, t.oldestHorizon = make([]age, len(t.regions)), math.MaxUint32
+	order := make([]uint64, len(t.regions))
 	for r := range t.ages {
 		id, lineage := of(r)
 		t.ages[r] = age{id - lineage.Sibling, lineage.Horizon, lineage}
 		t.oldestHorizon = min(t.oldestHorizon, lineage.Horizon)
+		order[r] = uint64(lineage.Horizon)<<32 | uint64(r)
 	}
+	slices.Sort(order)
+	t.byHorizon = make([]uint32, len(order))
+	for i, key := range order {
+		t.byHorizon[i] = uint32(key)
+	}
+}
+
+// withHorizons returns the positions of the regions whose horizons are at least from, and less than to.
+func (t *Table) withHorizons(from, to uint32) []uint32 {
+	first := func(horizon uint32) int {
+		return sort.Search(len(t.byHorizon), func(i int) bool { return t.ages[t.byHorizon[i]].horizon >= horizon })
+	}
+	return t.byHorizon[first(min(from, to)):first(to)]
 }
 
 // age is what a table keeps of a region's lineage.

@@ -36,6 +36,13 @@ type RegionCentroids struct {
 	repeats  []cellRange // the cells whose centroid an earlier cell has too
 }
 
+// BytesPerCell returns about how much memory a table needs for each cell, with its lineage.
+func BytesPerCell(dim int) int {
+	const stepAndSquare = 8
+	width := vector.CodeWidth(dim)
+	return width + stepAndSquare + kernel.BlockBytes(scannedSigns(width))/kernel.Lanes + int(unsafe.Sizeof(Moves{}))
+}
+
 // NewRegionCentroids prepares a region's cell centroids, which lie end to end, for
 // routing. It does not keep the slice.
 func NewRegionCentroids(dim int, centroids []float32) *RegionCentroids {

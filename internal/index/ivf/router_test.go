@@ -169,6 +169,9 @@ func TestNProbeBoundsTheCells(t *testing.T) {
 				probes := table.Route(query, float64(nprobe), nil)
 				sorted := slices.IsSortedFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Distance, b.Distance) })
 				most := 2 * nprobe
+				if nprobe < 100 { // Only among so few cells are these points flat enough to need MaxRouteFactor.
+					most = 4 * nprobe
+				}
 				if probes[len(probes)-1].Distance <= 1.4*probes[0].Distance { // all tie; the numbers are the test's own
 					most = max(most, 128)
 				}

@@ -1,6 +1,8 @@
 package ivf
 
 import (
+	"unsafe"
+
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
@@ -18,7 +20,9 @@ func (d *searchState) scan(chosen []uint32) {
 		return
 	}
 	regions, block := d.table.regions, len(d.blocks)
+	d.touchRegions(chosen)
 	ahead := d.list(chosen)
+	kernel.PrefetchAll(d.blocks[block:min(block+fetchAhead, len(d.blocks))], kernel.BlockBytes(scannedSigns(len(d.query))))
 	for _, r := range chosen[:min(len(chosen), regionsAhead)] {
 		kernel.PrefetchEarly(regions[r].origin)
 	}
@@ -35,6 +39,24 @@ func (d *searchState) scan(chosen []uint32) {
 		kernel.PadLanes(out[:p.cells])
 		block += len(out) / kernel.Lanes
 	}
+}
+
+// touchRegions prefetches the headers of some regions, and then a line from each end of
+// what a scan reads, so that the misses of the TLB overlap.
+func (d *searchState) touchRegions(chosen []uint32) {
+	lines := d.lines[:0]
+	for _, r := range chosen {
+		lines = append(lines, (*byte)(unsafe.Pointer(d.table.regions[r])))
+	}
+	kernel.PrefetchAll(lines, int(unsafe.Offsetof(RegionCentroids{}.repeated)))
+	lines = lines[:0]
+	for _, r := range chosen {
+		if p := d.table.regions[r]; p.cells > 0 {
+			lines = append(lines, (*byte)(unsafe.Pointer(&p.origin[0])), &p.blocks[len(p.blocks)-1])
+		}
+	}
+	kernel.PrefetchEach(lines, 0)
+	d.lines = lines
 }
 
 // aim returns a scanner that is ready for a region's blocks.
@@ -56,10 +78,9 @@ func (d *searchState) aim(p *RegionCentroids) *vector.SignScanner {
 // blocks it returns the one to prefetch while that is scanned.
 func (d *searchState) list(chosen []uint32) (ahead []*byte) {
 	regions, size, at := d.table.regions, kernel.BlockBytes(scannedSigns(len(d.query))), len(d.blocks)
-	// This loop never branches on a region, so all of them come from memory at once.
 	lanes := len(d.bounds)
 	for _, r := range chosen {
-		lanes += max(len(regions[r].squares), regions[r].cells)
+		lanes += len(regions[r].squares)
 	}
 	end := lanes / kernel.Lanes
 	blocks, firsts := extend(d.blocks, end+fetchAhead), extend(d.firsts, end)
@@ -98,9 +119,15 @@ func (d *searchState) score(positions []uint32) bool {
 	for i := range codesAhead {
 		coded[len(found)+i] = coded[len(found)-1]
 	}
-	for _, cell := range found[:min(len(found), codesAhead)] {
-		kernel.PrefetchEarly(regions[cell.Region].code(int(cell.Cell)))
+	d.lines = d.lines[:0]
+	for _, cell := range coded[:min(len(found), codesAhead)] {
+		d.lines = append(d.lines, (*byte)(unsafe.Pointer(cell.Code)))
 	}
+	kernel.PrefetchAll(d.lines, len(d.query))
+	for i := range d.lines {
+		d.lines[i] = (*byte)(unsafe.Pointer(coded[i].Step))
+	}
+	kernel.PrefetchEach(d.lines, 0)
 	kernel.CodesL2(scores, d.query, coded, coded[codesAhead:])
 	if d.byProduct {
 		for i, cell := range found {

@@ -37,7 +37,8 @@ type Table struct {
 
 	repeated map[string][]tiedCells // by each centroid that a region repeats, or nil; see copies.go
 
-	ages          []age // by position, or nil; see SetLineages
+	ages          []age    // by position, or nil; see SetLineages
+	byHorizon     []uint32 // the positions, in order of their horizons
 	oldestHorizon uint32
 
 	// above finds the nearest regions if they are many. Otherwise it is nil, and the rest is set.
@@ -123,11 +124,14 @@ func (t *Table) wholeNProbe(nprobe float64) int { return max(1, int(min(nprobe, 
 func (t *Table) regionsHolding(cells int) int { return cells*len(t.regions)/t.cells + 1 }
 
 // assignRegions returns in how many regions a new row's cell is sought.
-func (t *Table) assignRegions() int { return min(t.regionsHolding(assignBreadth), maxAssignRegions) }
+func (t *Table) assignRegions() int {
+	breadth := min(max(t.cells/cellsPerAssignBreadth, assignBreadth), largeAssignBreadth)
+	return min(t.regionsHolding(breadth), maxAssignRegions)
+}
 
 // Route appends to buf the cells that query should search, nearest first.
 // NProbe is about how many on average: an easy query gets as few as a quarter
-// of that and a hard one up to twice, or more inside a burst of near-duplicates,
+// of that and a hard one up to MaxRouteFactor times, or more inside a burst of near-duplicates,
 // or where centroids have moved since the rows were placed.
 // At Cells or more it means every one. The cell that Nearest gives for the same
 // vector always comes first, so a caller that drops some of the last keeps it.
@@ -154,7 +158,8 @@ func (t *Table) Route(query []float32, nprobe float64, buf []Probe) []Probe {
 
 // linearBreadth is the number of cells up to which the centroids that RouteWide scans grow in
 // proportion. Beyond it, the regions that hold the nearest cells grow as about the square root.
-const linearBreadth = 256
+// In a large table it is one in linearShare of the cells, or a second round would open fewer regions than the first.
+const linearBreadth, linearShare = 256, 256
 
 // RouteWide appends to buf about the n cells nearest to query, nearest first. It is for a
 // search that has found the cells of Route too few. It leaves out the regions whose positions
@@ -166,7 +171,8 @@ func (t *Table) RouteWide(query []float32, n int, skip []bool, buf []Probe) []Pr
 		d.turnToProducts()
 	}
 	d.scoreRegions(skip)
-	breadth := assignBreadth + 2*n + int(routeBreadth*math.Sqrt(float64(min(n, linearBreadth))*float64(n)))
+	linear := min(n, max(linearBreadth, t.cells/linearShare))
+	breadth := assignBreadth + 2*n + int(routeBreadth*math.Sqrt(float64(linear)*float64(n)))
 	d.open(t.regionsHolding(breadth))
 	if len(d.bounds) == 0 {
 		return buf

@@ -33,8 +33,8 @@ func (a *arena) take(l layout, c *cell) (r run, follows bool) {
 	if a.used == a.room {
 		a.grow(l)
 	}
-	r.blocks = unsafe.Pointer(&a.current[a.spent+a.used*l.blockBytes])
-	r.records = unsafe.Pointer(&a.current[a.spare+a.room*l.blockBytes+a.used*kernel.Lanes*l.recordBytes])
+	blocks, records := a.spent+a.used*l.blockBytes, a.spare+a.room*l.blockBytes+a.used*kernel.Lanes*l.recordBytes
+	r.blocks, r.records = unsafe.Pointer(&a.current[blocks]), int32(records-blocks)
 	follows = a.used > 0 && a.latestTaker == c
 	a.used, a.taken, a.latestTaker = a.used+1, a.taken+1, c
 	return r, follows

@@ -106,7 +106,7 @@ func (b *Bounder) AppendCell(dst []Interval, cell int, limit float32) []Interval
 	}
 	runs := x.cells[cell].runs()
 	for n := range rows {
-		if len(runs) > 1 && runs[1].first == n {
+		if secondBegins(runs, n) {
 			runs = runs[1:]
 		}
 		r := x.record(runs[0], n)

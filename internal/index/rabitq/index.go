@@ -61,7 +61,7 @@ type cell struct {
 	centroid unsafe.Pointer // a copy that lies just before the first block, or nil; see centroidBytes
 	square   float32        // of the centroid's length
 	local    bool           // see short.go
-	inline   [1]run         // the array of runs, until there is a second
+	inline   [4]run         // the array of runs, until there are more; a cell is repacked at two on average
 }
 
 func (c *cell) runs() []run {
@@ -210,12 +210,12 @@ func (a *arena) runFor(l layout, c *cell, n int) run {
 	if follows {
 		return runs[len(runs)-1]
 	}
-	next.first = n
+	next.first = int32(n)
 	a.runs++
 	count := len(runs)
 	if count == 0 {
 		c.first.Store(&c.inline[0])
-	} else if count&(count-1) == 0 {
+	} else if count >= len(c.inline) && count&(count-1) == 0 {
 		roomy := append(make([]run, 0, 2*count), runs...)
 		a.bytes.Add(int64(cap(roomy)-count) * int64(unsafe.Sizeof(next)))
 		c.first.Store(unsafe.SliceData(roomy))

@@ -31,9 +31,13 @@ func newLayout(dim int) layout {
 // run is a stretch of a cell whose blocks are adjacent, as are its records. It
 // ends where the next begins.
 type run struct {
-	first           int // the position in the cell of its first row
-	blocks, records unsafe.Pointer
+	blocks  unsafe.Pointer
+	first   int32 // the position in the cell of its first row
+	records int32 // how many bytes after the blocks they begin
 }
+
+// secondBegins reports whether the second of some runs begins at row n.
+func secondBegins(runs []run, n int) bool { return len(runs) > 1 && int(runs[1].first) == n }
 
 // record precedes a row's SQ8 code. The residual is close to step*code.
 type record struct {
@@ -47,12 +51,12 @@ const noDirection = -1
 
 // block returns the block that holds row n of a cell, which lies in r.
 func (l layout) block(r run, n int) *byte {
-	return (*byte)(unsafe.Add(r.blocks, uint(n-r.first)/kernel.Lanes*uint(l.blockBytes)))
+	return (*byte)(unsafe.Add(r.blocks, uint(n-int(r.first))/kernel.Lanes*uint(l.blockBytes)))
 }
 
 // record returns the record of row n of a cell, which lies in r.
 func (l layout) record(r run, n int) *record {
-	return (*record)(unsafe.Add(r.records, (n-r.first)*l.recordBytes))
+	return (*record)(unsafe.Add(r.blocks, int(r.records)+(n-int(r.first))*l.recordBytes))
 }
 
 func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs, n), n) }
@@ -60,7 +64,7 @@ func (l layout) recordIn(runs []run, n int) *record { return l.record(runAt(runs
 // runAt returns the run that holds row n of a cell.
 func runAt(runs []run, n int) run {
 	i := 0
-	for i+1 < len(runs) && runs[i+1].first <= n {
+	for i+1 < len(runs) && int(runs[i+1].first) <= n {
 		i++
 	}
 	return runs[i]

@@ -106,7 +106,7 @@ func addCode(dst, centroid []float32, code []int8, step float32) {
 
 // position returns where entry n of a list, which lies in r, keeps its position.
 func (l *Lists) position(r run, n int) *uint32 {
-	return (*uint32)(unsafe.Add(r.records, (n-r.first)*positionBytes))
+	return (*uint32)(unsafe.Add(r.blocks, int(r.records)+(n-int(r.first))*positionBytes))
 }
 
 func (l *Lists) split(position uint32) (cell, place int) {

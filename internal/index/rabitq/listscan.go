@@ -59,7 +59,7 @@ func (s *Searcher) PickList(source int, l *Lists, list, n int, set []uint32) {
 	}
 	runs, probe := l.lists[list].runs(), len(w.probes)-1
 	for first := 0; first < n; first += kernel.Lanes {
-		if len(runs) > 1 && runs[1].first == first {
+		if secondBegins(runs, first) {
 			runs = runs[1:]
 		}
 		lanes := uint16(allLanes >> max(0, first+kernel.Lanes-n))

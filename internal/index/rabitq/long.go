@@ -2,6 +2,7 @@ package rabitq
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -14,27 +15,38 @@ import (
 // of its cells scores those too.
 
 const (
-	// maxLongRows makes the list cost about as much to score as a few cells do to scan.
+	// A search scores up to maxLongRows of a region's, which costs about as much as a few cells do to scan.
 	maxLongRows = 128
+	// The list has up to maxListedRows, so that dead rows, and those that a filter rejects, do not crowd out the rest.
+	maxListedRows = 1024
 	// A row is long if its squared length is over longFactor times the mean.
 	longFactor = 1.3
 )
 
-// longRow is a row's position and its squared length.
+// longRow is a row's number, its position and its squared length.
 type longRow struct {
-	cell, place int
-	square      float32
+	row, cell, place uint32
+	square           float32
 }
 
 // longRows is kept only under IP.
 type longRows struct {
 	longest atomic.Pointer[[]longRow] // longest first; replaced, never modified
-	limit   atomic.Pointer[float32]   // the squared length above which a row is long
+	limit   atomic.Uint32             // the bits of the squared length above which a row is long
 
-	// These belong to the writer.
+	// These belong to the writer. They leave out the first maxLongRows of longest, so that one huge row does not hide the others.
 	rows int
 	sum  float64 // of the squared lengths
 }
+
+func (l *longRows) list() []longRow {
+	if held := l.longest.Load(); held != nil {
+		return *held
+	}
+	return nil
+}
+
+func (l *longRows) isLong(row longRow) bool { return row.square > math.Float32frombits(l.limit.Load()) }
 
 // noteLength is told of each row once searches can see it.
 func (x *Index) noteLength(cell, place int, r *record) {
@@ -42,39 +54,47 @@ func (x *Index) noteLength(cell, place int, r *record) {
 		return
 	}
 	product := r.step * kernel.CodeDot(x.centroid(cell), x.integers(r, &x.expanded))
-	row := longRow{cell, place, x.cells[cell].square + 2*product + r.norm*r.norm}
-	l := &x.long
-	l.rows, l.sum = l.rows+1, l.sum+float64(row.square)
-	if l.rows&(l.rows-1) == 0 || l.rows%maxLongRows == 0 {
-		l.limit.Store(new(float32(longFactor * l.sum / float64(l.rows))))
-	}
-	var list []longRow
-	if held := l.longest.Load(); held != nil {
-		list = *held
-	}
-	if len(list) == maxLongRows && !(row.square > list[maxLongRows-1].square) {
-		return
+	x.long.add(longRow{r.row, uint32(cell), uint32(place), x.cells[cell].square + 2*product + r.norm*r.norm})
+}
+
+// add puts a row before any of the same length, which may be its own dead versions.
+func (l *longRows) add(row longRow) {
+	list := l.list()
+	if len(list) >= maxLongRows {
+		last := list[maxLongRows-1].square
+		l.rows, l.sum = l.rows+1, l.sum+float64(min(row.square, last))
+		if l.rows&(l.rows-1) == 0 || l.rows%maxLongRows == 0 {
+			l.limit.Store(math.Float32bits(float32(longFactor * l.sum / float64(l.rows))))
+		}
+		if !(row.square > last) && !l.isLong(row) {
+			return
+		}
 	}
 	at, _ := slices.BinarySearchFunc(list, row, func(a, b longRow) int { return cmp.Compare(b.square, a.square) })
-	l.longest.Store(new(slices.Concat(list[:at], []longRow{row}, list[at:min(len(list), maxLongRows-1)])))
+	if at == maxListedRows {
+		return
+	}
+	kept := min(len(list), maxListedRows-1)
+	for kept >= maxLongRows && kept > at && !l.isLong(list[kept-1]) {
+		kept--
+	}
+	l.longest.Store(new(slices.Concat(list[:at], []longRow{row}, list[at:kept])))
 }
 
 // PickLongRows adds to the search a source's long rows, except for those in the cells that it probes anyway.
 // If wanted is not nil, it must approve each.
 func (s *Searcher) PickLongRows(source int, probed []uint32, wanted func(row uint32) bool) {
-	x := s.sources[source].index
-	list := x.long.longest.Load()
-	if list == nil || len(probed) == len(x.cells) {
+	x, picked := s.sources[source].index, 0
+	if len(probed) == len(x.cells) {
 		return
 	}
-	limit := *x.long.limit.Load()
-	for _, row := range *list {
-		if !(row.square > limit) {
+	for _, row := range x.long.list() {
+		if picked == maxLongRows || !x.long.isLong(row) {
 			break
 		}
-		if slices.Contains(probed, uint32(row.cell)) || wanted != nil && !wanted(x.Row(row.cell, row.place)) {
-			continue
+		if !slices.Contains(probed, row.cell) && (wanted == nil || wanted(row.row)) {
+			s.PickRow(source, int(row.cell), int(row.place))
+			picked++
 		}
-		s.PickRow(source, row.cell, row.place)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// ordinary search scans, since the rows that wait until the end meet the tightest limit.
 	maxUnsettledBytes = 4 << 20
 	// rerankChunk is how many records are fetched together, so that their cache misses overlap.
-	rerankChunk = 32
+	rerankChunk = 48
 )
 
 // pending holds the rows that their short codes could not rule out. A rerank costs as much as
@@ -67,16 +67,31 @@ func (l *pending) keepBelow(limit float32) {
 // within the limit to the pending ones.
 func (s *Searcher) scanBatch(probe, first int, blocks, ahead []*byte) {
 	l, p := &s.scanner.pending, &s.probes[probe]
-	n := len(l.bounds)
+	n, spare := len(l.bounds), s.scanner.spare
 	bounds, places, probes := slices.Grow(l.bounds, batchRows), slices.Grow(l.places, batchRows), slices.Grow(l.probes, batchRows)
 	bounds, places, probes = bounds[:n+batchRows], places[:n+batchRows], probes[:n+batchRows]
-	end := n + kernel.SelectBlocks(bounds[n:], places[n:], blocks, ahead, s.scanner.table.entries, 0, s.scanner.estimate, s.best.limit, uint32(first))
+	// While a guess is the only limit, the kernel can make the stricter test itself.
+	estimate, inKernel := s.scanner.estimate, float32(0)
+	if s.best.limit == s.best.ceiling {
+		estimate.Intercept += spare
+		inKernel = spare
+	}
+	end := n + kernel.SelectBlocks(bounds[n:], places[n:], blocks, ahead, s.scanner.table.entries, 0, estimate, s.best.limit, uint32(first))
 	for i := n; i < end; i++ {
 		// The last block's spare lanes hold stale codes, or rows that are being added.
-		if place := int(places[i]); place < p.rows && p.includes(place) {
-			bounds[n], places[n], probes[n] = bounds[i], places[i], uint32(probe)
-			n++
+		place, bound := int(places[i]), bounds[i]
+		if place >= p.rows || !p.includes(place) {
+			continue
 		}
+		if spare > 0 {
+			scale := kernel.BlockNorm(blocks[(place-first)/kernel.Lanes], place%kernel.Lanes)
+			bound -= inKernel * scale
+			if bound+spare*scale > s.best.ceiling {
+				continue
+			}
+		}
+		bounds[n], places[n], probes[n] = bound, uint32(place), uint32(probe)
+		n++
 	}
 	l.bounds, l.places, l.probes = bounds[:n], places[:n], probes[:n]
 }

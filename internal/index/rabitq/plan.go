@@ -17,33 +17,43 @@ const lookAhead = 32
 const centroidsAhead = 6
 
 // touchBatch is how many cells have their first pages touched together. See touchPages.
-const touchBatch = 16
+const touchBatch = 32
+
+// smallPage is the unit of the TLB in a virtual machine whose host has no huge pages.
+const smallPage = 4096
 
 // listBlocks lists the blocks that the probes will scan, and lookAhead more. A scan waits
 // on memory more than it computes, and knowing every block in advance lets it prefetch across
 // cells and indexes.
-func (s *Searcher) listBlocks(blocks []*byte) []*byte {
+func (s *Searcher) listBlocks(blocks blockList) blockList {
+	s.prefetchHeaders()
+	lines := s.scanner.lines[:0]
 	for i := range s.probes {
 		p := &s.probes[i]
 		p.rows = int(p.cell.rows.Load())
 		if p.rows > 0 {
-			p.runs = p.cell.runs()
-			kernel.Prefetch(p.runs)
+			p.runs, p.local = p.cell.runs(), p.cell.local
 			s.useStoredCentroid(p)
 		}
-		if i < centroidsAhead {
-			kernel.Prefetch(s.centroidMemory(p))
+		if len(p.runs) > len(p.cell.inline) {
+			lines = append(lines, (*byte)(unsafe.Pointer(&p.runs[0])), (*byte)(unsafe.Pointer(&p.runs[len(p.runs)-1].blocks)))
 		}
+	}
+	kernel.PrefetchEach(lines, 0)
+	s.scanner.lines = lines
+	s.touchPages(0, centroidsAhead)
+	for i := range min(centroidsAhead, len(s.probes)) {
+		kernel.Prefetch(s.centroidMemory(&s.probes[i]))
 	}
 	for i := range s.probes {
 		p := &s.probes[i]
 		if p.sparse() {
 			continue
 		}
-		x, first := s.sources[p.source].index, len(blocks)
-		blocks = x.appendBlocks(blocks, p)
+		first := len(blocks)
+		blocks = blocks.appendCell(p, s.blockBytes)
 		for b := first; b < min(len(blocks), lookAhead); b++ {
-			kernel.PrefetchEarly(unsafe.Slice(blocks[b], x.blockBytes))
+			kernel.PrefetchEarly(unsafe.Slice(blocks.pointers()[b], s.blockBytes))
 		}
 	}
 	if n := len(blocks); n > 0 {
@@ -52,6 +62,16 @@ func (s *Searcher) listBlocks(blocks []*byte) []*byte {
 		}
 	}
 	return blocks
+}
+
+func (s *Searcher) prefetchHeaders() {
+	headers := vector.Resize(s.scanner.headers, len(s.probes))
+	for i := range headers {
+		headers[i] = s.probes[i].cell
+	}
+	kernel.PrefetchAll(headers, int(unsafe.Sizeof(cell{})))
+	clear(headers)
+	s.scanner.headers = headers
 }
 
 // useStoredCentroid makes a probe, whose cell has rows, use the exact copy of its centroid if there is one.
@@ -77,10 +97,10 @@ func (s *Searcher) centroidMemory(p *probe) []byte {
 // prepare measures the distance to the centroid of probe i.
 func (s *Searcher) prepare(i int) {
 	if i%touchBatch == 0 {
-		s.touchPages(i + centroidsAhead)
+		s.touchPages(i+centroidsAhead, touchBatch)
 	}
 	if next := i + centroidsAhead; next < len(s.probes) {
-		kernel.Prefetch(s.centroidMemory(&s.probes[next]))
+		kernel.PrefetchEarly(s.centroidMemory(&s.probes[next]))
 	}
 	p := &s.probes[i]
 	if p.rows == 0 {
@@ -101,12 +121,23 @@ func (s *Searcher) prepare(i int) {
 	}
 }
 
-// touchPages prefetches one line of each of a batch of cells. The first access to a cell
-// misses the TLB, and the processor overlaps those misses only if they come close together.
-func (s *Searcher) touchPages(first int) {
-	for i := first; i < min(first+touchBatch, len(s.probes)); i++ {
-		kernel.PrefetchEarly(s.centroidMemory(&s.probes[i])[:1])
+// touchPages prefetches one line from each of the first two pages of a batch of cells, and
+// from each of their later runs, so that the misses of the TLB overlap.
+func (s *Searcher) touchPages(first, cells int) {
+	lines := s.scanner.lines[:0]
+	for i := first; i < min(first+cells, len(s.probes)); i++ {
+		lines = append(lines, &s.centroidMemory(&s.probes[i])[0])
 	}
+	kernel.PrefetchEach(lines, 0)
+	kernel.PrefetchEach(lines, smallPage)
+	lines = lines[:0]
+	for i := first; i < min(first+cells, len(s.probes)); i++ {
+		for r := 1; r < len(s.probes[i].runs); r++ {
+			lines = append(lines, (*byte)(s.probes[i].runs[r].blocks))
+		}
+	}
+	kernel.PrefetchEach(lines, 0)
+	s.scanner.lines = lines
 }
 
 func (s *Searcher) centroidDistance(p *probe) float32 {
@@ -116,17 +147,32 @@ func (s *Searcher) centroidDistance(p *probe) float32 {
 	return kernel.SquaredL2(s.queryIn(p.source), p.centroid)
 }
 
-func (l layout) appendBlocks(blocks []*byte, p *probe) []*byte {
-	for i, r := range p.runs {
+// blockList lists blocks by their addresses, which are hidden from the collector. Pointers would each take a write
+// barrier while it runs, and keep closed indexes in memory. The sources keep the blocks alive for as long as they are read.
+type blockList []uintptr
+
+// pointers returns the list in the form that kernels take. It must not be written to.
+func (b blockList) pointers() []*byte {
+	return unsafe.Slice((**byte)(unsafe.Pointer(unsafe.SliceData(b))), len(b))
+}
+
+// appendCell appends the blocks of a probe. It writes eight at a time, since the end of a loop is seldom predicted.
+func (b blockList) appendCell(p *probe, blockBytes int) blockList {
+	used, step := len(b), uintptr(blockBytes)
+	b = slices.Grow(b, p.rows/kernel.Lanes+1+8)
+	b = b[:cap(b)]
+	for i := range p.runs {
 		end := p.rows
 		if i+1 < len(p.runs) {
-			end = min(end, p.runs[i+1].first)
+			end = min(end, int(p.runs[i+1].first))
 		}
-		used, count := len(blocks), max(0, end-r.first+kernel.Lanes-1)/kernel.Lanes
-		blocks = slices.Grow(blocks, count)[:used+count]
-		for j := range blocks[used:] {
-			blocks[used+j] = (*byte)(unsafe.Add(r.blocks, j*l.blockBytes))
+		last := used + max(0, end-int(p.runs[i].first)+kernel.Lanes-1)/kernel.Lanes
+		for at := uintptr(p.runs[i].blocks); used < last; used, at = used+8, at+8*step {
+			to := (*[8]uintptr)(b[used:])
+			to[0], to[1], to[2], to[3] = at, at+step, at+2*step, at+3*step
+			to[4], to[5], to[6], to[7] = at+4*step, at+5*step, at+6*step, at+7*step
 		}
+		used = last
 	}
-	return blocks
+	return b[:used]
 }

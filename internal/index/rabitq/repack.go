@@ -38,7 +38,7 @@ func (l *Lists) Repack(packed *Index, move func(list, cell, place int) (newPlace
 	for list := range l.lists {
 		runs, copied := l.lists[list].runs(), 0
 		for n := range int(l.lists[list].rows.Load()) {
-			if len(runs) > 1 && runs[1].first == n {
+			if secondBegins(runs, n) {
 				runs = runs[1:]
 			}
 			cell, place := l.split(*l.position(runs[0], n))
@@ -67,7 +67,7 @@ func (x *Index) copyCell(c int, old *Index, keep func(row uint32) bool) {
 	to.square, to.local = from.square, from.local
 	runs := from.runs()
 	for n := range rows {
-		if len(runs) > 1 && runs[1].first == n {
+		if secondBegins(runs, n) {
 			runs = runs[1:]
 		}
 		r := old.record(runs[0], n)

@@ -2,6 +2,7 @@ package rabitq
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
@@ -26,6 +27,9 @@ const (
 	rightAngle = 2
 )
 
+// ErrorSigmas is how many standard errors make a Hit's Error.
+const ErrorSigmas = scoreSigmas
+
 // roundingError returns the standard deviation of rounding, in steps.
 func roundingError(dim int) float32 {
 	if dim < 8 {
@@ -36,7 +40,47 @@ func roundingError(dim int) float32 {
 	return 1 / sqrt(12)
 }
 
+func (s *Searcher) fetchWaiting() {
+	sc := &s.scanner
+	sc.lines = vector.Resize(sc.lines, len(sc.waiting))
+	for i := range sc.lines {
+		sc.lines[i] = (*byte)(unsafe.Pointer(sc.waiting[i].record))
+	}
+	kernel.PrefetchAll(sc.lines, s.recordBytes)
+	clear(sc.lines) // An idle Searcher must keep no region in memory.
+}
+
+// screenWaiting drops the waiting rows that their SQ8 codes put well beyond the limit, as most are. One kernel
+// measures them all, with no branch between one row and the next. It serves the usual case only.
+func (s *Searcher) screenWaiting() {
+	sc := &s.scanner
+	if s.wide || s.metric == vector.IP || s.length == 0 || len(s.queries) != s.width || s.best.limit == infinity {
+		return
+	}
+	sc.coded, sc.squares = vector.Resize(sc.coded, len(sc.waiting)), vector.Resize(sc.squares, len(sc.waiting))
+	for i, w := range sc.waiting {
+		sc.coded[i] = kernel.Coded{Centroid: &w.probe.centroid[0], Code: &s.code(w.record)[0], Step: &w.record.step}
+	}
+	kernel.CodesL2(sc.squares, s.queries, sc.coded, sc.coded)
+	clear(sc.coded)
+	// Rounding moves a row by under sqrt(width) of its steps, and sq8Distance allows for rankSigmas more.
+	reach, steps := sqrt(s.best.limit)*(1+8*roundoff), sqrt(float32(s.width))+rankSigmas
+	kept := 0
+	for i, w := range sc.waiting {
+		sc.waiting[kept] = w
+		radius := reach + 2*steps*(w.record.step*s.rounding+w.probe.noise)
+		if !(sc.squares[i] > radius*radius) || sc.squares[i] == infinity || w.record.step == noDirection {
+			kept++
+		}
+	}
+	s.work.Reranked += len(sc.waiting) - kept
+	clear(sc.waiting[kept:])
+	sc.waiting = sc.waiting[:kept]
+}
+
 func (s *Searcher) rerankWaiting() {
+	s.fetchWaiting()
+	s.screenWaiting()
 	for _, w := range s.scanner.waiting {
 		if w.bound >= s.best.limit {
 			continue

@@ -15,18 +15,25 @@ var infinity = float32(math.Inf(1))
 // scanner is the working memory of a scan.
 type scanner struct {
 	thorough bool
-	blocks   []*byte // see listBlocks
+	blocks   blockList // see listBlocks
 
 	// These are for the cell being scanned. The table is local or shared.
 	table    *lookupTable
 	estimate kernel.Estimate
+	spare    float32 // times a row's scale, what is added to its bound to test it against a guessed ceiling
 
 	local, shared lookupTable
 	sharedFor     *float32 // the rotated query of which shared is the table
 
 	pending pending
-	// Rows that have been chosen for reranking wait here while their records arrive.
+	// Rows that have been chosen for reranking wait here, so that their records are fetched together.
 	waiting []queuedRow
+
+	// These are scratch space for kernel.PrefetchEach, and for screenWaiting.
+	headers []*cell
+	lines   []*byte
+	coded   []kernel.Coded
+	squares []float32
 }
 
 // queuedRow is a row that its short code could not rule out.
@@ -43,10 +50,8 @@ func (s *Searcher) scanProbes() {
 		return
 	}
 	sc := &s.scanner
-	earlier := sc.blocks
 	sc.blocks = s.listBlocks(sc.blocks[:0])
-	clear(earlier[min(len(earlier), len(sc.blocks)):]) // or they would keep closed indexes in memory
-	blocks := sc.blocks
+	blocks := sc.blocks.pointers()
 	sc.pending.reset()
 	for i := range s.probes {
 		s.prepare(i)
@@ -63,7 +68,7 @@ func (s *Searcher) scanProbes() {
 			n := kernel.WholeLanes(min(batchRows, p.rows-first)) / kernel.Lanes
 			s.scanBatch(i, first, blocks[:n], blocks[lookAhead:])
 			blocks = blocks[n:]
-			s.rerankIfDue(n * s.sources[p.source].index.blockBytes)
+			s.rerankIfDue(n * s.blockBytes)
 		}
 		s.work.Scanned += p.rows
 	}
@@ -81,7 +86,5 @@ func (s *Searcher) noise(p *probe) float32 {
 }
 
 func (s *Searcher) queue(p *probe, n int, bound float32) {
-	r := s.recordIn(p.runs, n)
-	kernel.Prefetch(s.bytes(r))
-	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, r, bound})
+	s.scanner.waiting = append(s.scanner.waiting, queuedRow{p, s.recordIn(p.runs, n), bound})
 }

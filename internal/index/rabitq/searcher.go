@@ -63,6 +63,7 @@ type Searcher struct {
 	probed, cells int // cells named, out of those that the sources have
 	insisted      bool
 	precise       bool
+	guessed       bool // the ceiling is from SetGuessedDistance
 
 	sources []source
 	ready   int       // how many of them rotateQuery has seen
@@ -111,6 +112,7 @@ type probe struct {
 	picks         int      // how many those are
 	distance      float32  // from the query to the centroid
 	distanceError float32  // the standard error of that, if the centroid was rounded
+	local         bool     // as in cell, whose cache line may be gone when the scan comes to it; listBlocks sets it
 	listed        bool     // the cell is not scanned, but has a row that a list led to; distance is not set
 	noise         float32  // the error that float32 adds to an SQ8 code's, in the same units
 }
@@ -125,7 +127,7 @@ func (s *Searcher) Reset(query []float32, metric vector.Metric, k int) {
 	clear(s.sources)
 	s.sources, s.ready, s.common, s.queries, s.probes = s.sources[:0], 0, rotated{}, s.queries[:0], s.probes[:0]
 	s.probed, s.cells, s.insisted, s.precise, s.picked = 0, 0, false, false, s.picked[:0]
-	s.codes = s.codes[:0]
+	s.codes, s.guessed = s.codes[:0], false
 	s.listScan.reset()
 	s.scanner.sharedFor = nil
 	s.hash, s.fingerprint = vector.Digest{}, 0
@@ -144,9 +146,12 @@ func (s *Searcher) Scan(x *Index, cells []uint32, accept func(row uint32) bool) 
 	if x.width != s.width || x.metric != s.metric {
 		panic(fmt.Sprintf("rabitq: a %v search of width %d met a %v index of width %d", s.metric, s.width, x.metric, x.width))
 	}
-	for _, c := range cells {
-		kernel.Prefetch(x.cells[c : c+1])
-		s.probes = append(s.probes, probe{source: len(s.sources), cell: &x.cells[c], centroid: x.centroid(int(c))})
+	first := len(s.probes)
+	s.probes = slices.Grow(s.probes, len(cells))[:first+len(cells)]
+	clear(s.probes[first:])
+	for i, c := range cells {
+		p := &s.probes[first+i]
+		p.source, p.cell, p.centroid = len(s.sources), &x.cells[c], x.centroid(int(c))
 	}
 	s.probed, s.cells = s.probed+len(cells), s.cells+len(x.cells)
 	s.sources = append(s.sources, source{index: x, accept: accept})
@@ -160,6 +165,13 @@ func (s *Searcher) CountProbed(cells int) { s.probed += cells }
 func (s *Searcher) SetMaxDistance(distance float32) {
 	s.best.ceiling = justAbove(distance * s.stretch())
 	s.best.limit = s.best.ceiling
+}
+
+// SetGuessedDistance is SetMaxDistance for a generous guess at the kth distance, of a search that may span many nodes.
+// The guess has slack of its own, so less is allowed for the short codes' error. See journal/search/guessed-ceiling.md.
+func (s *Searcher) SetGuessedDistance(distance float32) {
+	s.SetMaxDistance(distance)
+	s.guessed = true
 }
 
 // Insist makes the search as careful as one that probes every cell.

@@ -27,6 +27,8 @@ const (
 	// A search allows for so many standard errors. The ordinary figure loses about 0.15% of the neighbours.
 	// See journal/search/fewer-reranks.md.
 	plainSigmas, thoroughSigmas = 1.9, 3.5
+	// guessSigmas is for a guessed ceiling. Where the kth row lies right at the guess, it loses under 1% of the neighbours.
+	guessSigmas = 1.2
 	// signCosine is the cosine of the angle between a Gaussian vector and its signs.
 	signCosine = 0.7979
 	// leastCaptured bounds the scale of a residual of which the code captures nothing. The error allowed
@@ -96,7 +98,7 @@ func (t *lookupTable) build(code shortCode, v []float32) {
 // tableFor returns the table for a probe's cell, which is valid until the next call.
 func (s *Searcher) tableFor(p *probe, along float32) *lookupTable {
 	sc, query := &s.scanner, s.queryIn(p.source)
-	if p.cell.local {
+	if p.local {
 		kernel.AddScaled(s.scratch, query, p.centroid, -along)
 		sc.local.build(s.short, s.scratch)
 		return &sc.local
@@ -127,4 +129,8 @@ func (s *Searcher) aim(p *probe) {
 	noise := tableMargin * sc.table.noise
 	sc.estimate.Slope = -weight * sc.table.unit
 	sc.estimate.Intercept = -weight * sigmas * sqrt(s.short.variance*square+noise*noise)
+	sc.spare = 0
+	if s.guessed && !sc.thorough {
+		sc.spare = -sc.estimate.Intercept * (1 - guessSigmas/plainSigmas)
+	}
 }

@@ -43,7 +43,7 @@ func TestPlainBoundsOfWideRowsFailAsOftenAsClaimed(t *testing.T) {
 			s.cells = 100 // or the search would be thorough
 			s.Flush()
 			s.scanner.estimate.Intercept *= 2 / plainSigmas
-			kernel.ScanBlocks(bounds, s.scanner.blocks[:1], s.scanner.blocks, s.scanner.table.entries, 0, s.scanner.estimate)
+			kernel.ScanBlocks(bounds, s.scanner.blocks.pointers()[:1], s.scanner.blocks.pointers(), s.scanner.table.entries, 0, s.scanner.estimate)
 			if bounds[0] > vector.SquaredL2(query, row) {
 				failures++
 			}

@@ -22,11 +22,13 @@ func (a *audits) add(unseen float64) {
 	a.count, a.unseen = kept*a.count+1, kept*a.unseen+unseen
 }
 
+func (a audits) mean() float64 { return a.unseen / max(a.count, 1) }
+
 // blindSpot returns the fraction of the true neighbours that the search is expected to have
 // missed unnoticed by a near reference. The calibrator must be locked.
 func (s *Search) blindSpot() float64 {
 	kind, class := s.kind.pooled.audits, s.class.audits
-	return (class.unseen + auditPrior*kind.unseen/max(kind.count, 1)) / (class.count + auditPrior)
+	return (class.unseen + auditPrior*kind.mean()) / (class.count + auditPrior)
 }
 
 // NeedsAudit reports whether a near reference cannot be trusted to sample the search.

@@ -118,3 +118,6 @@ func (s *Search) BeginBlend() (query []float32, search Search) {
 	query, b.sum, b.queries, b.next = b.sum, nil, 0, (b.next+1)%blendSorts
 	return query, search
 }
+
+// IsBlend reports whether the search came from BeginBlend.
+func (s *Search) IsBlend() bool { return s.blend }

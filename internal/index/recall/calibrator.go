@@ -42,20 +42,15 @@ const (
 	// a new kind counts as common during the first hundred searches or so.
 	youngKind = 500
 
-	// The first round's size is adjusted until this fraction of the searches needs another.
-	// A filter's selectivity varies from one search to the next, so a first round that suited
-	// nearly all would be far too large for most.
-	unfilteredReprobes, filteredReprobes = 0.06, 0.3
-	// A round costs about as much as a usual first round's cells. So where the first round is over hardFirstRound
-	// times the usual, as for text embeddings, the unfiltered fraction rises with its square, up to the filtered one.
-	// See journal/search/effort-on-text.md.
-	hardFirstRound = math.Sqrt2
-	// firstRoundStep is the step of that adjustment, which settles in a few hundred searches.
+	// firstRoundStep is the step by which the first round's size is adjusted, which settles in a few hundred searches.
 	firstRoundStep = 0.02
-	// The first round is taken to be too large until a search needs another, and again when
-	// oversizedAfter in a row have not. Meanwhile a sample counts as having been allowed at most
+	// A search cannot move the first round further from the size that it used than by firstRoundLead. Under overload
+	// thousands begin before any ends, and they would otherwise swing it from too small to several times too large.
+	// Noise moves it by a few percent in a hundred searches. See journal/search/surplus-recall.md.
+	firstRoundLead = 1.15
+	// While the first round is oversized, a sample counts as having been allowed at most
 	// trustedOvershoot times the misses that were predicted where it stopped.
-	oversizedAfter, trustedOvershoot = 64, 1.25
+	trustedOvershoot = 1.25
 	// The first round stays within these multiples of usualNProbe.
 	minFirstRound, maxFirstRound = 1.0 / 16, 6
 
@@ -82,6 +77,7 @@ type kind struct {
 	classes    map[classKey]*class
 	baseline   baseline
 	blends     blends
+	guesses    guesses
 	pooled     class   // has the samples of all the classes
 	sampled    int     // how many samples have begun
 	searches   float64 // recent ones, in all classes
@@ -102,9 +98,11 @@ func usualNProbe(cells, limit int) float64 {
 type Search struct {
 	// NProbe is about how many cells the first round should probe.
 	NProbe float64
+	Guess  Guess
 
 	calibrator *Calibrator
 	kind       *kind
+	firstRound float64   // the kind's, when the search began
 	limit      uint8     // as in classKey
 	outlier    uint8     // likewise
 	firstClass *class    // as of the first call of Growth
@@ -132,7 +130,7 @@ func (c *Calibrator) Begin(of Kind, cells int) Search {
 	}
 	c.begun++
 	k.lastUsed, k.cells = c.begun, cells
-	return Search{NProbe: max(usual*k.firstRound, MinNProbe), calibrator: c, kind: k, limit: leading}
+	return Search{NProbe: max(usual*k.firstRound, MinNProbe), Guess: k.guesses.next(), calibrator: c, kind: k, firstRound: k.firstRound, limit: leading}
 }
 
 func (c *Calibrator) addKind(of Kind) *kind {
@@ -149,7 +147,7 @@ func (c *Calibrator) addKind(of Kind) *kind {
 		delete(c.kinds, oldest.Kind)
 	}
 	firstRound := min(1, (1-Default)/(1-float64(of.Target))) // A lower target needs fewer cells.
-	c.kinds[of] = &kind{Kind: of, firstRound: firstRound, sufficed: oversizedAfter, classes: map[classKey]*class{}}
+	c.kinds[of] = &kind{Kind: of, firstRound: firstRound, sufficed: slowRounds.oversizedAfter, classes: map[classKey]*class{}}
 	return c.kinds[of]
 }
 
@@ -166,12 +164,13 @@ func (s *Search) Growth(p *Progress) float64 {
 		s.outlier = s.kind.baseline.observe(p.hardness())
 	}
 	s.enter(key)
+	overshoot := s.kind.rounds().overshoot
 	s.calibrator.mu.Unlock()
 	s.predicted = missed
 	if missed <= s.allowed {
 		return 1
 	}
-	return p.growth(missed / s.allowed)
+	return p.growth(overshoot * missed / s.allowed)
 }
 
 // enter puts the search in a class. The calibrator must be locked.
@@ -206,9 +205,10 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 	if s.class == nil {
 		s.enter(classKey{})
 	}
-	s.kind.adjustFirstRound(s.firstClass, firstRoundShort)
+	s.kind.adjustFirstRound(s.firstClass, s.firstRound, firstRoundShort)
 	s.kind.count(s.class, probed)
 	s.kind.finishedAt = max(s.kind.finishedAt, now)
+	s.kind.guesses.learn(s.Guess, s.kind.rounds().lowGuesses)
 	s.wanted = s.kind.blends.wants()
 	// A change often affects all the classes of a kind, and shows first in their pooled samples.
 	gap := min(s.class.sampleGap(), s.kind.pooled.sampleGap())
@@ -219,16 +219,18 @@ func (s *Search) Finish(probed int, firstRoundShort bool, now time.Duration) (sa
 // Each search counts in proportion to the traffic of the class that its first round put it in.
 // Otherwise a small class that needs many more cells would take all the second rounds, and
 // make the first far too large for everybody else.
-func (k *kind) adjustFirstRound(c *class, short bool) {
-	excess := max(1, k.firstRound/hardFirstRound)
-	reprobes := min(unfilteredReprobes*excess*excess, filteredReprobes)
-	if k.Filter != "" {
-		reprobes = filteredReprobes
-	}
+func (k *kind) adjustFirstRound(c *class, used float64, short bool) {
+	reprobes := k.rounds().reprobesAt(k.firstRound)
 	step := -reprobes
+	if k.oversized() { // It shrinks as quickly after a surge, however rare further rounds are to be.
+		step = -max(reprobes, usualRounds.reprobes)
+	}
 	k.sufficed++
 	if short {
 		step, k.sufficed = 1-reprobes, 0
+	}
+	if short && k.firstRound > used*firstRoundLead || !short && k.firstRound < used/firstRoundLead {
+		return
 	}
 	share := (c.searches + 1) / (k.searches + 1)
 	k.firstRound = min(max(k.firstRound*(1+firstRoundStep*share*step), minFirstRound), maxFirstRound)
@@ -275,12 +277,15 @@ func (s *Search) add(taken sample) {
 	allowed := s.allowed
 	// While the first round is too large, a search goes far beyond where it was allowed to stop.
 	// That it then misses little says nothing about stopping there, as it will once the round has shrunk.
-	if s.kind.sufficed >= oversizedAfter {
+	if s.kind.oversized() {
 		allowed = min(allowed, trustedOvershoot*s.predicted)
 	}
 	taken.kind, taken.class, taken.allowed, taken.budget = s.kind.Kind, s.classKey, allowed, s.budget
 	taken.blend, taken.sort = s.blend, s.sort
-	s.kind.learn(s.class, &taken)
+	if s.blend {
+		taken.allowed = s.kind.blends.caution()
+	}
+	s.kind.learn(s.class, &taken, len(s.calibrator.pool.samplers))
 	s.calibrator.pool.offer(&taken)
 }
 
@@ -289,6 +294,9 @@ type Estimate struct {
 	Kind
 	Recall float64 // of the answers that were sampled, weighted by the traffic of their classes
 	NProbe float64 // the mean
+	// These explain a high NProbe. See blends.caution and Search.blindSpot.
+	Caution, BlindSpot float64
+	Samples            int
 }
 
 // Estimates returns an estimate for each kind that has been sampled, in no order.
@@ -305,7 +313,10 @@ func (c *Calibrator) Estimates() []Estimate {
 			}
 		}
 		if searches > 0 {
-			estimates = append(estimates, Estimate{k.Kind, 1 - missed/searches, k.probed / k.searches})
+			estimates = append(estimates, Estimate{
+				Kind: k.Kind, Recall: 1 - missed/searches, NProbe: k.probed / k.searches,
+				Caution: k.blends.caution(), BlindSpot: k.pooled.audits.mean(), Samples: k.sampled,
+			})
 		}
 	}
 	return estimates

@@ -17,6 +17,8 @@ type traffic struct {
 	cells  int     // of the collection, unless zero
 	lost   float64 // the fraction of the neighbours that is missed however many cells are probed
 
+	furtherRounds int
+
 	samples     int
 	sampleTakes time.Duration // of the gateway's one sampler
 	samplerFree time.Duration // when it will have finished those that wait
@@ -43,7 +45,7 @@ func (tr *traffic) search(kind Kind, depth, bias float64) (missed, cells float64
 			missed += 0.1
 		}
 	}
-	tr.now += time.Millisecond
+	tr.now, tr.furtherRounds = tr.now+time.Millisecond, tr.furtherRounds+rounds-1
 	if s.Finish(p.Probed, rounds > 1, tr.now) && tr.samplerHasRoom(&s) {
 		tr.samples, tr.samplerFree = tr.samples+1, max(tr.samplerFree, tr.now)+tr.sampleTakes
 		s.BeginSample(tr.now)

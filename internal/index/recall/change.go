@@ -18,6 +18,19 @@ const (
 	suspectScore, suspicionRate = 0.5, 2
 )
 
+// A pool's samples come as many times faster as it has gateways, and so would its false alarms, each of which doubles
+// every gateway's cells for some seconds. So in a large collection the threshold for a rise grows by pooledThreshold times
+// the logarithm of their number. A pool of any size still notices a real change sooner than one gateway does.
+const pooledThreshold = 2.5
+
+// riseThreshold returns the score at which a kind's tests for a rise fire, in a pool with so many other samplers.
+func (k *kind) riseThreshold(others int) float64 {
+	if k.cells <= slowRoundCells {
+		return harderThreshold
+	}
+	return harderThreshold + pooledThreshold*math.Log(float64(min(1+others, fullSamplers)))
+}
+
 // evidence is sums over some samples.
 type evidence struct {
 	samples float64

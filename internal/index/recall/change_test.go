@@ -51,3 +51,44 @@ func TestASteadyClassIsSeldomSampled(t *testing.T) {
 		t.Errorf("one search in %.0f was sampled", searches/samples)
 	}
 }
+
+func TestALargePoolHasFewFalseAlarmsAndStillNoticesARiseSooner(t *testing.T) {
+	// The class misses its whole budget, so that false alarms are common enough to count.
+	const budget, usualMisses, samples = 0.025, 0.025, 200_000
+	// untilAlarm returns how many samples a settled class takes before its test for a rise fires.
+	untilAlarm := func(random *rand.Rand, threshold, misses float64) (n int) {
+		var c class
+		for n = -correctionWindow; n < samples; n++ {
+			missed, chance := 0.0, misses
+			if n < 0 {
+				chance = usualMisses
+			}
+			for range 10 {
+				if random.Float64() < chance {
+					missed += 0.1
+				}
+			}
+			before := c.samples
+			c.addSample(missed, budget, budget, threshold)
+			if n >= 0 && c.samples < before/2 {
+				break
+			}
+		}
+		return n
+	}
+	measure := func(others int) (calm, rise float64) {
+		const runs = 20
+		k, random := kind{cells: slowRoundCells + 1}, rand.New(rand.NewPCG(3, 4))
+		for range runs {
+			calm += float64(untilAlarm(random, k.riseThreshold(others), usualMisses)) / runs
+			rise += float64(untilAlarm(random, k.riseThreshold(others), 2*budget)) / runs
+		}
+		return calm, rise
+	}
+	loneCalm, loneRise := measure(0)
+	calm, rise := measure(fullSamplers - 1)
+	t.Logf("samples until a false alarm: %.0f alone, %.0f in a pool; until a true one: %.0f, %.0f", loneCalm, calm, loneRise, rise)
+	if calm < fullSamplers*loneCalm || rise > fullSamplers*loneRise/2 {
+		t.Fail()
+	}
+}

@@ -13,6 +13,9 @@ const (
 	priorCorrection = 1.5
 	unlikeKind      = 2
 	priorWeight     = 0.2
+	// From fadingClass samples, which is more than a class's first hundred searches give, the prior
+	// loses its weight, and has none at settledClass. The standard error is then margin enough.
+	fadingClass = 56
 	// The correction is kept within these bounds. The lower one makes even the easiest class
 	// go on when the rule predicts 3.5 times the misses that its recall allows.
 	minCorrection, maxCorrection = 0.14, 100
@@ -78,7 +81,8 @@ type class struct {
 // correction returns how many times the allowed prediction the searches of this class really
 // miss. It adds a standard error, so it falls towards the truth as samples accumulate.
 func (c *class) correction(prior float64) float64 {
-	ratio := (c.missed + math.Sqrt(c.squares) + prior*priorWeight) / (c.allowed + priorWeight)
+	weight := priorWeight * min(max((settledClass-c.samples)/(settledClass-fadingClass), 0), 1)
+	ratio := (c.missed + math.Sqrt(c.squares) + prior*weight) / max(c.allowed+weight, math.SmallestNonzeroFloat64)
 	return min(max(ratio, minCorrection), maxCorrection)
 }
 
@@ -123,8 +127,8 @@ func (c *class) sampleGap() float64 {
 	return gap
 }
 
-// addSample takes a sample of a search that could afford to miss the fraction budget.
-func (c *class) addSample(missed, allowed, budget float64) {
+// addSample takes a sample of a search that could afford to miss the fraction budget. See kind.riseThreshold.
+func (c *class) addSample(missed, allowed, budget, riseThreshold float64) {
 	sample, before := evidence{1, allowed, missed, missed * missed}, c.evidence
 	c.evidence = sample
 	c.evidence.add(before, 1-1.0/correctionWindow)
@@ -138,7 +142,7 @@ func (c *class) addSample(missed, allowed, budget float64) {
 	c.easier.add(sample, allowed*c.missed/max(c.allowed, math.SmallestNonzeroFloat64), easierRatio, c.typicalMiss())
 	switch {
 	case c.samples < 2*youngClass: // There is little to forget.
-	case c.harder.score > harderThreshold:
+	case c.harder.score > riseThreshold:
 		if c.samples > settledClass && c.firstMaxFactor == 0 {
 			c.hardenedAt, c.firstMaxFactor = c.sampledAt, max(misjudged, 2*c.correction(priorCorrection)*c.penalty())
 		}

@@ -31,15 +31,16 @@ type sample struct {
 	origin                  uint64
 	kind                    Kind
 	class                   classKey
-	missed, allowed, budget float64
+	missed, allowed, budget float64 // for a blend, allowed is the caution of the gateway that searched it
 	audited, blend          bool
 	sort                    blendSort
 	unseen                  float64 // by the near reference, if it was audited
 }
 
-func (k *kind) learn(c *class, s *sample) {
+// learn takes a sample, in a pool with so many other samplers.
+func (k *kind) learn(c *class, s *sample, others int) {
 	if s.blend {
-		k.blends.learn(k.Kind, s.sort, s.missed)
+		k.blends.learn(k.Kind, s.sort, s.missedAt(k.blends.caution()))
 		return
 	}
 	c.shortfall.add(s.missed, k.Kind)
@@ -47,8 +48,17 @@ func (k *kind) learn(c *class, s *sample) {
 		if s.audited {
 			c.audits.add(s.unseen)
 		}
-		c.addSample(s.missed, s.allowed, s.budget)
+		c.addSample(s.missed, s.allowed, s.budget, k.riseThreshold(others))
 	}
+}
+
+// missedAt estimates what a blend would have missed at another caution. Without that, gateways
+// that began with different cautions would all move alike, and stay as far apart.
+func (s *sample) missedAt(caution float64) float64 {
+	if s.allowed < 1 { // It is from a program that does not say.
+		return s.missed
+	}
+	return s.missed * (s.allowed / caution)
 }
 
 func (p *pool) offer(s *sample) {
@@ -101,7 +111,7 @@ func (c *Calibrator) importOne(s *sample, now time.Duration) {
 		k.sampled++
 		k.classes[s.class].sampledAt, k.pooled.sampledAt = now, now
 	}
-	k.learn(k.classes[s.class], s)
+	k.learn(k.classes[s.class], s, len(c.pool.samplers))
 }
 
 // Slowdown returns how many times longer than usual this gateway should rest between samples.

@@ -34,3 +34,24 @@ func TestGatewaysLearnFromOneAnothersSamples(t *testing.T) {
 		}
 	}
 }
+
+// A gateway's blends miss less the more cautious it is, so what they miss means something else to one that is not.
+func TestAGatewayThatJoinsAPoolLateBecomesAsCautiousAsTheRest(t *testing.T) {
+	const needed = 3
+	of := Kind{Limit: 8, Target: 0.95}
+	var settled, late Calibrator
+	settled.JoinPool(1)
+	late.JoinPool(2)
+	for i := range 2000 {
+		s := settled.Begin(of, 1000)
+		s.Finish(50, false, time.Second)
+		s.blend, s.sort = true, blendSort(i)%blendSorts
+		s.AddSample(needed * blendBudget * 0.05 / s.kind.blends.caution())
+		if samples := settled.Export(); i >= 1500 {
+			late.Import(samples, time.Second)
+		}
+	}
+	if want, got := settled.kinds[of].blends.caution(), late.kinds[of].blends.caution(); want < 0.9*needed || got < 0.9*want || got > 1.3*want {
+		t.Errorf("the cautions are %.2f and, in the late gateway, %.2f", want, got)
+	}
+}

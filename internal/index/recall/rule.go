@@ -85,9 +85,6 @@ func (p *Progress) inSpreads(difference float64) float64 {
 }
 
 const (
-	// A further round aims at missing overshoot times less than is allowed, so that it is
-	// usually the last.
-	overshoot = 1.3
 	// MaxGrowth is the most by which one round multiplies the number of cells probed.
 	MaxGrowth = 8
 	// minGrowth keeps a round from costing a message for the sake of a few cells.
@@ -98,7 +95,7 @@ const (
 // misses by a ratio. It extrapolates missed, in which misses fall as a power of Probed.
 func (p *Progress) growth(ratio float64) float64 {
 	power := 1 + marginWeight*max(0, p.inSpreads(p.Slope))
-	return min(max(math.Pow(overshoot*ratio, 1/power), minGrowth), MaxGrowth)
+	return min(max(math.Pow(ratio, 1/power), minGrowth), MaxGrowth)
 }
 
 // classKey tells apart searches of one Kind for which the prediction errs differently.

@@ -87,6 +87,7 @@ type Config struct {
 	Replace bool
 	// Loaders is how many calls each part has in flight while loading, or 0 for a default.
 	Loaders int
+	Import  Import
 	// MaxWait, unless zero, limits the wait for the server to index what was
 	// loaded, and again for it to go quiet.
 	MaxWait time.Duration

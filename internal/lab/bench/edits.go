@@ -16,6 +16,12 @@ const editedField = "stock"
 // popularEditShare of the edited listings are Zipf-popular, and so are often edited at once. The rest are drawn evenly.
 const popularEditShare = 0.5
 
+// MarketEditsPerQuery gives 20,000 edited rows a second at the full load of 25,000 queries.
+const MarketEditsPerQuery = 0.8
+
+// editedRows returns how many rows are edited each second.
+func (l Load) editedRows() float64 { return l.EditRate + l.EditsPerQuery*l.Rate }
+
 // wrongEdit is a finding.
 const wrongEdit = "edit that skipped a live row, or wrote a deleted one"
 

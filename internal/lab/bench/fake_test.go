@@ -62,9 +62,17 @@ type fake struct {
 // startFake serves in memory, for a test on a fake clock. The load is open loop, so on a real
 // clock what its calls find would depend on how much processor time the test gets.
 func startFake(t *testing.T, metric vector.Metric, planted bugs) Target {
+	return serve(t, newFake(metric, planted))
+}
+
+func newFake(metric vector.Metric, planted bugs) *fake {
+	return &fake{bugs: planted, metric: metric, rows: make(map[int64][]float32), fields: make(map[int64]map[string]int64)}
+}
+
+func serve(t *testing.T, service pb.MilvusServiceServer) Target {
 	listener := bufconn.Listen(pipeBytes)
 	server := grpc.NewServer(grpc.UnaryInterceptor(withLatency))
-	pb.RegisterMilvusServiceServer(server, &fake{bugs: planted, metric: metric, rows: make(map[int64][]float32), fields: make(map[int64]map[string]int64)})
+	pb.RegisterMilvusServiceServer(server, service)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	dial := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })

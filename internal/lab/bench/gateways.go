@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -21,14 +22,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/net/balance"
 )
 
 const (
 	// Several connections keep one's reader from being the limit. With many
 	// addresses one each is enough, and more calls share a packet.
 	connectionsWanted, connectionsPerAddress = 8, 4
-	// flowWindow is fixed, which spares both sides gRPC's pings to estimate it.
-	flowWindow = 16 << 20
 
 	// These are the Go client's: how soon it wonders about a gateway, how long it
 	// waits for a probe, and how long a shard must remember a write's ID.
@@ -36,7 +36,7 @@ const (
 )
 
 // gateways spreads calls over a server's addresses, as a load balancer would: of
-// two that are up, it takes the one with fewer calls in flight. With failover, a
+// a few that are up, it takes the one with the lowest load score, which is the Go client's. With failover, a
 // call moves to another if its own dies or falls silent. A reply is never
 // retried, whatever it says.
 type gateways struct {
@@ -50,7 +50,7 @@ type gateways struct {
 type connection struct {
 	*grpc.ClientConn
 	silent atomic.Bool   // its last probe went unanswered
-	flying *atomic.Int32 // calls, over all the connections to its address
+	load   *balance.Load // over all the connections to its address
 }
 
 func dialGateways(target Target, failover bool) (*gateways, error) {
@@ -60,19 +60,18 @@ func dialGateways(target Target, failover bool) (*gateways, error) {
 	reconnect := backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}
 	options := append(target.Caller.DialOptions(), grpc.WithDisableRetry(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: callTimeout}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-		grpc.WithInitialWindowSize(flowWindow), grpc.WithInitialConnWindowSize(flowWindow))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	options = slices.Concat(options, target.clientOptions(), target.dialOptions)
 	ctx, stop := context.WithCancel(context.Background())
 	g := &gateways{failover: failover, stop: stop}
-	flying := make([]atomic.Int32, len(target.Addresses))
+	loads := make([]balance.Load, len(target.Addresses))
 	for range min(max(1, connectionsWanted/len(target.Addresses)), connectionsPerAddress) {
 		for i, address := range target.Addresses {
 			client, err := grpc.NewClient(address, options...)
 			if err != nil {
 				return nil, errors.Join(err, g.close())
 			}
-			c := &connection{ClientConn: client, flying: &flying[i]}
+			c := &connection{ClientConn: client, load: &loads[i]}
 			if g.connections = append(g.connections, c); failover {
 				g.probers.Go(func() { c.probe(ctx) })
 			}
@@ -108,17 +107,25 @@ func (c *connection) usable() bool {
 }
 
 func (c *connection) call(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
-	c.flying.Add(1)
-	defer c.flying.Add(-1)
-	return c.Invoke(ctx, method, request, reply, options...)
+	began := time.Duration(wait.Elapsed())
+	c.load.Begin(began)
+	err := c.Invoke(ctx, method, request, reply, options...)
+	answer, hasStatus := reply.(interface{ GetStatus() *commonpb.Status })
+	c.load.End(began, time.Duration(wait.Elapsed()), err != nil || hasStatus && answer.GetStatus().GetCode() != 0)
+	return err
 }
 
+// draws is how many gateways are compared for each call. If two of seven are slow, one call in 500 finds no other.
+const draws = 5
+
 func (g *gateways) next() *connection {
-	a, b := g.draw(), g.draw()
-	if b.flying.Load() < a.flying.Load() {
-		return b
+	best, now := g.draw(), time.Duration(wait.Elapsed())
+	for range draws - 1 {
+		if other := g.draw(); other.load.Score(now) < best.load.Score(now) {
+			best = other
+		}
 	}
-	return a
+	return best
 }
 
 // draw returns a usable connection, or else one that may yet become so.

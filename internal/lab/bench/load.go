@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -75,6 +76,11 @@ func (b *Bench) load(ctx context.Context) error {
 		}
 		if err := b.discardDiary(); err != nil {
 			return err
+		}
+	}
+	if b.config.Import.Store != nil {
+		if err := b.importRows(ctx); err != nil {
+			return fmt.Errorf("importing: %w", err)
 		}
 	}
 	var l loading
@@ -170,18 +176,23 @@ func (b *Bench) followLoad(ctx context.Context, l *loading, sent <-chan struct{}
 	}
 }
 
-// loadBatch writes count rows, backing off while the server pushes back.
-func (b *Bench) loadBatch(ctx context.Context, l *loading, first, count int) error {
-	ids, vectors := make([]int64, count), make([]float32, 0, count*b.source.Dim())
+// batch returns count of the part's rows, from first on.
+func (b *Bench) batch(first, count int) (ids []int64, vectors []float32, attrs []*schemapb.FieldData) {
+	ids, vectors = make([]int64, count), make([]float32, 0, count*b.source.Dim())
 	rows := make([]uint32, count)
 	for i := range ids {
 		rows[i] = uint32(first + i)
 		ids[i] = b.part.key(rows[i])
 		vectors = b.source.AppendRow(vectors, uint64(first+i))
 	}
+	return ids, vectors, b.attrs.columns(rows, vectors)
+}
+
+// loadBatch writes count rows, backing off while the server pushes back.
+func (b *Bench) loadBatch(ctx context.Context, l *loading, first, count int) error {
+	ids, vectors, attrs := b.batch(first, count)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	attrs := b.attrs.columns(rows, vectors)
 	put := func(mayExist bool) error {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 		defer cancel()

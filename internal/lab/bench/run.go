@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +29,15 @@ var errTooManyInFlight = errors.New("not sent: too many calls await replies")
 type Load struct {
 	// Rate is in queries a second, over all the parts. The writes follow from it.
 	Rate float64
+	// InsertRate, unless zero, is how many rows are inserted each second, in place of the standard
+	// workload's share. The deletes follow from it.
+	InsertRate float64
+	// Bursts raise the rates for a while.
+	Bursts []Burst
 	// EditRate is how many rows get a partial update each second, over all the parts.
 	EditRate float64
+	// EditsPerQuery adds so many to that for each query.
+	EditsPerQuery float64
 	// K is how many rows a query asks for. Each kind of marketplace search has its own.
 	K int
 	// Filter is what the queries filter by. It needs a Catalogue with Attributes.
@@ -54,17 +62,38 @@ type Load struct {
 	RewriteRate float64
 	// Waive names conditions that are reported but not required.
 	Waive []string
+	// Began, if set, is told when the window begins, before the first call is sent.
+	Began func(window time.Time)
+	// Observe, if set, is given each of this part's calls as it ends. It is called concurrently.
+	Observe func(Outcome)
 }
+
+// Outcome describes a call that has ended.
+type Outcome struct {
+	// Kind is strong, session, bounded, insert, upsert, delete or edit.
+	Kind string
+	// Due counts from the start of the window, so it is negative in the warm-up.
+	Due, Latency time.Duration
+	Err          error
+}
+
+// insertedRows returns how many rows are inserted each second, outside bursts.
+func (l Load) insertedRows() float64 { return cmp.Or(l.InsertRate, l.Rate*insertsPerQuery) }
 
 // SoakDuration returns how long a soak at this rate takes to replace a
 // catalogue of so many rows three times.
 func (l Load) SoakDuration(rows int) time.Duration {
-	return time.Duration(3*float64(rows)/(l.Rate*insertsPerQuery*(1-replaceShare))+1) * time.Second
+	return time.Duration(3*float64(rows)/(l.insertedRows()*(1-replaceShare))+1) * time.Second
 }
 
 func (l Load) validate() error {
-	if l.Rate <= 0 || l.EditRate < 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 || l.FullReads < 0 {
+	if l.Rate <= 0 || l.EditRate < 0 || l.InsertRate < 0 || l.K < 1 || l.Duration <= 0 || l.Interval <= 0 || l.WarmUp < 0 || l.RecallSamples < 0 || l.Audit < 0 || l.FullReads < 0 {
 		return fmt.Errorf("rate, k, duration and interval must be positive, and nothing negative: %+v", l)
+	}
+	for _, b := range l.Bursts {
+		if err := b.validate(); err != nil {
+			return err
+		}
 	}
 	return checkWaivers(l.Waive)
 }
@@ -110,7 +139,7 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	if load.Filter.Kind != "" && b.market != nil {
 		return nil, errors.New("the marketplace workload has filters of its own")
 	}
-	if load.EditRate > 0 {
+	if load.editedRows() > 0 {
 		if err := b.driver.addEditedField(ctx); err != nil {
 			return nil, fmt.Errorf("adding the field that edits change: %w", err)
 		}
@@ -118,7 +147,7 @@ func (b *Bench) Run(ctx context.Context, load Load) (*Report, error) {
 	schedule := newSchedule(b, load)
 	defer b.ledger.finish()
 	// The run's queries count as asked from now on, however soon it is stopped.
-	b.queries += uint64(poissonBound(load.Rate / float64(b.part.Count) * (load.WarmUp + load.Duration).Seconds()))
+	b.queries += uint64(poissonBound(schedule.expected(strongQuery, sessionQuery, boundedQuery)))
 	if err := b.save(); err != nil {
 		return nil, err
 	}
@@ -198,6 +227,9 @@ func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err er
 		return nil, err
 	}
 	first.at = 0
+	if r.load.Began != nil {
+		r.load.Began(r.began.Add(r.load.WarmUp))
+	}
 	monitor, ctx := errgroup.WithContext(ctx)
 	monitor.Go(func() (err error) {
 		series, err = r.monitor(ctx, first)
@@ -214,7 +246,7 @@ func (r *run) drive(ctx context.Context, s *schedule) (series []Interval, err er
 
 // insertedBytes returns the size of the keys and vectors that the run offers.
 func (r *run) insertedBytes() float64 {
-	rows := r.load.Rate * insertsPerQuery * (r.load.WarmUp + r.load.Duration).Seconds()
+	rows := r.load.insertedRows() * (r.load.WarmUp + r.load.Duration).Seconds()
 	return rows * float64(8+4*r.source.Dim())
 }
 
@@ -282,5 +314,9 @@ func (r *run) record(c call, err error) {
 		r.findings.add(failedCall, "%s", text)
 		r.lastFailure.Store(&text)
 	}
-	r.tally.record(c.kind, r.inWindow(c.due), r.now()-c.due, err != nil)
+	latency := r.now() - c.due
+	r.tally.record(c.kind, r.inWindow(c.due), latency, err != nil)
+	if r.load.Observe != nil {
+		r.load.Observe(Outcome{Kind: c.kind.String(), Due: c.due - r.load.WarmUp, Latency: latency, Err: err})
+	}
 }

@@ -71,8 +71,7 @@ type call struct {
 type schedule struct {
 	random  *rand.Rand
 	ledger  *ledger
-	rates   [kinds]float64 // calls a second
-	total   float64
+	stages  []stage // the rates from now on; the first is in force
 	now     time.Duration
 	queries uint64
 	oldest  uint32   // the next ID to expire
@@ -86,24 +85,8 @@ func newSchedule(b *Bench, load Load) *schedule {
 		queries: b.queries,
 		popular: make([]uint32, min(popularIDs, b.part.share(b.config.Catalogue.Rows))),
 	}
-	load.Rate /= float64(b.part.Count)
-	puts := load.Rate * insertsPerQuery / rowsPerCall
-	s.rates = [kinds]float64{
-		strongQuery:  load.Rate * strongShare,
-		sessionQuery: load.Rate * sessionShare,
-		boundedQuery: load.Rate * (1 - strongShare - sessionShare),
-		insertCall:   puts * (1 - replaceShare),
-		replaceCall:  puts * replaceShare,
-		deleteCall:   load.Rate * deletesPerQuery / rowsPerCall,
-		editCall:     load.EditRate / float64(b.part.Count) / rowsPerCall,
-	}
-	if load.Soak {
-		s.rates[deleteCall] = s.rates[insertCall]
-	}
-	for _, rate := range s.rates {
-		s.total += rate
-	}
-	b.ledger.begin(poissonBound((s.total - load.Rate - s.rates[editCall]) * (load.WarmUp + load.Duration).Seconds()))
+	s.stages = load.stages(b.part.Count)
+	b.ledger.begin(poissonBound(s.expected(insertCall, replaceCall, deleteCall)))
 	for rank := range s.popular {
 		s.popular[rank] = s.anyID()
 	}
@@ -115,15 +98,32 @@ func poissonBound(mean float64) int { return int(1.1*mean) + 1000 }
 
 // advance moves to the time of the next call, and returns it.
 func (s *schedule) advance() time.Duration {
-	s.now += time.Duration(s.random.ExpFloat64() / s.total * float64(time.Second))
-	return s.now
+	for {
+		s.now += time.Duration(s.random.ExpFloat64() / s.stages[0].total() * float64(time.Second))
+		if s.now < s.stages[0].to || len(s.stages) == 1 {
+			return s.now
+		}
+		// A Poisson process has no memory, so it can begin again where the rates change.
+		s.now, s.stages = s.stages[0].to, s.stages[1:]
+	}
+}
+
+// expected returns the mean number of calls of some kinds in the stages that are left.
+func (s *schedule) expected(kinds ...kind) (calls float64) {
+	for _, stage := range s.stages {
+		for _, k := range kinds {
+			calls += stage.rates[k] * (stage.to - stage.from).Seconds()
+		}
+	}
+	return calls
 }
 
 // draw returns the call that is due now.
 func (s *schedule) draw() call {
 	c := call{due: s.now, session: s.random.IntN(sessions)}
-	for u := s.random.Float64() * s.total; u >= s.rates[c.kind] && c.kind < kinds-1; c.kind++ {
-		u -= s.rates[c.kind]
+	stage := &s.stages[0]
+	for u := s.random.Float64() * stage.total(); u >= stage.rates[c.kind] && c.kind < kinds-1; c.kind++ {
+		u -= stage.rates[c.kind]
 	}
 	if c.kind == editCall {
 		s.planEdit(&c)

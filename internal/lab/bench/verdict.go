@@ -170,7 +170,7 @@ func (t trial) steady() (Verdict, string) {
 		// A larger catalogue may have more segments in proportion.
 		flat.add("segments", first.Segments, last.Segments, segmentSlack+first.Segments*max(0, ratio(last.LiveRows, first.LiveRows)-1))
 		before, after := total(first.Roles), total(last.Roles)
-		flat.add("backlog", max(first.Backlog, before.Unsealed), max(last.Backlog, after.Unsealed), backlogSlackSeconds*t.load.Rate*insertsPerQuery)
+		flat.add("backlog", max(first.Backlog, before.Unsealed), max(last.Backlog, after.Unsealed), backlogSlackSeconds*t.load.insertedRows())
 		if t.tellsRewrites() {
 			flat.add("compaction debt", before.Debt, after.Debt, debtSlackSegments*ratio(last.LiveRows, last.Segments))
 		}

@@ -118,7 +118,7 @@ func TestHandMadeEpisodes(t *testing.T) {
 	}
 }
 
-// The times are written out, so that the checker cannot drift from docs/compatibility.md.
+// The times are written out, so that the checker cannot drift from docs/guide/retries.md.
 func TestTheCheckerAllowsOnlyTheDocumentedRace(t *testing.T) {
 	for sdk, race := range map[SDK]time.Duration{PythonClient: 200, PythonORM: 200, GoSDK: 200, NodeSDK: 250} {
 		for _, lead := range []time.Duration{race - 1, race + 1} {

@@ -48,7 +48,7 @@ func (w *write) spares(insert *write) bool {
 // overtakingTime is how long after a stock client's insert was first sent a delete must
 // be sent, for promise 11 to forbid the insert to apply after it. Closer calls are a race.
 // Node's retry can reach a gateway that has not measured its clock, which allows it a little more.
-// Both are the times in docs/compatibility.md.
+// Both are the times in docs/guide/retries.md.
 const overtakingTime, unmeasuredOvertakingTime = 200 * time.Millisecond, 250 * time.Millisecond
 
 // life is all that happened to one key.

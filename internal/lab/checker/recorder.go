@@ -42,13 +42,13 @@ type Config struct {
 	// one. It is off so that the other scenarios are unchanged. Set it to test the bound itself. See
 	// journal/testing/planted-bugs.md.
 	TightBounds bool
-	// Quiet puts one unhurried seller in place of the usual clients, so that a machine can keep dozens of collections busy.
-	// The processor time saved was not measured. It is off because one seller checks far less than the usual clients.
-	// Set it for the extra collections of a scenario that needs many. See journal/testing/fault-suite-on-s3.md.
+	// Quiet puts one unhurried seller in place of the usual clients, so that a machine can keep dozens of collections
+	// busy. It is off because one seller checks far less than the usual clients. Set it for the extra collections of a
+	// scenario that needs many. See journal/testing/fault-suite-on-s3.md.
 	Quiet bool
-	// Heavy gives the rows a text field, and adds clients that write tens of megabytes a second to it.
-	// That reaches faults that few bytes would hide; the gain was not measured alone. It is off because it is a heavy
-	// load, 24 MiB a second. Set it to test backlogs and a failing store. See journal/testing/fault-suite-on-s3.md.
+	// Heavy gives the rows a text field, and adds clients that write tens of megabytes a second to it. That reaches faults
+	// that few bytes would hide. It is off because it is a heavy load, 24 MiB a second. Set it to test backlogs and a
+	// failing store. See journal/testing/fault-suite-on-s3.md.
 	Heavy bool
 }
 

@@ -11,7 +11,7 @@ const (
 	retryPause = 200 * time.Millisecond
 	// takedownDelay is how long an insert is outstanding before its rows are taken down.
 	takedownDelay = unmeasuredOvertakingTime + 100*time.Millisecond
-	// longRetryDelay outlasts the 10 s for which docs/compatibility.md calls a connection new.
+	// longRetryDelay outlasts the 10 s for which a gateway counts a connection as new.
 	longRetryDelay = 11 * time.Second
 	// sweepKeys is how many of the latest keys are read again, to find rows that came back late.
 	sweepKeys = 4000

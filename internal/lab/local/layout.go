@@ -33,6 +33,8 @@ type Options struct {
 	Security string
 
 	Meta, Stream, Query, Index, Gateways int
+	// Text is how many text nodes there are, each with a partition of its own. Zero means none.
+	Text int
 	// Machines, unless zero, replaces those counts with so many nodes that each run every role.
 	// Only the first three have the meta role.
 	Machines int
@@ -120,7 +122,7 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 	if o.Security != "" {
 		scheme = "https://"
 	}
-	for _, role := range []string{"meta", "stream", "query", "index", "gateway", machine} {
+	for _, role := range []string{"meta", "stream", "query", "index", "gateway", machine, "text"} {
 		for i, port := range saved[role] {
 			name := fmt.Sprintf("%s-%d", role, i+1)
 			n := &Node{
@@ -132,6 +134,9 @@ func plan(o Options, claimed *ports.Claims) (*Manifest, error) {
 				o.Binary, "node", "--name", name, "--roles", strings.Join(n.Roles, ","), "--addr", n.Addr, "--dir", n.Dir,
 				"--store", cmp.Or(o.Store, filepath.Join(o.Dir, "store")), "--meta", strings.Join(metas, ","),
 				"--cores", strconv.Itoa(cores(role, len(saved[role]))),
+			}
+			if role == "text" {
+				n.Argv = append(n.Argv, "--text-partition", fmt.Sprint(i+1, "/", len(saved[role])))
 			}
 			if zones > 0 {
 				n.Zone = fmt.Sprint("zone-", 1+i%zones)
@@ -179,7 +184,7 @@ func cores(role string, nodes int) int {
 	switch role {
 	case "meta":
 		share = 0
-	case "query", machine:
+	case "query", "text", machine:
 		share = 1
 	}
 	return max(2, int(math.Round(share*float64(runtime.GOMAXPROCS(0))/float64(nodes))))
@@ -209,6 +214,9 @@ func loadLayout(o Options, claimed *ports.Claims) (layout, error) {
 	counts := []count{{"meta", o.Meta, 3}, {"stream", o.Stream, 3}, {"query", o.Query, 3}, {"index", o.Index, 2}, {"gateway", o.Gateways, 2}}
 	if o.Machines > 0 || len(saved[machine]) > 0 {
 		counts = []count{{machine, o.Machines, 0}}
+	}
+	if o.Text != 0 {
+		counts = append(counts, count{"text", o.Text, 0})
 	}
 	for _, r := range counts {
 		have := len(saved[r.role])

@@ -79,13 +79,12 @@ func (m *model) checkCondition(x *write, shard int, c *growing.Change) {
 			continue
 		}
 		_, later := m.at(key, x.Condition.UnchangedSince)
-		fate := keysChanged
-		if len(later) == 0 {
+		fate, applied := keysChanged, slices.Contains(keysOf(&c.Write), key)
+		if len(later) == 0 || x.Retry.Version.Absent && applied && !slices.ContainsFunc(later, func(v version) bool { return !v.deleted }) {
 			fate = keysUnchanged
 		} else if x.Condition.OrMatches != nil && !later[len(later)-1].deleted && x.Condition.OrMatches.Match(key, nil) {
 			fate = keysMatching
 		}
-		applied := slices.Contains(keysOf(&c.Write), key)
 		if applied != (fate != keysChanged) {
 			m.w.fail("write %d is conditional on %v, and key %v is one of the %s, but applied is %v at %v",
 				x.number, x.Condition.UnchangedSince, key, fate, applied, c.Time)

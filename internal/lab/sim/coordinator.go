@@ -87,7 +87,10 @@ func (c *coordinatorNode) learn() {
 		})
 	}
 	c.repairReplicas()
+	c.planner.AllowOffers(c.shape.offers)
+	c.planner.AllowFanOut(c.shape.offers)
 	c.planner.SetMembers(c.etcd.members)
+	c.planner.SetRecordsLengths(true)
 	c.planner.SetCollection(c.collection())
 	c.planner.Notice(c.view)
 	c.step()
@@ -148,8 +151,7 @@ func (c *coordinatorNode) perform(call planner.Call, done func(any, error)) {
 	to := c.world.process(call.To)
 	c.carry(to, transport.Bulk, func() {
 		to.later(work, func() {
-			reply, err := to.serve(call)
-			to.carry(c.process, transport.Bulk, func() { done(reply, err) })
+			to.answer(call, func(reply any, err error) { to.carry(c.process, transport.Bulk, func() { done(reply, err) }) })
 		})
 	})
 }
@@ -162,6 +164,8 @@ func (w *world) inspectStore(work planner.StoreWork) {
 		if v, err := view.Get(ctx, w.store.Memory, collectionID, publish.Next.Number); err == nil && v.Number > w.view.Number {
 			w.note("view %d: frontier %v, floor %v, %d regions", v.Number, v.Frontier, v.Floor, len(v.Regions))
 			w.record([]byte(v.Frontier.String()))
+			w.checkRecords(v)
+			w.checkRetention(v)
 			w.model.checkView(v, w.load(v))
 			w.view, w.serving = v, slices.DeleteFunc(append(w.serving, v), func(old *view.View) bool { return old.Number < v.Oldest })
 		}
@@ -170,5 +174,6 @@ func (w *world) inspectStore(work planner.StoreWork) {
 	w.counts["collections of files"]++
 	for _, v := range w.serving {
 		w.load(v)
+		w.checkFeed(v)
 	}
 }

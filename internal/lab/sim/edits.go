@@ -68,6 +68,9 @@ func (l *load) edit(g door, read answer) {
 	if err != nil {
 		l.fail("an edit could not be made: %v", err)
 	}
+	if l.shape.versions {
+		x.Retry.Version.Field = versionField
+	}
 	if l.chance(0.3) { // The edit is repeated under its ID, and must get the same answer.
 		binary.LittleEndian.PutUint64(x.Retry.ID[:], uint64(x.number+1))
 		x.Retry.Expiry = hlc.At(epoch.Add(l.now + time.Minute))
@@ -85,10 +88,13 @@ func (w *world) drawEdit(number int) *schema.Edit {
 	field := firstAttr + w.rand.IntN(2)
 	edit := &schema.Edit{Ops: []schema.FieldOp{{Attr: editorAttr}, {Attr: field}}}
 	keys := w.someKeys()
-	if w.chance(0.4) {
+	if w.chance(0.4) || w.shape.versions {
 		edit.Version = schema.VersionTest{Compare: schema.GreaterVersion, Op: len(edit.Ops)}
 		edit.Ops = append(edit.Ops, schema.FieldOp{Attr: versionAttr})
 		edit.OnMissing = pick(w, schema.SkipMissing, schema.SkipMissing, schema.FailMissing, schema.InsertMissing)
+	}
+	if w.shape.versions {
+		edit.OnMissing = schema.InsertMissing
 	}
 	slices.SortFunc(keys, schema.Key.Compare)
 	for _, key := range slices.Compact(keys) {
@@ -140,7 +146,7 @@ func (m *model) checkEdit(x *write, shard int, c *growing.Change) {
 func (m *model) edited(edit *schema.Edit, patch schema.Row) (_ schema.Row, written bool) {
 	live, _ := m.at(patch.Key, hlc.Max)
 	if live == nil {
-		return patch, edit.OnMissing == schema.InsertMissing && len(m.versions[patch.Key]) == 0
+		return patch, edit.OnMissing == schema.InsertMissing && m.isRelistedBy(patch)
 	}
 	values := make([]schema.Value, attrs)
 	for attr := range values {

@@ -22,6 +22,7 @@ var (
 // gatewayNode runs a shardclient.Machine, and answers queries for every row.
 type gatewayNode struct {
 	*process
+	fanOuts *fanOuts
 	machine *shardclient.Machine
 	known   *view.View
 	pinned  []*view.View // by the reads under way, oldest first
@@ -46,6 +47,7 @@ func newGatewayNode(w *world, number int) *gatewayNode {
 }
 
 func (g *gatewayNode) boot() {
+	g.fanOuts = newFanOuts(g)
 	g.known = g.view
 	g.machine = shardclient.NewMachine(g.collection(), g.known.Floor, protocol.Holder(g.rand.Uint64()), g.send)
 	g.wakeSoon()
@@ -77,9 +79,13 @@ func (g *gatewayNode) learn() {
 func (g *gatewayNode) receive(from transport.Addr, kind transport.Kind, body []byte) {
 	switch kind {
 	case protocol.KindFeed:
-		var feed protocol.Feed
-		g.decode(body, &feed)
-		g.machine.Feed(g.elapsed(), &feed)
+		var piece protocol.Feed
+		g.decode(body, &piece)
+		g.machine.Replicate(g.elapsed(), &piece)
+	case protocol.KindElected:
+		var elected protocol.Elected
+		g.decode(body, &elected)
+		g.machine.Elected(g.elapsed(), from, &elected)
 	case protocol.KindVouch:
 		var vouch protocol.Vouch
 		g.decode(body, &vouch)
@@ -134,8 +140,13 @@ func (g *gatewayNode) write(x *write, done func(error)) {
 
 // query sends a query. If the gateway dies, done is never called.
 func (g *gatewayNode) query(want shardclient.Freshness, done func(answer, error)) {
+	g.queryAfter(0, want, done)
+}
+
+// queryAfter is query, for one that spends some time on the sealed side before it asks for its snapshot.
+func (g *gatewayNode) queryAfter(search time.Duration, want shardclient.Freshness, done func(answer, error)) {
 	sent, fenced := g.now, g.model.fenced()
-	g.run(func() {
+	acquire := func() {
 		g.machine.Acquire(g.elapsed(), want, func(at shardclient.Snapshot, err error) {
 			if err != nil {
 				done(answer{}, err)
@@ -150,10 +161,22 @@ func (g *gatewayNode) query(want shardclient.Freshness, done func(answer, error)
 				a, err := g.read(pinned, at)
 				if err == nil {
 					g.model.checkAnswer(want, sent, a)
+					g.fanOuts.perhapsRepeat(pinned, at)
 				}
 				done(a, err)
 			})
 		})
 		g.step()
+	}
+	if search == 0 {
+		g.run(acquire)
+		return
+	}
+	g.run(func() {
+		arrived := g.elapsed()
+		g.later(search, func() {
+			want.Waited = g.elapsed() - arrived
+			acquire()
+		})
 	})
 }

@@ -86,7 +86,7 @@ func (p *process) kill() {
 }
 
 // resume runs what a pause held back. In half the cases the order is shuffled,
-// as when goroutines race: a query may then be served before the feed is read.
+// as when goroutines race: a query may then be served before the replication stream is read.
 func (p *process) resume() {
 	held, spread := p.held, pick(p.world, 1, time.Millisecond)
 	p.paused, p.held = false, nil

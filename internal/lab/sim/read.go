@@ -49,7 +49,7 @@ func (g *gatewayNode) read(v *view.View, at shardclient.Snapshot) (answer, error
 		if !slices.ContainsFunc(at.Shards, trimmed) {
 			g.fail("%s was given a snapshot that its mirror does not hold: %v", g.addr, err)
 		}
-		g.counts["views too old for a feed"]++
+		g.counts["views too old for a replication stream"]++
 		return answer{}, err
 	}
 	for _, counted := range reply.Outcomes[1:] {

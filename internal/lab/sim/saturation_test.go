@@ -2,18 +2,13 @@ package sim
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
-	"github.com/parcelbright/tidewater/test/regression"
 )
-
-// lateCall matches the violations that are about time. A wrong answer is never expected.
-var lateCall = regexp.MustCompile(`promise (9|14):`)
 
 // Bug 347. As at the full load with seven read replicas, a node's network carries the leads of two shards, but not of three.
 func TestABusyClusterRecoversFromEachFaultOfALeader(t *testing.T) {
@@ -25,11 +20,7 @@ func TestABusyClusterRecoversFromEachFaultOfALeader(t *testing.T) {
 		out, _ := linksOf(p, "stream", "gateway")
 		return setLinks(p.delays, out, slowDelay)
 	}
-	err := playSaturation(1, pause, delay, isolate, cutPower)
-	if err != nil && lateCall.MatchString(err.Error()) {
-		regression.Fatalf(t, 347, "%v", err)
-	}
-	if err != nil {
+	if err := playSaturation(1, pause, delay, isolate, cutPower); err != nil {
 		t.Error(err)
 	}
 }
@@ -38,7 +29,7 @@ func playSaturation(seed uint64, faults ...func(*process) func()) (err error) {
 	w := newWorld(seed, nil)
 	defer w.recoverViolation(seed, &err)
 	w.build(shape{
-		shards: 3, streams: 3, gateways: 7, keys: 200, callEvery: 50 * time.Millisecond,
+		shards: 3, streams: 3, gateways: 7, keys: 200, callEvery: 50 * time.Millisecond, busyBytes: 500 << 10,
 		latency: time.Millisecond, sync: 2 * time.Millisecond, maxBacklog: 1 << 30, policy: planner.DefaultPolicy,
 	})
 	w.runUntil("the cluster has started", 2*time.Second, w.whole)
@@ -56,7 +47,10 @@ func playSaturation(seed uint64, faults ...func(*process) func()) (err error) {
 		undo := fault(w.leader(i % 3).process)
 		w.runFor(5 * time.Second)
 		undo()
-		w.runFor(15 * time.Second)
+		w.runUntil("each node leads one shard", 15*time.Second, func() bool {
+			leaders := map[*streamNode]bool{w.leader(0): true, w.leader(1): true, w.leader(2): true}
+			return len(leaders) == 3 && !leaders[nil] && w.whole()
+		})
 		l.expectPrompt()
 	}
 	if n := w.counts["elections"] - 3; n > 3*len(faults) {

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/role/indexer"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
+	"github.com/parcelbright/tidewater/internal/storage/growing"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -22,7 +23,7 @@ type indexNode struct {
 	store *store
 }
 
-func (n *indexNode) boot() { n.Worker = indexer.NewWorker(n.store) }
+func (n *indexNode) boot() { n.Worker = indexer.NewWorker(peerStore{n.store}) }
 
 // serve answers one of the coordinator's calls.
 func (p *process) serve(call planner.Call) (any, error) {
@@ -69,26 +70,31 @@ func (n *streamNode) backlog(ask protocol.AskBacklog) (protocol.Backlog, error) 
 	r.LimitInserts(n.clocks(), ask.InsertLimit)
 	backlog, err := shard.Backlog(r.Segment(), ask)
 	backlog.Leader, backlog.Crowded = r.Log.Status().Leader, shard.Crowded(r.Segment(), r.MaxBacklog)
+	backlog.Sealer = r.Sealer()
 	return backlog, err
 }
 
 func (n *streamNode) seal(seal protocol.Seal) error {
+	changes, err := n.changesOf(seal)
+	if err != nil {
+		return err
+	}
+	if err := n.storeRecords(seal, changes); err != nil {
+		return err
+	}
+	return segment.WriteSeal(context.Background(), n.store, seal.File, changes)
+}
+
+func (n *streamNode) changesOf(seal protocol.Seal) ([]*growing.Change, error) {
 	if r := n.replicas[seal.Shard.Index]; r != nil {
 		r.TickTo(seal.Through)
 		n.wakeSoon()
 	}
 	r, err := n.holding(seal.Shard.Index, seal.Through)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	changes, err := r.Segment().Changes(seal.After, seal.Through)
-	if err != nil {
-		return err
-	}
-	if err := n.sealBans(seal.Shard.Index, changes); err != nil {
-		return err
-	}
-	return segment.WriteSeal(context.Background(), n.store, seal.File, changes)
+	return r.Segment().Changes(seal.After, seal.Through)
 }
 
 // prepare stands in for a query node.
@@ -97,7 +103,7 @@ func (p *process) prepare(v *view.View) (prepared protocol.Prepared, err error) 
 		return prepared, failure.NotServed
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, p.addr) })
-	holdings, err := segment.Replay(context.Background(), p.store, mine, v)
+	holdings, err := segment.Replay(context.Background(), peerStore{p.store}, mine, v)
 	for i, h := range holdings {
 		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: h.Digest()})
 	}

@@ -1,7 +1,7 @@
 // Package sim runs a whole cluster in one goroutine, from one seed, and checks
 // the promises against a model.
 //
-// The log, the shards, the gateways' snapshots and leases, the read replica, the planner, the index
+// The log, the shards, the gateways' snapshots and leases, the read replica, the fan-out and merge, the planner, the index
 // jobs and the files are the production code. Clocks, the network, disks, etcd
 // and the query nodes are stand-ins.
 //
@@ -52,11 +52,15 @@ func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace,
 type variant struct {
 	conditional bool // a client makes conditional writes
 	edits       bool // a client makes partial updates
+	versions    bool // a client makes versioned deletes, which the edits may outrank
 	bans        bool // a client bans keys, and lifts the bans
 	definitions bool // the definition keeps changing, and a client's writes say which one decoded them
 	chunkBytes  int  // unless zero, inserts are staged in chunks of this size
+	windowBytes int  // unless zero, a leader's least window for inserts
 	zoned       bool // the nodes are in zones, and each fault of a run that has one at a time takes a whole zone
 	stateless   bool // most calls go through gateways that use the others as their read replicas
+	offers      bool // seal files and deltas are read from their writers while they are uploaded
+	feed        bool // the collection has a change feed
 	suspends    bool // the only faults are suspended machines, and the stutters that they meet
 }
 
@@ -67,7 +71,11 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	if v.zoned {
 		s.zoned, s.streams, s.gateways = true, replicas+w.rand.IntN(4), zoneCount
 	}
-	s.chunkBytes = v.chunkBytes
+	s.chunkBytes, s.windowBytes, s.offers = v.chunkBytes, v.windowBytes, v.offers
+	s.feed, s.versions = v.feed, v.versions
+	if seed%3 == 1 {
+		s.steadyCalls = 1 // so that its light load brings early elections
+	}
 	w.build(s)
 	if v.stateless {
 		for range 2 * s.gateways {
@@ -78,6 +86,9 @@ func run(seed uint64, trace io.Writer, v variant) (result Result, err error) {
 	load := w.startLoad()
 	if v.conditional {
 		load.callConditionally()
+	}
+	if v.versions {
+		load.callVersionedDeletes()
 	}
 	if v.edits {
 		load.callEdits()

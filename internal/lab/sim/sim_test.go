@@ -64,7 +64,7 @@ func TestSeeds(t *testing.T) {
 
 // TestConditionalWrites runs a quarter as many seeds, with a client that makes conditional writes.
 func TestConditionalWrites(t *testing.T) {
-	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked)
+	testVariant(t, variant{conditional: true}, keysUnchanged, keysMatching, keysChanged, keysUnchecked, fanOutsAnswered, fanOutsHedged, fanOutsReasked)
 }
 
 // TestStagedInserts makes chunks so small that every insert of two rows or more is staged.
@@ -72,14 +72,34 @@ func TestStagedInserts(t *testing.T) {
 	testVariant(t, variant{conditional: true, chunkBytes: 18}, electionsWhileStaging, trimsWhileStaging)
 }
 
+// TestTheLeastWindow has a leader's window hold about two inserts, so that deletes keep overtaking those that wait.
+func TestTheLeastWindow(t *testing.T) {
+	testVariant(t, variant{conditional: true, windowBytes: 100})
+}
+
 // TestBans has a client ban keys while the others write them, with most inserts staged.
 func TestBans(t *testing.T) {
 	testVariant(t, variant{bans: true, chunkBytes: 18}, bannedWritesRefused, writesAfterALift, bansLoaded, ledWhileLoading)
 }
 
+// TestOffers seals from node to node, with uploads that may be slow, fail, or be lost with their node.
+func TestOffers(t *testing.T) {
+	testVariant(t, variant{offers: true, bans: true}, sealsReadEarly, deltasReadEarly, offersNotStored)
+}
+
+// TestChangeFeed compares each view's change feed with the logs, while its oldest changes keep expiring.
+func TestChangeFeed(t *testing.T) {
+	testVariant(t, variant{feed: true, offers: true, bans: true}, feedChangesRead, feedRunsExpired)
+}
+
 // TestEdits has a client edit rows while the others write, delete and ban them. The larger edits are staged.
 func TestEdits(t *testing.T) {
 	testVariant(t, variant{edits: true, bans: true, chunkBytes: 18}, editsMerged, editsAfterDelete, editsOutdated, editsInserted, editsStale)
+}
+
+// TestVersionedDeletes has a client delete keys at versions, and the edits list them again.
+func TestVersionedDeletes(t *testing.T) {
+	testVariant(t, variant{versions: true, edits: true, bans: true}, editsRelisted, editsOutranked)
 }
 
 // TestZones loses whole zones in half of its runs, within promise 9's limits. The rest have the

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -25,9 +26,11 @@ type streamNode struct {
 	backup   []*raftlog.MemFS // an earlier copy of disks
 	rotten   bool             // when it was last damaged, that was by flipped bits
 	slowness time.Duration    // added to each write
+	stolen   int              // the percentage that its kernel reports
 	replicas []*replica       // by shard; nil if none is open
 	synced   []time.Duration  // by shard: when the last write to reach the disk began
 	links    map[transport.Addr]*transport.LinkMeter
+	load     *shard.NodeLoad
 }
 
 type replica struct {
@@ -50,7 +53,10 @@ func newStreamNode(w *world, number int) *streamNode {
 
 func (n *streamNode) clocks() shard.Now { return shard.Now{Elapsed: n.elapsed(), Wall: n.wall()} }
 
-func (n *streamNode) boot() { n.watchLinks() }
+func (n *streamNode) boot() {
+	n.load = new(shard.NodeLoad)
+	n.watchLinks()
+}
 
 // halt may leave a write half done.
 func (n *streamNode) halt() {
@@ -110,8 +116,9 @@ func (n *streamNode) open(i int, founders []transport.Addr) {
 		return
 	}
 	n.replicas[i] = &replica{owes: n.model.logs[i].acknowledged, Replica: shard.New(shard.Config{
-		ID: id, Self: n.addr, Log: log, Send: n.send,
-		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, Links: n, Observer: n, LoadBans: n.banLoader(i),
+		ID: id, Self: n.addr, Log: log, Send: n.send, NodeLoad: n.load, BusyBytes: n.shape.busyBytes,
+		SteadyCalls: n.shape.steadyCalls, Stolen: func() int { return n.stolen }, Allows: func(compat.Version) bool { return true },
+		MaxBacklog: n.shape.maxBacklog, ChunkBytes: n.shape.chunkBytes, WindowBytes: n.shape.windowBytes, Links: n, Observer: n, LoadBans: n.banLoader(i),
 	}, n.clocks())}
 	n.wakeSoon()
 }
@@ -206,6 +213,24 @@ func (n *streamNode) countIfStaging(event string) {
 	if len(n.replicas) == 1 && n.replicas[0].Staging() { // With more shards, the event may be another's.
 		n.counts[event]++
 	}
+}
+
+const leadersSuspected = "leaders suspected"
+
+// Suspecting implements shard.Observer.
+func (n *streamNode) Suspecting(leader transport.Addr, silence time.Duration) {
+	n.note("%s suspects %s, which has been silent for %v", n.addr, leader, silence)
+	n.counts[leadersSuspected]++
+}
+
+// Spreading implements shard.Observer.
+func (n *streamNode) Spreading(to transport.Addr, ours, theirs int) {
+	n.note("%s sends %d bytes a second, and yields to %s, which sends %d", n.addr, ours, to, theirs)
+}
+
+// Fleeing implements shard.Observer.
+func (n *streamNode) Fleeing(to transport.Addr, ours, theirs int) {
+	n.note("%s loses %d%% of its time, and yields to %s, which loses %d%%", n.addr, ours, to, theirs)
 }
 
 // Yielding implements shard.Observer.

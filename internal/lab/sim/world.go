@@ -32,12 +32,15 @@ var epoch = time.Unix(1_800_000_000, 0)
 type shape struct {
 	gentle                    bool // one fault at a time
 	zoned                     bool
+	offers, feed, versions    bool // see variant
 	shards, streams, gateways int
 	keys                      int
 	callEvery                 time.Duration
 	latency, sync             time.Duration // the most that a healthy hop or write takes
 	maxBacklog                int
-	chunkBytes                int // see shard.Config
+	chunkBytes, busyBytes     int // see shard.Config
+	windowBytes               int // likewise
+	steadyCalls               int // likewise
 	policy                    planner.Policy
 }
 
@@ -50,6 +53,8 @@ type world struct {
 	serial uint64
 	// pingRand is apart from rand, so that how often nodes ping changes nothing else in a run.
 	pingRand *rand.Rand
+	// fanOutRand is likewise for the reads that are repeated through the fan-out.
+	fanOutRand *rand.Rand
 
 	network
 	processes    []*process
@@ -60,12 +65,14 @@ type world struct {
 	coordinators []*coordinatorNode
 	zones        zone.Map // or nil
 
-	store   *store
-	catalog *catalog.Catalog // the newest published, as is view
-	view    *view.View
-	serving []*view.View // from view.Oldest on
-	model   *model
-	damaged *streamNode // has lost what it promised, and the shards have yet to make up for it
+	store    *store
+	catalog  *catalog.Catalog // the newest published, as is view
+	view     *view.View
+	serving  []*view.View // from view.Oldest on
+	offers   []*offer
+	recorded map[sealedInterval]bool
+	model    *model
+	damaged  *streamNode // has lost what it promised, and the shards have yet to make up for it
 
 	trace  io.Writer
 	digest *xxhash.Digest
@@ -74,7 +81,8 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), counts: map[string]int{}}
-	w.pingRand = rand.New(rand.NewPCG(seed, 1))
+	w.pingRand, w.fanOutRand = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	w.recorded = map[sealedInterval]bool{}
 	w.mend()
 	return w
 }
@@ -101,6 +109,9 @@ func (w *world) build(s shape) {
 		w.streams = append(w.streams, newStreamNode(w, i+1))
 	}
 	c := &catalog.Collection{ID: collectionID, Name: "c", Schema: schema.Schema{Dim: dim}}
+	if s.feed {
+		c.Properties.ChangeRetentionSeconds = feedRetentionSeconds
+	}
 	for i := range s.shards {
 		var members []transport.Addr
 		for j := range replicas {

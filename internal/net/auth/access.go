@@ -8,15 +8,12 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 )
@@ -41,9 +38,8 @@ const (
 	caKeyFile   = "ca-key.pem" // needed only to make more certificates
 	NodeFile    = "node.pem"
 	NodeKeyFile = "node-key.pem"
-	// The optional public certificate spares clients a copy of ca.pem; no gain was measured. It is absent by default
-	// because a public authority must issue it. Add it when clients connect by a public name. See
-	// journal/bugs/bug-084-public-certificate.md.
+	// The optional public certificate spares clients a copy of ca.pem. It is absent by default because a public authority
+	// must issue it. Add it when clients connect by a public name. See journal/bugs/bug-084-public-certificate.md.
 	apiFile    = "api.pem" // if present, what clients are shown if they ask for one of its names
 	apiKeyFile = "api-key.pem"
 	tokensFile = "tokens"
@@ -55,15 +51,15 @@ const PeerName = "node.tidewater.internal"
 
 // Guard is a node's side of security. A nil *Guard lets everybody do anything.
 type Guard struct {
-	Dir          string
-	peer, public *tls.Config
-	tokens       map[[sha256.Size]byte]holder
-}
+	Dir string
+	// Rejected, unless nil, is told of each call that is refused for its credentials. It must not block.
+	Rejected func(caller, action string)
 
-// holder is what is known of whoever shows a token. The zero value is a stranger.
-type holder struct {
-	level  Level
-	number int // see Identify
+	roots        *x509.CertPool
+	certificates atomic.Pointer[certificates]
+	tokens       atomic.Pointer[tokenTable]
+	groups       []*fileGroup
+	numbered     int // tokens so far
 }
 
 // Open reads a security folder. For an empty name it returns nil.
@@ -71,36 +67,23 @@ func Open(dir string) (*Guard, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	roots, err := readRoots(filepath.Join(dir, CAFile))
-	if err != nil {
-		return nil, err
+	g := &Guard{Dir: dir}
+	g.groups = []*fileGroup{
+		{names: []string{CAFile}, load: g.loadRoots},
+		{names: []string{NodeFile, NodeKeyFile, apiFile, apiKeyFile}, load: g.loadCertificates},
+		{names: []string{tokensFile}, load: g.loadTokens},
 	}
-	node, err := tls.LoadX509KeyPair(filepath.Join(dir, NodeFile), filepath.Join(dir, NodeKeyFile))
-	if err != nil {
-		return nil, err
-	}
-	public := &tls.Config{Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS12}
-	if _, err := os.Stat(filepath.Join(dir, apiFile)); !errors.Is(err, fs.ErrNotExist) {
-		api, err := tls.LoadX509KeyPair(filepath.Join(dir, apiFile), filepath.Join(dir, apiKeyFile))
+	for _, group := range g.groups {
+		files, err := g.read(group.names)
 		if err != nil {
 			return nil, err
 		}
-		public.Certificates = nil
-		public.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return certificateFor(hello, &api, &node), nil
+		if err := group.load(files); err != nil {
+			return nil, err
 		}
+		group.seen, group.loaded = files, files
 	}
-	g := &Guard{
-		Dir: dir, tokens: map[[sha256.Size]byte]holder{},
-		public: public,
-		peer: &tls.Config{
-			Certificates: []tls.Certificate{node}, MinVersion: tls.VersionTLS13, ServerName: PeerName,
-			RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: requireMember,
-		},
-	}
-	return g, readTokens(dir, func(level Level, token string) {
-		g.tokens[sha256.Sum256([]byte(token))] = holder{level, len(g.tokens) + 1}
-	})
+	return g, nil
 }
 
 // requireMember refuses a peer whose certificate is not a node's. TLS checks only a server's name, and
@@ -128,41 +111,35 @@ func certificateFor(hello *tls.ClientHelloInfo, api, node *tls.Certificate) *tls
 
 func readRoots(path string) (*x509.CertPool, error) {
 	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseRoots(path, data)
+}
+
+func parseRoots(path string, data []byte) (*x509.CertPool, error) {
 	roots := x509.NewCertPool()
-	if err == nil && !roots.AppendCertsFromPEM(data) {
-		err = fmt.Errorf("%s holds no certificate", path)
+	if !roots.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
-	return roots, err
+	return roots, nil
 }
 
-// minToken keeps a hand-written token from being guessable.
-const minToken = 16
-
-// readTokens reads lines of the form "level token". A # begins a comment.
-func readTokens(dir string, found func(Level, string)) error {
-	path := filepath.Join(dir, tokensFile)
-	data, err := os.ReadFile(path)
-	for i, line := range strings.Split(string(data), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		words := strings.Fields(line)
-		if len(words) == 0 {
-			continue
-		}
-		level := slices.Index(levelNames, words[0])
-		if level < 1 || len(words) != 2 || len(words[1]) < minToken {
-			return fmt.Errorf("%s, line %d: want read, write or admin, and a token of %d characters or more", path, i+1, minToken)
-		}
-		found(Level(level), words[1])
-	}
-	return err
-}
+// NodeCertificate returns the certificate that the node now shows to the others.
+func (g *Guard) NodeCertificate() *tls.Certificate { return g.certificates.Load().node }
 
 // Peer returns the mutual TLS that nodes use, for either end, or nil.
 func (g *Guard) Peer() *tls.Config {
 	if g == nil {
 		return nil
 	}
-	return g.peer.Clone()
+	return &tls.Config{
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.NodeCertificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return g.NodeCertificate(), nil },
+
+		MinVersion: tls.VersionTLS13, ServerName: PeerName,
+		RootCAs: g.roots, ClientCAs: g.roots, ClientAuth: tls.RequireAndVerifyClientCert, VerifyConnection: requireMember,
+	}
 }
 
 // Public returns the TLS with which people are served, or nil.
@@ -170,7 +147,13 @@ func (g *Guard) Public() *tls.Config {
 	if g == nil {
 		return nil
 	}
-	return g.public.Clone()
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		c := g.certificates.Load()
+		if c.api == nil {
+			return c.node, nil
+		}
+		return certificateFor(hello, c.api, c.node), nil
+	}}
 }
 
 // Scheme returns the scheme of the node's URLs.
@@ -184,31 +167,32 @@ func (g *Guard) Scheme() string {
 // ErrStranger means that a call had no token, or an unknown one.
 var ErrStranger = failure.Denied.Errorf("this cluster needs a valid token")
 
-// holderOf looks up a token. It may also come as the password of "user:password", whoever the user is.
-func (g *Guard) holderOf(token string) holder {
+// Identify looks up a token. It may also come as the password of "user:password", whoever the user is.
+func (g *Guard) Identify(token string) Holder {
 	if g == nil {
-		return holder{level: Admin}
+		return Holder{Level: Admin}
 	}
-	h := g.tokens[sha256.Sum256([]byte(token))]
-	if _, password, ok := strings.Cut(token, ":"); ok && h.level == 0 {
-		h = g.tokens[sha256.Sum256([]byte(password))]
+	if token == "" {
+		return Holder{Name: "no token"}
+	}
+	tokens := *g.tokens.Load()
+	h, known := tokens[sha256.Sum256([]byte(token))]
+	if _, password, ok := strings.Cut(token, ":"); ok && !known {
+		h, known = tokens[sha256.Sum256([]byte(password))]
+	}
+	if !known {
+		return Holder{Name: "an unknown token"}
 	}
 	return h
 }
 
-// Identify returns a number that tells a token from the others, and whether it is valid.
-func (g *Guard) Identify(token string) (number int, valid bool) {
-	h := g.holderOf(token)
-	return h.number, h.level > 0
-}
-
-// Check returns an error unless token allows need.
-func (g *Guard) Check(token string, need Level) error {
-	switch level := g.holderOf(token).level; {
-	case level == 0:
+// Check returns an error unless the holder's level allows need.
+func (h Holder) Check(need Level) error {
+	switch {
+	case h.Level == 0:
 		return ErrStranger
-	case level < need:
-		return failure.Denied.Errorf("this call needs a token of level %v, not %v", need, level)
+	case h.Level < need:
+		return failure.Denied.Errorf("this call needs a token of level %v, not %v", need, h.Level)
 	}
 	return nil
 }
@@ -220,19 +204,4 @@ func TokenOf(r *http.Request) string {
 		_, token, _ = r.BasicAuth()
 	}
 	return token
-}
-
-// Require serves next to callers whose token allows need.
-func (g *Guard) Require(need Level, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch err := g.Check(TokenOf(r), need); {
-		case err == nil:
-			next.ServeHTTP(w, r)
-		case errors.Is(err, ErrStranger):
-			w.Header().Set("WWW-Authenticate", `Basic realm="Tidewater: any name, and a token as the password"`)
-			http.Error(w, err.Error(), http.StatusUnauthorized)
-		default:
-			http.Error(w, err.Error(), http.StatusForbidden)
-		}
-	})
 }

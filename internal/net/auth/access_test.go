@@ -106,11 +106,11 @@ func TestOnlyANodesCertificateMakesAMember(t *testing.T) {
 		near, far := net.Pipe()
 		defer near.Close()
 		config := guard.Peer()
-		config.Certificates = []tls.Certificate{certificate}
+		config.Certificates, config.GetClientCertificate = []tls.Certificate{certificate}, nil
 		go func() { _, _ = io.Copy(io.Discard, tls.Client(far, config)) }()
 		return tls.Server(near, guard.Peer()).Handshake() == nil
 	}
-	if node, stranger := admits(guard.Peer().Certificates[0]), admits(other); !node || stranger {
+	if node, stranger := admits(*guard.NodeCertificate()), admits(other); !node || stranger {
 		t.Errorf("a node is admitted: %v; the holder of another certificate: %v", node, stranger)
 	}
 }

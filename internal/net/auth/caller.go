@@ -23,9 +23,8 @@ type Caller struct {
 // CallerFromEnv reads TIDEWATER_TOKEN, and the file that TIDEWATER_CA names. They
 // are not flags, because a command line is there for every user to see.
 //
-// Either one turns on TLS, so that the commands can reach a secured cluster; no gain was measured. They are unset by
-// default because a cluster without --security has no TLS. Set both when the nodes run with it. No journal entry
-// discusses them; journal/reviews/review-of-security.md covers the server's side.
+// Either one turns on TLS, so that the commands can reach a secured cluster. They are unset by default because a cluster
+// without --security has no TLS. Set both when the nodes run with it. See journal/reviews/review-of-security.md.
 func CallerFromEnv() (c Caller, err error) {
 	if c.Token = os.Getenv("TIDEWATER_TOKEN"); c.Token != "" {
 		c.TLS = &tls.Config{}
@@ -47,8 +46,13 @@ func CallerIn(dir string, level Level) (c Caller, err error) {
 	if c.TLS.RootCAs, err = readRoots(filepath.Join(dir, CAFile)); err != nil {
 		return c, err
 	}
-	err = readTokens(dir, func(l Level, token string) {
-		if l == level {
+	path := filepath.Join(dir, tokensFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return c, err
+	}
+	err = parseTokens(path, data, func(token string, h Holder) {
+		if h.Level == level {
 			c.Token = token
 		}
 	})

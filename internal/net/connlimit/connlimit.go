@@ -43,6 +43,7 @@ type Listener struct {
 	paced        atomic.Int64  // anonymous connections that are waiting to be read
 	grpcTurns    turns
 	httpTurns    turns // apart, since HTTP clients need a connection for every call in flight
+	accepted     atomic.Int64
 	evictions    atomic.Int64
 	lastEviction atomic.Int64 // since start
 
@@ -56,11 +57,20 @@ type Listener struct {
 type Conn struct {
 	listener      *Listener
 	socket        net.Conn
+	number        int
 	authenticated atomic.Bool
 	caller        atomic.Int64 // see SetCaller
 	requests      atomic.Int64 // that it has made while anonymous
 	turn          turn
 	lastUsed      atomic.Int64 // since the listener's start
+}
+
+// Number tells the connection from the others of its port. It is zero for a nil Conn.
+func (c *Conn) Number() int {
+	if c == nil {
+		return 0
+	}
+	return c.number
 }
 
 // Listen puts limits on l.
@@ -82,7 +92,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	// Waiting behind the handshakes under way keeps their queue short, so that none is evicted while it is there.
 	l.handshaking <- struct{}{}
 	<-l.handshaking
-	c := &Conn{listener: l, socket: socket}
+	c := &Conn{listener: l, socket: socket, number: int(l.accepted.Add(1))}
 	for {
 		wait := l.add(c)
 		if wait <= 0 {

@@ -10,6 +10,9 @@ import (
 // concurrent streams would make a client's deletes wait behind its searches. Instead, a connection is not read while it
 // has too many streams that no budget counts. Such a stream is about to reach its handler, or has only trailers left
 // to send, or has a handler that is outside any budget. None of those needs another frame from the client, so waiting cannot deadlock.
+//
+// A reply that waits for the client's window must never slow the reading, since the update of that window comes
+// behind every request that the client has queued (bug 1440). Its budget alone bounds it, through Stream.Discard.
 
 const (
 	// maxUncharged is how many uncharged streams a connection that has shown a token may have.
@@ -28,7 +31,7 @@ var errRepliesUnread = errors.New("the client does not read its replies")
 // limits is what a connection counts in order to decide whether it may be read.
 type limits struct {
 	uncharged   int // its share of Server.uncharged
-	unsent      int // replies
+	unbegun     int // replies that the writer has yet to reach
 	backlog     int // its share of throttledConns.backlog
 	debt        frameDebt
 	readerWaits bool
@@ -54,10 +57,19 @@ func (s *Stream) recount() {
 	s.conn.server.uncharged.Add(int64(change))
 }
 
-// countUnsent changes the number of replies that have not been written. The caller holds mu.
-func (c *conn) countUnsent(change int) {
-	c.unsent += change
-	if backlog := max(0, c.unsent-usualUnsent); backlog != c.backlog {
+// setUnbegun says whether a stream has a reply that the writer has yet to reach. The caller holds mu.
+func (s *Stream) setUnbegun(unbegun bool) {
+	c := s.conn
+	switch {
+	case unbegun == s.unbegun:
+		return
+	case unbegun:
+		c.unbegun++
+	default:
+		c.unbegun--
+	}
+	s.unbegun = unbegun
+	if backlog := max(0, c.unbegun-usualUnbegun); backlog != c.backlog {
 		c.server.throttled.backlog.Add(int64(backlog - c.backlog))
 		c.backlog = backlog
 	}
@@ -86,6 +98,7 @@ func (c *conn) awaitRoom() error {
 	var timeout <-chan time.Time
 	for {
 		c.mu.Lock()
+		c.authenticated = c.authenticated || c.vouchedFor
 		full, closed, pause := c.full(), c.closed, c.pause(time.Now)
 		c.readerWaits = full || pause > 0
 		c.mu.Unlock()

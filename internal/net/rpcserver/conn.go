@@ -59,6 +59,7 @@ type conn struct {
 	streams       map[uint32]*Stream // until they are reset, or their last frame has been written
 	lastStream    uint32
 	authenticated bool
+	vouchedFor    bool // by Stream.Authenticate, for the reader to act on
 	warned        bool // the first GOAWAY has been queued
 	drained       bool // the second has, so new streams are ignored
 	closed        bool
@@ -70,6 +71,7 @@ type conn struct {
 	block        bytes.Buffer
 	answered     []*Stream // those whose handlers have ended them, and that have sent nothing yet
 	sending      []*Stream // those that have more to send, and room for it in their own windows
+	urgent       []*Stream // as sending, for those that go first
 	sendWindow   int64
 	streamWindow int64 // with which the client begins each stream
 }

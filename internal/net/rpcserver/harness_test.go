@@ -50,6 +50,10 @@ func (s *service) handle(stream *Stream) {
 	case "/t/Echo":
 		stream.Budgeted()
 		s.echo(stream)
+	case "/t/EchoFirst":
+		stream.Budgeted()
+		stream.Expedite()
+		s.echo(stream)
 	case "/t/EchoLater":
 		stream.Budgeted()
 		<-s.proceed
@@ -136,7 +140,7 @@ func (c *rawClient) start(t *testing.T) {
 		c.socket.Close()
 		close(c.proceed)
 		<-served
-		c.workers.stop()
+		c.awaitHandlers()
 		if !c.idle() {
 			t.Errorf("a closed connection still has %d unsent replies and %d uncharged streams", c.unsent.Load(), c.uncharged.Load())
 		}

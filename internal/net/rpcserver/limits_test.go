@@ -164,7 +164,7 @@ func TestFloodsOfCallsThatAreNotServedAreThrottled(t *testing.T) {
 				c.throttled.authenticated.Store(int64(others))
 				c.throttled.backlog.Add(maxBacklog)
 				defer c.throttled.backlog.Add(-maxBacklog)
-				most := max(leastTokenAllowance, tokenAllowance/(1+others))/callUnits + usualUnsent + 2
+				most := max(leastTokenAllowance, tokenAllowance/(1+others))/callUnits + usualUnbegun + 2
 				for sent := 0; c.callsRead() == sent && sent <= most; sent++ {
 					call(c)
 				}

@@ -65,12 +65,23 @@ func (c *conn) startHandlers() {
 			s.endHandling()
 		} else {
 			c.payForCall()
+			s.request = s.wholeRequest()
 			wanted = append(wanted, s)
 		}
 	}
 	c.mu.Unlock()
+	c.server.handlers.Add(len(wanted))
+	underWay := int(c.server.underWay.Add(int64(len(wanted))))
+	start, arrived := c.server.config.Start, c.server.config.Arrived
 	for _, s := range wanted {
-		c.server.workers.start(s)
+		if arrived != nil {
+			arrived(underWay)
+		}
+		request := s.request
+		s.request = nil
+		if request == nil || start == nil || !start(s, request) {
+			c.server.workers.Go(s)
+		}
 	}
 	clear(c.arrived)
 	c.arrived = c.arrived[:0]
@@ -159,7 +170,8 @@ func (c *conn) takeHeaders(fragment []byte, last bool) error {
 	case timeout == 0:
 		s.queue(expired)
 	default:
-		s.ctx, s.cancel = context.WithTimeout(headers.ctx, min(timeout, c.server.config.MaxCallTime))
+		s.ctx.Init(headers.ctx, time.Now().Add(min(timeout, c.server.config.MaxCallTime)))
+		s.hasHandler = true
 		s.clientsDeadline, s.handling = timeout <= c.server.config.MaxCallTime, true
 		c.arrived = append(c.arrived, s)
 	}
@@ -210,7 +222,7 @@ func (c *conn) takeWindowUpdate(f *http2.WindowUpdateFrame) error {
 	if window > math.MaxInt32 {
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
-	if len(c.sending) > 0 {
+	if c.awaitsWindow() {
 		c.flush.Raise()
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 )
@@ -28,6 +29,12 @@ import (
 type Config struct {
 	// Handle runs for each call, on a goroutine of its own. It must end the call with Reply, Fail or Refuse.
 	Handle func(*Stream)
+	// Start, if set, is first offered each call whose whole request has arrived, on its connection's reader, so it must not
+	// block. If it takes the call, that gets no goroutine. It must then end the call as Handle does, and afterwards
+	// call Handled, from any goroutine. The request is valid until then.
+	Start func(s *Stream, request []byte) (taken bool)
+	// Arrived, if set, is told of each call, with the number that are being handled. It must not block.
+	Arrived func(underWay int)
 	// Identify checks the token in a call's metadata, and returns its number. Until a connection has shown
 	// a valid one, it is read one call at a time. Identify must not block.
 	Identify func(context.Context) (caller int, valid bool)
@@ -42,13 +49,23 @@ type Config struct {
 // Server serves the gRPC connections of one port.
 type Server struct {
 	config    Config
-	workers   workers
+	workers   task.Goroutines[*Stream]
+	handlers  sync.WaitGroup
+	underWay  atomic.Int64 // the count of handlers
 	uncharged atomic.Int64 // streams, on all connections
 	throttled throttledConns
 }
 
 // New returns a server, which may Serve once.
-func New(config Config) *Server { return &Server{config: config} }
+func New(config Config) *Server {
+	return &Server{config: config, workers: task.Goroutines[*Stream]{Run: (*Stream).handle}}
+}
+
+// awaitHandlers waits for the handlers that are running. No other may be started.
+func (s *Server) awaitHandlers() {
+	s.workers.Close()
+	s.handlers.Wait()
+}
 
 // acceptPause follows a failure to accept that may pass, such as a lack of file descriptors.
 const acceptPause = 50 * time.Millisecond
@@ -57,7 +74,7 @@ const acceptPause = 50 * time.Millisecond
 // connections, and waits for every handler. It returns nil if ctx has ended.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var conns sync.WaitGroup
-	defer s.workers.stop()
+	defer s.awaitHandlers()
 	defer conns.Wait()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()

@@ -1,10 +1,10 @@
 package rpcserver
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/parcelbright/tidewater/internal/base/task"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/net/connlimit"
 )
@@ -20,14 +21,15 @@ import (
 // PrefixBytes precede each message: one says whether it is compressed, and four give its length.
 const PrefixBytes = 5
 
-// Stream is one call. Its methods are for its handler, but for Interrupt.
+// Stream is one call. Its methods are for its handler, but for Interrupt and Discard.
 type Stream struct {
 	conn            *conn
 	id              uint32
 	method          string
-	ctx             context.Context // nil if the call gets no handler
-	cancel          context.CancelFunc
-	clientsDeadline bool // the deadline of ctx is the one that the client gave
+	ctx             task.Context // set only with hasHandler
+	hasHandler      bool
+	request         []byte // belongs to startHandlers
+	clientsDeadline bool   // the deadline of ctx is the one that the client gave
 
 	// The connection's mu guards the rest.
 	closed   bool // it has left conn.streams
@@ -48,6 +50,8 @@ type Stream struct {
 	unsent   []byte
 	progress Progress // nil unless it ended with a reply
 	credit   int64    // the client's window updates, less the bytes sent
+	urgent   bool     // see Expedite; only the handler sets it, before it ends the call
+	unbegun  bool     // it counts towards conn.unbegun
 	blocked  bool     // it waits for its own window
 }
 
@@ -60,7 +64,7 @@ type Progress interface {
 }
 
 // Context ends when the call does, when its client leaves, and at its deadline.
-func (s *Stream) Context() context.Context { return s.ctx }
+func (s *Stream) Context() *task.Context { return &s.ctx }
 
 // Method returns the call's path, such as "/package.Service/Method".
 func (s *Stream) Method() string { return s.method }
@@ -69,9 +73,16 @@ func (s *Stream) Method() string { return s.method }
 func (s *Stream) Conn() *connlimit.Conn { return s.conn.limited }
 
 func (s *Stream) handle() {
+	s.conn.server.config.Handle(s)
+	s.Handled()
+}
+
+// Handled ends the handling of a call that Config.Start has taken.
+func (s *Stream) Handled() {
 	c := s.conn
-	c.server.config.Handle(s)
-	s.cancel()
+	defer c.server.handlers.Done()
+	c.server.underWay.Add(-1)
+	s.ctx.Cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.unserved && c.debt.units <= c.allowance() { // Any number of resets at once cause only one short pause.
@@ -87,6 +98,19 @@ func (s *Stream) endHandling() {
 	s.recount()
 }
 
+// Authenticate says that a handler has found its token valid, which Config.Identify could not tell without blocking.
+// It must come before the request is read, since an anonymous connection's reader stops at a call's headers.
+func (s *Stream) Authenticate(caller int) {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.authenticated && !c.vouchedFor {
+		c.vouchedFor = true
+		c.limited.SetCaller(caller)
+		c.wakeReader()
+	}
+}
+
 // Budgeted says that the handler has charged the call to a budget, which bounds the number of such calls.
 func (s *Stream) Budgeted() { s.setBudgeted(true) }
 
@@ -94,7 +118,7 @@ func (s *Stream) Budgeted() { s.setBudgeted(true) }
 // A reply can still be sent. It may be called from any goroutine.
 func (s *Stream) Interrupt() {
 	s.setBudgeted(false)
-	s.cancel()
+	s.ctx.Cancel()
 }
 
 func (s *Stream) setBudgeted(budgeted bool) {
@@ -133,6 +157,25 @@ func (s *Stream) DoneReading() {
 	defer s.conn.mu.Unlock()
 	s.doneReading = true
 	s.dropInput()
+}
+
+// IgnoreRest is DoneReading for a call that Config.Start has taken, whose request stays valid.
+func (s *Stream) IgnoreRest() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.doneReading = true
+}
+
+// wholeRequest returns the request's message if all of it has arrived, uncompressed, and otherwise nil. The caller holds mu.
+func (s *Stream) wholeRequest() []byte {
+	if s.input == nil || len(*s.input) < PrefixBytes {
+		return nil
+	}
+	prefix, message := (*s.input)[:PrefixBytes], (*s.input)[PrefixBytes:]
+	if prefix[0] != 0 || int(binary.BigEndian.Uint32(prefix[1:])) != len(message) {
+		return nil
+	}
+	return slices.Clip(message)
 }
 
 func (s *Stream) dropInput() {
@@ -204,6 +247,21 @@ func (s *Stream) Reply(prefixed []byte, progress Progress) {
 	}
 }
 
+// Expedite comes before the Reply of a short message. If that must wait for the connection's window, it passes the ordinary ones.
+func (s *Stream) Expedite() { s.urgent = true }
+
+// Discard frees a reply that the client has not taken, and leaves the connection's other calls alone. The client
+// sees RESOURCE_EXHAUSTED. It may be called from any goroutine, even one that holds a lock which the Progress takes.
+func (s *Stream) Discard() {
+	c := s.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.reset(http2.ErrCodeEnhanceYourCalm) != nil {
+		c.prune()
+		go s.release()
+	}
+}
+
 // Fail ends the call with a gRPC status in place of a reply. It sends headers first, since some proxies
 // mangle an answer that has only trailers.
 func (s *Stream) Fail(err error) { s.end(endingOf(err, false), nil, nil) }
@@ -226,9 +284,7 @@ func (s *Stream) end(e *ending, message []byte, progress Progress) bool {
 		return false
 	}
 	s.unsent, s.progress, s.unserved = message, progress, s.unserved || e.trailersOnly
-	if progress != nil {
-		c.countUnsent(1)
-	}
+	s.setUnbegun(progress != nil)
 	s.queue(e)
 	return true
 }
@@ -284,9 +340,7 @@ func (s *Stream) close() *Stream {
 	}
 	s.closed, s.unsent = true, nil
 	delete(s.conn.streams, s.id)
-	if s.progress != nil {
-		s.conn.countUnsent(-1)
-	}
+	s.setUnbegun(false)
 	s.recount()
 	s.conn.wakeReader()
 	return s
@@ -294,10 +348,10 @@ func (s *Stream) close() *Stream {
 
 // release tells the handler and the reply of a stream that has been closed. A nil stream has neither.
 func (s *Stream) release() {
-	if s == nil || s.cancel == nil {
+	if s == nil || !s.hasHandler {
 		return
 	}
-	s.cancel()
+	s.ctx.Cancel()
 	if s.progress != nil {
 		s.progress.Done()
 	}

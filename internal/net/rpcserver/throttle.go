@@ -31,9 +31,9 @@ const (
 	strangerAllowance = 64
 	// While connections that have shown a token are throttled, they divide tokenAllowance, down to leastTokenAllowance.
 	tokenAllowance, leastTokenAllowance = 2 * maxUncharged * callUnits, 8 * callUnits
-	// A connection's unsent replies beyond usualUnsent are its backlog. While all connections together have
+	// The replies beyond usualUnbegun that wait for a connection's socket are its backlog. While all connections together have
 	// maxBacklog, those that have any get the least allowance, and their calls are paid for only as replies are sent.
-	usualUnsent, maxBacklog = 4, 2048
+	usualUnbegun, maxBacklog = 4, 2048
 
 	// unitTime is how long a unit takes to drain, for each connection that is throttled.
 	unitTime = 50 * time.Microsecond
@@ -126,7 +126,7 @@ func (c *conn) addDebt(f http2.FrameHeader) {
 	}
 }
 
-// backedUp reports whether the connection is one of those that have too many unsent replies between them. The caller holds mu.
+// backedUp reports whether the connection is one of those that have too large a backlog between them. The caller holds mu.
 func (c *conn) backedUp() bool {
 	return c.backlog > 0 && c.server.throttled.backlog.Load() >= maxBacklog
 }
@@ -141,13 +141,11 @@ func (c *conn) payForCall() {
 	}
 }
 
-// payForReplyFrame lowers the debt for a frame of a reply that has been written. The caller holds mu.
-func (c *conn) payForReplyFrame() {
-	c.repay(replyUnits)
-	if c.debt.deferredCalls > 0 {
-		c.debt.deferredCalls--
-		c.repay(callUnits)
-	}
+// payForWrite lowers the debt for a batch that has been written. The caller holds mu.
+func (c *conn) payForWrite(b *batch) {
+	calls := min(c.debt.deferredCalls, b.begun)
+	c.debt.deferredCalls -= calls
+	c.repay(calls*callUnits + b.dataFrames*replyUnits)
 }
 
 // repay lowers the debt for work that was done for a token. The caller holds mu.

@@ -27,6 +27,7 @@ type batch struct {
 	frames     frameBuffer
 	finished   []*Stream // those whose last frames it has
 	advanced   []advance
+	begun      int // calls whose first frames it has
 	dataFrames int
 }
 
@@ -76,9 +77,7 @@ func (c *conn) write(b *batch) bool {
 		return false
 	}
 	c.mu.Lock()
-	for range b.dataFrames {
-		c.payForReplyFrame()
-	}
+	c.payForWrite(b)
 	for i, s := range b.finished {
 		b.finished[i] = s.close()
 	}
@@ -100,36 +99,58 @@ func (c *conn) fill(b *batch) (open bool) {
 	}
 	own := c.queued
 	c.queued = append(b.frames, own...)
-	begun := 0
-	for ; begun < len(c.answered) && len(c.queued) < batchBytes/2; begun++ { // The other half is for long replies.
-		c.answered[begun].begin(b)
+	c.takeTurns(&c.urgent, b, batchBytes/4)
+	for ; b.begun < len(c.answered) && len(c.queued) < batchBytes/2; b.begun++ { // The other half is for long replies.
+		c.answered[b.begun].begin(b)
 	}
-	c.answered = slices.Delete(c.answered, 0, begun)
-	turns := 0
-	for ; turns < len(c.sending) && len(c.queued) < batchBytes && c.sendWindow > 0; turns++ {
-		c.sending[turns].sendFrame(b)
-	}
-	c.sending = slices.Delete(c.sending, 0, turns)
-	if len(c.answered) > 0 || len(c.sending) > 0 && c.sendWindow > 0 {
+	c.answered = slices.Delete(c.answered, 0, b.begun)
+	c.takeTurns(&c.urgent, b, batchBytes)
+	c.takeTurns(&c.sending, b, batchBytes)
+	if len(c.answered) > 0 || c.awaitsWindow() && c.sendWindow > 0 {
 		c.flush.Raise()
 	}
 	b.frames, c.queued = c.queued, own[:0]
 	return !c.closed
 }
 
-// enlist adds a stream to one of the writer's lists. A stream that is reset stays there until the writer reaches it,
-// which a client can prevent. So they are removed here once they are the majority. The caller of this and of the functions below holds mu.
-func (c *conn) enlist(list *[]*Stream, s *Stream) {
-	if len(*list) > 2*len(c.streams) {
-		*list = slices.DeleteFunc(*list, func(s *Stream) bool { return s.closed })
+// takeTurns sends a frame for each stream of a list, while the window has room and the batch is
+// under some size. The caller of this and of the functions below holds mu.
+func (c *conn) takeTurns(list *[]*Stream, b *batch, size int) {
+	turns := 0
+	for ; turns < len(*list) && len(c.queued) < size && c.sendWindow > 0; turns++ {
+		(*list)[turns].sendFrame(b)
 	}
-	*list = append(*list, s)
+	*list = slices.Delete(*list, 0, turns)
+}
+
+// awaitsWindow reports whether any reply needs only room in the connection's window.
+func (c *conn) awaitsWindow() bool { return len(c.urgent)+len(c.sending) > 0 }
+
+// prune removes the streams that have been reset from the writer's lists, once they are the majority.
+// They would otherwise stay until the writer reached them, which a client can prevent.
+func (c *conn) prune() {
+	for _, list := range [...]*[]*Stream{&c.answered, &c.urgent, &c.sending} {
+		if len(*list) > 2*len(c.streams) {
+			*list = slices.DeleteFunc(*list, func(s *Stream) bool { return s.closed })
+		}
+	}
+}
+
+// awaitTurn lists a stream that has a frame to send.
+func (s *Stream) awaitTurn() {
+	c := s.conn
+	if s.urgent {
+		c.urgent = append(c.urgent, s)
+	} else {
+		c.sending = append(c.sending, s)
+	}
 }
 
 // queue hands a call that has ended to the writer.
 func (s *Stream) queue(e *ending) {
 	s.ending = e
-	s.conn.enlist(&s.conn.answered, s)
+	s.conn.prune()
+	s.conn.answered = append(s.conn.answered, s)
 	s.conn.flush.Raise()
 }
 
@@ -138,7 +159,7 @@ func (s *Stream) sendWindow() int64 { return s.conn.streamWindow + s.credit }
 func (s *Stream) resumeSending() {
 	if s.blocked && s.sendWindow() > 0 {
 		s.blocked = false
-		s.conn.enlist(&s.conn.sending, s)
+		s.awaitTurn()
 	}
 }
 
@@ -147,6 +168,7 @@ func (s *Stream) begin(b *batch) {
 	if s.closed {
 		return
 	}
+	s.setUnbegun(false)
 	c := s.conn
 	c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: s.ending.httpStatus})
 	c.encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: grpcContent})
@@ -159,7 +181,7 @@ func (s *Stream) begin(b *batch) {
 	case c.sendWindow > 0:
 		s.sendFrame(b)
 	default:
-		c.enlist(&c.sending, s)
+		s.awaitTurn()
 	}
 }
 
@@ -182,7 +204,7 @@ func (s *Stream) sendFrame(b *batch) {
 		return
 	}
 	b.advanced = append(b.advanced, advance{s.progress, int(n)})
-	c.sending = append(c.sending, s)
+	s.awaitTurn()
 }
 
 // finish sends a stream's trailers.

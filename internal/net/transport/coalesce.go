@@ -57,6 +57,29 @@ func (co *coalescer) hold(c *conn, follows bool) bool {
 	return true
 }
 
+// settles notes that a reply has been queued, and reports whether it should leave before the next flush. A busy peer's calls
+// come in one packet. Once they are all answered nothing more could join their replies, unless this node calls on the
+// connection too. The time between such writes is bounded, for a peer that does not batch. The caller holds mu.
+func (c *conn) settles() bool {
+	if c.owed.Load() != 0 || len(c.calls) > 0 || !c.network.coalescer.busy.Load() {
+		return false
+	}
+	now := c.network.elapsed()
+	if now-c.settledAt < c.network.flushPeriod()/2 {
+		return false
+	}
+	c.settledAt = now
+	return true
+}
+
+// Hurry sends the call, and those queued before it, without waiting for the next flush. It is for the few calls whose reads
+// are late already, and does nothing on a node that has no time to spare.
+func (p Pending) Hurry() {
+	if p.conn != nil && !p.conn.local() && !p.conn.network.Saturated() {
+		p.conn.wake.Raise()
+	}
+}
+
 // tick is called at every pulse tick.
 func (co *coalescer) tick(scarce bool) { co.busy.Store(co.shared.Swap(0) >= busyFrames && scarce) }
 
@@ -81,9 +104,10 @@ func (co *coalescer) run(ctx context.Context, untilFlush func() time.Duration) {
 }
 
 // IntakePause returns how long to wait before taking in more work that will lead to calls, so
-// that it is done in one batch, shortly before the next flush. It is zero unless the node is busy.
+// that it is done in one batch, shortly before the next flush. That saves about 2% of a gateway's time and adds 2 ms to every call,
+// so it is zero unless the node is busy, and either has no time to spare itself or has clients with latency to spare.
 func (n *Network) IntakePause() time.Duration {
-	if !n.coalescer.busy.Load() {
+	if !n.coalescer.busy.Load() || !n.Saturated() && !n.pressure.sparing.Load() {
 		return 0
 	}
 	period := n.flushPeriod()

@@ -189,3 +189,50 @@ func TestLargeRepliesEndTheSharingOfAConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestRepliesLeaveOnceEveryCallIsAnswered(t *testing.T) {
+	c := unstartedConn(t)
+	var calls []Request
+	c.network.Handle(other, func(r Request) { calls = append(calls, r) })
+	// wakes answers some calls that arrive together, and says after which replies the writer was woken.
+	wakes := func(n int) (after []int) {
+		calls = nil
+		for call := range uint64(n) {
+			if err := c.dispatch(frame{verb: verbRequest, kind: other, call: call + 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i, r := range calls {
+			r.Reply(nil)
+			select {
+			case <-c.wake:
+				after = append(after, i+1)
+			default:
+			}
+		}
+		c.takeQueue(nil)
+		return after
+	}
+	c.network.coalescer.busy.Store(true)
+	c.network.started = time.Now().Add(-time.Hour)
+	if after := wakes(3); len(after) != 1 || after[0] != 3 {
+		t.Errorf("of three replies, the writer was woken after %v", after)
+	}
+	c.settledAt = c.network.elapsed() + time.Hour
+	if after := wakes(1); after != nil {
+		t.Error("a reply left at once just after the last had")
+	}
+}
+
+func TestOnlyASaturatedNodePausesItsIntakeAndIgnoresHurry(t *testing.T) {
+	for _, own := range []uint64{0, fullPressure} {
+		c := unstartedConn(t)
+		c.network.started = time.Now()
+		c.network.coalescer.busy.Store(true)
+		c.network.pressure.own.Store(own)
+		Pending{conn: c}.Hurry()
+		if saturated, woken, pause := own > 0, len(c.wake) > 0, c.network.IntakePause(); woken == saturated || pause > 0 != saturated {
+			t.Errorf("at a pressure of %d, the writer was woken: %t, and the pause is %v", own, woken, pause)
+		}
+	}
+}

@@ -27,8 +27,14 @@ const (
 	maxLingers = 3
 	// fullBatch is the size beyond which a larger write is hardly cheaper.
 	fullBatch = 64 << 10
+	// fullEntry is the same for the Log lane. Such a write is one round of a busy log, so all that follows it closely is that round's grants and outcomes.
+	fullEntry = 16 << 10
+	// firstReadBuffer is enough for most of a large cluster's connections, which carry one small frame at a time.
+	firstReadBuffer = 4 << 10
 	// keptBuffer is the largest write buffer worth keeping between writes.
 	keptBuffer = 4 << 20
+	// keepBufferFor is how long one over fullBatch is kept. A node may have sent one large reply to each of a thousand peers.
+	keepBufferFor = 2 * time.Second
 	// maxCalls bounds the calls waiting on one connection.
 	maxCalls = 1 << 16
 )
@@ -59,27 +65,31 @@ type conn struct {
 	dialler  hello         // inbound only
 	finished chan struct{} // inbound only: closed when no handler can be called again
 
-	wanted    atomic.Bool  // a frame was refused since the last dial
-	failing   atomic.Bool  // dials have failed for unreachableAfter
-	heard     atomic.Bool  // bytes were read since the last pulse tick
-	requested atomic.Bool  // a call or a message arrived since the last pulse tick
-	serving   atomic.Int32 // calls that are in Serve handlers
-	gap       atomic.Int64 // see Space
-	pulse     pulse        // belongs to watchAll
+	wanted   atomic.Bool  // a frame was refused since the last dial
+	failing  atomic.Bool  // dials have failed for unreachableAfter
+	heard    atomic.Bool  // bytes were read since the last pulse tick
+	warm     atomic.Bool  // bytes were read since the last call to Warm
+	requests atomic.Int32 // calls and messages that have arrived since the last pulse tick
+	sent     atomic.Int32 // likewise, that have been queued
+	serving  atomic.Int32 // calls that are in Serve handlers
+	owed     atomic.Int32 // calls that have arrived, and have not been answered
+	gap      atomic.Int64 // see Space
+	pulse    pulse        // belongs to watchAll
 
 	connectedAt, silentSince atomic.Int64 // elapsed times, or zero; see backingOff
 
 	cancellations cancellations // of the peer's calls
 
-	mu       sync.Mutex // guards the rest
-	up       bool       // the socket is established
-	refusal  error      // if set, what every frame gets
-	queue    []byte
-	woken    bool     // the writer has been told of queue
-	hasCall  bool     // queue holds a call or a reply on the Fast lane
-	queued   activity // since the last pulse tick
-	lastCall uint64
-	calls    map[uint64]func([]byte, error)
+	mu        sync.Mutex // guards the rest
+	up        bool       // the socket is established
+	refusal   error      // if set, what every frame gets
+	queue     []byte
+	woken     bool     // the writer has been told of queue
+	hasCall   bool     // queue holds a call or a reply on the Fast lane
+	queued    activity // since the last pulse tick
+	lastCall  uint64
+	settledAt time.Duration // see settles
+	calls     map[uint64]func([]byte, error)
 }
 
 func (n *Network) newConn(r route) *conn {
@@ -110,11 +120,17 @@ func (c *conn) enqueue(f frame, done func([]byte, error)) (uint64, error) {
 	}
 	c.queue = f.appendTo(c.queue)
 	c.queued.spoke = true
-	c.queued.asked = c.queued.asked || f.verb == verbRequest || f.verb == verbLetter
+	if f.verb == verbRequest || f.verb == verbLetter {
+		c.queued.asked = true
+		c.sent.Add(1)
+	}
 	held := false
 	if c.lane == Fast && f.isCall() {
 		held = c.network.coalescer.hold(c, c.hasCall) && len(c.queue) < fullBatch
 		c.hasCall = true
+		if (f.verb == verbReply || f.verb == verbFail) && c.settles() {
+			held = false
+		}
 	}
 	wake := !held && !c.woken
 	c.woken = c.woken || wake
@@ -200,10 +216,15 @@ func (c *conn) writeAll(w io.Writer) error {
 	var batch []byte
 	var nextWrite time.Time
 	var spacing spacer
+	var release <-chan time.Time // nil unless a buffer is large
 	for {
 		select {
 		case <-c.ctx.Done():
 			return nil
+		case <-release:
+			batch, release = nil, nil
+			c.releaseQueue()
+			continue
 		case <-c.wake:
 		}
 		if left := time.Until(nextWrite); left > 0 {
@@ -219,12 +240,24 @@ func (c *conn) writeAll(w io.Writer) error {
 			return err
 		}
 		c.metrics.wrote(frames, len(batch))
-		if len(batch) >= fullBatch {
+		if len(batch) >= fullBatch || c.lane == Log && len(batch) >= fullEntry {
 			nextWrite = time.Time{} // lingering would only cut throughput
 		}
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
+		if cap(batch) > fullBatch && release == nil {
+			release = time.After(keepBufferFor)
+		}
+	}
+}
+
+// releaseQueue gives up the queue's memory, unless it is in use.
+func (c *conn) releaseQueue() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 {
+		c.queue = nil
 	}
 }
 
@@ -240,7 +273,7 @@ func (n *Network) lingerAfter(frames int) time.Duration {
 }
 
 func (c *conn) readAll(r io.Reader) error {
-	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, fullBatch)
+	buffered := bufio.NewReaderSize(hearing{r, &c.heard}, firstReadBuffer)
 	for c.ctx.Err() == nil {
 		f, err := readFrame(buffered, MaxBody)
 		if err != nil {
@@ -248,6 +281,9 @@ func (c *conn) readAll(r io.Reader) error {
 		}
 		if err := c.dispatch(f); err != nil {
 			return err
+		}
+		if buffered.Size() < fullBatch && len(f.body)+buffered.Buffered() > firstReadBuffer*3/4 {
+			buffered = bufio.NewReaderSize(buffered, fullBatch) // It drains the small one, and then reads past it.
 		}
 	}
 	return nil
@@ -257,17 +293,17 @@ func (c *conn) readAll(r io.Reader) error {
 func (c *conn) dispatch(f frame) error {
 	switch f.verb {
 	case verbRequest:
-		c.requested.Store(true)
+		c.requests.Add(1)
 		c.network.handle(f.kind, Request{From: c.peer, Body: f.body, conn: c, call: f.call})
 	case verbLetter, verbScout, verbReceipt:
-		c.requested.Store(true)
+		c.requests.Add(1)
 		return c.steered(f)
 	case verbReply, verbFail, verbPong:
 		c.finish(f)
 	case verbCancel:
 		c.cancellations.cancel(f.call)
 	case verbPressure:
-		c.network.pressure.hear(f.call)
+		c.network.pressure.hear(f.kind, f.call)
 	case verbPing:
 		c.enqueue(frame{verb: verbPong, call: f.call}, nil)
 	default:
@@ -277,6 +313,9 @@ func (c *conn) dispatch(f frame) error {
 }
 
 func (n *Network) handle(kind Kind, r Request) {
+	if r.call != 0 {
+		r.conn.owed.Add(1)
+	}
 	if handler := n.handlers[kind].Load(); handler != nil {
 		(*handler)(r)
 	} else {

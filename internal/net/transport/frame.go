@@ -23,7 +23,7 @@ const (
 	verbScout    // asks for a receipt by the path that it came by; call is when it left
 	verbReceipt  // call is the scout's, or 0
 	verbCancel   // the caller no longer wants the reply to call
-	verbPressure // call is how scarce the sender's processor time is, up to fullPressure
+	verbPressure // call is how scarce the sender's processor time is, up to fullPressure; kind is 0 or a batchAsk
 )
 
 // frame is what travels. On the wire, little-endian:

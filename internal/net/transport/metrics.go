@@ -24,7 +24,7 @@ func newMetrics(reg prometheus.Registerer) (metrics [len(lanes)]laneMetrics) {
 			refused:  counter("refused_frames", "Frames not sent, because a queue was full or the peer was down."),
 			breaks:   counter("breaks", "Connections to peers that broke."),
 			detours:  counter("detours", "Times that messages turned to a relay, because their path had stalled."),
-			detoured: counter("detoured_frames", "Frames sent through a relay, scouts included."),
+			detoured: counter("detoured_frames", "Frames sent through a relay, including probes of its path."),
 			held:     counter("held_batches", "Batches of calls and replies that a busy node kept for its next flush."),
 			shared:   counter("shared_calls", "Calls that a busy node made on a connection that its peer had dialled."),
 		}

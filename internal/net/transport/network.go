@@ -109,7 +109,7 @@ func Listen(cfg Config) (_ *Network, err error) {
 	}
 	n.pressure.sample = cfg.Pressure
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidewater_processor_pressure", Help: "How scarce processor time is here or at a node that this one calls, from 0 to 1. Batching delays grow with it.",
+		Name: "tidewater_processor_pressure", Help: "How scarce processor time is here or at a node that this one calls, from 0 to 1, or 1 while clients have latency to spare. Batching delays grow with it.",
 	}, func() float64 { return 1 - n.Slack() })
 	n.versions.Store(new(cmp.Or(cfg.Versions, compat.Supported())))
 	n.SetRelays(func() []Addr { return nil })
@@ -317,6 +317,10 @@ func (n *Network) watchAll() {
 		case <-ticks.C:
 		}
 		n.urgency.tick()
+		ask := n.pressure.weighClients(n.elapsed())
+		if n.versions.Load().Oldest < compat.Audited {
+			ask = 0
+		}
 		own := n.pressure.tick()
 		n.coalescer.tick(n.flushPeriod() > 0)
 		n.mu.RLock()
@@ -324,8 +328,9 @@ func (n *Network) watchAll() {
 		n.mu.RUnlock()
 		for _, c := range conns {
 			c.checkPulse()
-			c.reportPressure(own)
+			c.passOnAsk(ask)
 		}
+		reportPressures(conns, own)
 		clear(conns)
 	}
 }

@@ -64,6 +64,9 @@ func (c *conn) checkPulse() {
 		return
 	}
 	a.heard = c.heard.Swap(false)
+	if a.heard {
+		c.warm.Store(true)
+	}
 	send, dead := c.pulse.tick(a, lanes[c.lane].patience)
 	if c.pulse.silent == 0 {
 		c.silentSince.Store(0)
@@ -74,6 +77,19 @@ func (c *conn) checkPulse() {
 		c.close(ErrSilent)
 	} else if send != 0 {
 		c.enqueue(frame{verb: send}, nil)
+	}
+}
+
+// Warm opens a connection, or pings on it unless the peer has been heard since the last call.
+func (n *Network) Warm(to Addr, lane Lane) {
+	c := n.connTo(route{to, lane})
+	if c.local() || c.warm.Swap(false) {
+		return
+	}
+	if _, err := c.enqueue(frame{verb: verbPing}, nil); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.queued.asked = true
 	}
 }
 

@@ -22,9 +22,9 @@ const (
 	// answer within that time.
 	homeEvery = 100 * time.Millisecond
 	// maxKept bounds what a detour sends again: a quarter of a second of two shards'
-	// feeds at full load. A peer that lacks more has to wait for the direct path.
+	// replication streams at full load. A peer that lacks more has to wait for the direct path.
 	maxKept = 4 << 20
-	// bulkFlow is more bytes a second than four shards' feeds at full load. Keeping a bulk
+	// bulkFlow is more bytes a second than four shards' replication streams at full load. Keeping a bulk
 	// load's would cost its leaders a tenth more, and a second's stall does it no harm.
 	bulkFlow = 40 << 20
 	// A full link stalls again and again, and each detour adds to its load. So none begins while over freeResends

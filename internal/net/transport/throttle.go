@@ -41,7 +41,7 @@ func (t *throttle) take(now time.Time, size int) time.Duration {
 	return time.Duration(max(0, t.debt-burst) / rate * float64(time.Second))
 }
 
-// urgency says whether a node has lately answered a call on the Fast lane. Until it does,
+// urgency says whether a node has lately answered a call on the Fast lane, or taken a delete. Until it does,
 // as in a bulk load or a restart, its Bulk lanes go at full speed.
 type urgency struct{ ticks atomic.Int32 }
 
@@ -61,6 +61,12 @@ func (u *urgency) tick() {
 }
 
 func (u *urgency) holds() bool { return u.ticks.Load() > 0 }
+
+// NoteUrgent says that this node has taken urgent work in a message, and not in a call.
+func (n *Network) NoteUrgent() { n.urgency.raise() }
+
+// HasUrgentWork reports whether this node's large transfers should be spread out.
+func (n *Network) HasUrgentWork() bool { return n.urgency.holds() }
 
 // throttled is a writer with a throttle.
 type throttled struct {

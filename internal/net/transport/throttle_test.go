@@ -18,7 +18,7 @@ func drain(t *throttle, now *time.Time, size int) time.Duration {
 
 func TestAThrottleSpreadsBurstsAndYieldsToALastingFlow(t *testing.T) {
 	th, now := &throttle{burst: 1 << 20}, time.Unix(1, 0)
-	for range 1000 { // two shards' feeds at full load
+	for range 1000 { // two shards' replication streams at full load
 		if now = now.Add(8 * ms); drain(th, &now, throttleStep) != 0 {
 			t.Fatal("a steady flow was held up")
 		}

@@ -28,7 +28,7 @@ type Lane uint8
 // The lanes.
 const (
 	Fast Lane = iota // small and urgent: searches, heartbeats, barriers
-	Log              // writes, log entries and feeds
+	Log              // writes, log entries and replication streams
 	Bulk             // large or slow: scans, loans, views, jobs
 	Late             // log entries and snapshots for a replica that is behind, and large writes
 
@@ -72,6 +72,7 @@ func (r Request) answer(f frame) {
 	if f.call = r.call; r.call == 0 {
 		return
 	}
+	r.conn.owed.Add(-1)
 	if r.conn.lane == Fast {
 		r.conn.network.urgency.raise()
 	}

@@ -7,11 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/lastwrite"
@@ -146,6 +149,7 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 	defer cancel()
 	var dropped []blob.Object
 	var unlisted error
+	collections := map[catalog.ID]bool{}
 	hasTakedowns := map[catalog.ID]bool{}
 	tellsOfRelistings := func(id catalog.ID, object string) bool {
 		if !lastwrite.IsWritten(object) {
@@ -163,12 +167,18 @@ func sweep(ctx context.Context, store blob.Store, c *catalog.Catalog) error {
 		for _, object := range objects {
 			var id catalog.ID // the next part of the name, under both roots
 			if _, err := fmt.Sscanf(object.Name, root+"%d", &id); err == nil && c.Dropped(id) && !c.KeepsFilter(id, object.Name, time.Now()) && !tellsOfRelistings(id, object.Name) {
-				dropped = append(dropped, object)
+				dropped, collections[id] = append(dropped, object), true
 			}
 		}
 	}
 	if err := blob.DeleteAll(ctx, store, dropped); err != nil {
 		return fmt.Errorf("%w: %w", planner.ErrUndeleted, err)
 	}
-	return unlisted
+	if unlisted != nil || !c.Allows(compat.Audited) {
+		return unlisted
+	}
+	for id := range collections { // If this fails, a look-up finds the files gone, and records that.
+		_ = audit.Log{Store: store}.AddErasure(ctx, uint64(id), hlc.Max, time.Now())
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
@@ -18,6 +19,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -36,14 +38,20 @@ type driver struct {
 	metrics    *metrics
 	log        *slog.Logger
 	resign     func() // ends this node's term of office
+	prepares   protocol.PrepareSender
 
 	changed wait.Signal // the collection's definition or newest view may have changed
 	upkeeps chan upkeep
 	health  atomic.Pointer[planner.Health] // or nil until run begins
 	damaged []string                       // the files that the last planner had yet to mend; run's own
 
+	asks           chan func(*planner.Planner) // from an importRun
+	importProgress atomic.Pointer[protocol.ImportProgress]
+
 	undeleted     atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
-	collectFailed atomic.Bool               // it could not even find out what to delete
+	erasedThrough atomic.Uint64             // the last timestamp that recordErasure stored
+	erasure       erasureProgress
+	collectFailed atomic.Bool // it could not even find out what to delete
 
 	dropping bool // Server.finishDrop has been started; guarded by Server.mu
 }
@@ -74,6 +82,7 @@ func newDriver(ctx context.Context, node cluster.Node, c *catalog.Collection, po
 	return &driver{
 		ctx: ctx, stop: stop, node: node, collection: c, views: view.NewLedger(node.Store, c.ID), policy: policy,
 		metrics: m, resign: resign, log: node.Log.With("collection", c.Name), changed: wait.NewSignal(), upkeeps: make(chan upkeep),
+		asks: make(chan func(*planner.Planner)),
 	}
 }
 
@@ -106,13 +115,19 @@ func (d *driver) plan() (err error) {
 		return err
 	}
 	d.node.State.Published(latest) // its publisher may have died before saying so
+	if len(latest.Regions) == 0 && latest.Number > 0 {
+		// A planner that had not heard of a bulk import would drop the deltas that it needs, which fails it.
+		ctx, cancel := context.WithTimeout(d.ctx, storeTimeout)
+		_ = d.node.State.Refresh(ctx)
+		cancel()
+	}
 	p := planner.New(time.Now(), planner.Config{
 		Collection: d.collection, View: latest, Policy: d.policy,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: d.log,
 	})
 	d.drive(p)
 	d.damaged = slices.Collect(maps.Keys(p.Health().Damaged))
-	return fmt.Errorf("view %d is another coordinator's, or the store lacks its files or the view before", p.View().Number+1)
+	return fmt.Errorf("view %d is another coordinator's, the store lacks its files or the view before, or a log has been forced", p.View().Number+1)
 }
 
 // drive feeds events to p until it is deposed, or the driver is stopped.
@@ -122,8 +137,12 @@ func (d *driver) drive(p *planner.Planner) {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	defer d.metrics.forget(d.collection.RecordName())
+	var imports importRunner
+	defer imports.close()
+	var bases sealBases
 	for members := d.inform(p); !p.Deposed(); {
 		failpoint.Panic("coordinator/plan", d.collection.Name)
+		imports.follow(d, p.Collection())
 		p.SetStoreSpace(d.node.StoreDisk.Space())
 		actions := p.Step(time.Now())
 		if p.CutOff() {
@@ -134,11 +153,16 @@ func (d *driver) drive(p *planner.Planner) {
 		d.health.Store(new(p.Health()))
 		d.metrics.miscounts.Add(float64(actions.Miscounts))
 		d.metrics.observe(d.collection.RecordName(), p)
+		bases.note(time.Now(), p.View())
 		for _, call := range actions.Start {
 			if call.Kind == protocol.KindPrepare {
-				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To)}
+				call.Request = protocol.Prepare{View: *call.Request.(*view.View).Recent(), Couriers: p.Couriers(call.To), Uploading: p.Uploading()}
 			}
-			call.Request = protocol.Abridge(call.Request, p.View())
+			known := p.View()
+			if call.Kind == protocol.KindSealJob {
+				known = bases.choose(time.Now())
+			}
+			call.Request = protocol.Abridge(call.Request, known)
 			calls.start(call)
 		}
 		for _, id := range actions.Cancel {
@@ -150,6 +174,8 @@ func (d *driver) drive(p *planner.Planner) {
 			calls.report(r, p)
 		case u := <-d.upkeeps:
 			u.state <- p.Upkeep(u.Upkeep)
+		case ask := <-d.asks:
+			ask(p)
 		case <-members:
 			members = d.inform(p)
 		case <-d.changed:
@@ -165,7 +191,10 @@ func (d *driver) drive(p *planner.Planner) {
 func (d *driver) inform(p *planner.Planner) <-chan struct{} {
 	changed := d.node.Meta.Changed()
 	p.SetMembers(d.node.Meta.Members())
+	p.AllowOffers(d.node.State.Catalog().Allows(compat.Audited))
+	p.AllowFanOut(d.node.State.Catalog().Allows(compat.Retained))
 	p.SetDrained(d.node.State.Catalog().Drained)
+	p.SetRecordsLengths(d.node.State.Catalog().Allows(compat.Audited))
 	if c := d.node.State.Catalog().Get(d.collection.ID); c != nil {
 		p.SetCollection(c)
 	}
@@ -179,16 +208,23 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 	defer func() { d.metrics.count(call, err) }()
 	defer d.node.Panics.Recover(d.collection.Name, "a call for the planning", &err)
 	if work, ok := call.Request.(planner.StoreWork); ok {
+		switch w := work.(type) {
+		case planner.Collect:
+			w.AtOnce = deletesAtOnce
+			work = w
+		case planner.SweepArchive:
+			w.AtOnce = deletesAtOnce
+			work = w
+		case planner.Publish:
+			w.Announce = d.node.State.Published
+			work = w
+		}
+		err := work.Do(blob.Gently(ctx), d.node.Store, d.views) // A view may be megabytes, and this node may lead a shard.
 		if collect, ok := work.(planner.Collect); ok {
-			collect.AtOnce = deletesAtOnce
-			work = collect
-		}
-		err := work.Do(ctx, d.node.Store, d.views)
-		if _, ok := work.(planner.Collect); ok {
 			d.noteCollected(err)
-		}
-		if publish, ok := work.(planner.Publish); ok && err == nil {
-			d.node.State.Published(publish.Next)
+			if err == nil {
+				d.recordErasure(ctx, collect)
+			}
 		}
 		return nil, err
 	}
@@ -197,6 +233,9 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 	case protocol.KindBacklog:
 		return invoke(ctx, net, protocol.BacklogMethod, call)
 	case protocol.KindPrepare:
+		if d.node.State.Catalog().Allows(compat.Retained) {
+			return d.prepares.Call(ctx, net, call.To, call.Request.(protocol.Prepare))
+		}
 		return invoke(ctx, net, protocol.PrepareMethod, call)
 	case protocol.KindSealJob:
 		return invoke(ctx, net, protocol.SealJobMethod, call)
@@ -207,7 +246,14 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 	case protocol.KindCheckpointJob:
 		return invoke(ctx, net, protocol.CheckpointJobMethod, call)
 	case protocol.KindSeal:
+		if call.Request.(protocol.Seal).Segment != "" {
+			return invoke(ctx, net, protocol.ArchivingSealMethod, call)
+		}
 		return invoke(ctx, net, protocol.SealMethod, call)
+	case protocol.KindSealOffer:
+		return invoke(ctx, net, protocol.SealOfferMethod, call)
+	case protocol.KindDeltaOffer:
+		return invoke(ctx, net, protocol.DeltaOfferMethod, call)
 	case protocol.KindPreload:
 		return protocol.PreloadMethod.Call(ctx, net, call.To, *call.Request.(*view.View))
 	}
@@ -225,6 +271,7 @@ func (d *driver) upkeep(ctx context.Context, u protocol.Upkeep) (protocol.Upkeep
 	case d.upkeeps <- upkeep{u, state}:
 		select {
 		case answer := <-state:
+			answer.Import = d.importProgress.Load()
 			return answer, nil
 		case <-time.After(retryPause): // The planner has panicked, or is too busy.
 			return protocol.UpkeepState{}, failure.Unavailable.Errorf("the planner of %s did not answer", d.collection.Name)

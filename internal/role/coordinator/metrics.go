@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
@@ -34,7 +35,7 @@ func newPlannerGauges(registry prometheus.Registerer) []plannerGauge {
 	}
 	return []plannerGauge{
 		gauge("tidewater_coordinator_misplaced_regions", "Regions that have yet to move to the owners wanted for them.", (*planner.Planner).Misplaced),
-		gauge("tidewater_coordinator_unsealed_changes", "Rows written and keys deleted above the frontier, roughly.", (*planner.Planner).UnsealedChanges),
+		gauge("tidewater_coordinator_unsealed_changes", "Rows written and keys deleted that have yet to be sealed, roughly.", (*planner.Planner).UnsealedChanges),
 		gauge("tidewater_compaction_debt_rows", "Live rows in the regions that writes have made due for compaction.", (*planner.Planner).DebtRows),
 		gauge("tidewater_coordinator_insert_limit_bytes", "Bytes a second to which inserts are slowed because compaction or sealing is behind, or 0.", (*planner.Planner).InsertLimit),
 	}
@@ -75,6 +76,7 @@ var stepNames = map[transport.Kind]string{
 	protocol.KindBacklog: "backlog", protocol.KindSeal: "seal", protocol.KindSealJob: "index",
 	protocol.KindCompactJob: "compact", protocol.KindMergeJob: "merge", protocol.KindCheckpointJob: "checkpoint",
 	protocol.KindPrepare: "prepare", protocol.KindPreload: "preload",
+	protocol.KindSealOffer: "offer", protocol.KindDeltaOffer: "offer",
 }
 
 func (m *metrics) count(call planner.Call, err error) {
@@ -82,6 +84,8 @@ func (m *metrics) count(call planner.Call, err error) {
 	switch call.Request.(type) {
 	case planner.Publish:
 		step = "publish"
+	case planner.Confirm:
+		step = "confirm"
 	case planner.Collect, planner.Discard, planner.DiscardJobs:
 		step = "collect"
 	case *planner.Settle:
@@ -89,6 +93,8 @@ func (m *metrics) count(call planner.Call, err error) {
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, planner.ErrHeld) {
 		outcome = "cancelled"
+	} else if errors.Is(err, failure.Overloaded) { // The job goes to another node.
+		outcome = "refused"
 	} else if err != nil {
 		outcome = "failed"
 	}
@@ -124,7 +130,7 @@ var viewGauges = []viewGauge{
 	gauge("regions", "Regions in the newest view.", func(v *view.View) int { return len(v.Regions) }),
 	gauge("deltas", "Delta files in the newest view.", func(v *view.View) int { return len(v.Deltas) }),
 	gauge("checkpoints", "Checkpoint files in the newest view.", func(v *view.View) int { return len(v.Checkpoints) }),
-	gauge("frontier_age_seconds", "How far the sealed side is behind the clock. It grows while nothing is written.",
+	gauge("frontier_age_seconds", "Age of the timestamp up to which every write has been sealed. It grows while nothing is written.",
 		func(v *view.View) float64 { return failpoint.Wall().Sub(v.Frontier.Time()).Seconds() }),
 	gauge("unerased_age_seconds", "Age of the oldest change that compaction has yet to fold into every region.", func(v *view.View) float64 {
 		if earliest := v.EarliestChange(); earliest != 0 {

@@ -77,8 +77,8 @@ func New(node cluster.Node, embeddedEtcd bool) *Server {
 // seals, and regions in proportion.
 func (s *Server) Run(ctx context.Context) error {
 	// TIDEWATER_SEAL gives a small collection many seals and regions, such as 300 to 360 regions for 2M rows at
-	// "10000,2s"; the test time saved was not measured. It is unset because frequent seals make views costly. Set it
-	// only in tests and experiments. journal/search/get-by-id.md uses it, but no entry discusses it.
+	// "10000,2s". It is unset because frequent seals make views costly. Set it only in tests and experiments. See
+	// journal/search/get-by-id.md.
 	policy, err := planner.ParsePolicy(os.Getenv("TIDEWATER_SEAL"))
 	if err != nil {
 		return fmt.Errorf("TIDEWATER_SEAL: %w", err)
@@ -122,6 +122,7 @@ func (s *Server) coordinate(ctx context.Context, policy planner.Policy, resign f
 		"the erasure of filters":      func(ctx context.Context) { s.eraseFilters(ctx, policy.EraseWithin) },
 		"the expiry of records":       s.expireRecords,
 		"the merging of takedowns":    s.mergeTakedowns,
+		"the upkeep of the audit log": s.maintainAuditLog,
 	} {
 		running.Go(func() { s.runChore(ctx, "", work, chore) })
 	}
@@ -161,6 +162,9 @@ func (s *Server) follow(ctx context.Context, c *catalog.Catalog, policy planner.
 		}
 	}
 	for _, collection := range c.Collections {
+		if collection.IsUnplaced() {
+			continue
+		}
 		if s.drivers[collection.ID] == nil {
 			d := newDriver(ctx, s.node, collection, policy, s.metrics, resign)
 			s.drivers[collection.ID] = d

@@ -125,6 +125,11 @@ func (g *Gateway) send(ctx context.Context, c *serving.Collection, w shardclient
 		if hasGainedName(def, a.def, &w) {
 			return 0, nil, a.interrupt(partly)
 		}
+		if err := g.refuseRowsIfImporting(ctx, def, w.Parts); err != nil && partly {
+			return 0, nil, shardclient.PartlyApplied(err)
+		} else if err != nil {
+			return 0, nil, err
+		}
 		if !partly && isPaused(def, &w) {
 			if err := g.awaitResume(ctx, def); err != nil {
 				return 0, nil, err

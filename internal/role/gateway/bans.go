@@ -36,6 +36,14 @@ func (m *Mutation) bans(parts []schema.Write, def *catalog.Collection, cluster s
 	return records, protocol.DeleteBanned
 }
 
+// keyTypeOf returns the type of a collection's keys, or 0 if the collection has gone.
+func (g *Gateway) keyTypeOf(id catalog.ID) schema.Type {
+	if def := g.State.Catalog().Get(id); def != nil {
+		return def.Schema.Key.Type
+	}
+	return 0
+}
+
 // Ban deletes keys and bans them, whether or not they have rows. Repeating an order changes nothing,
 // even after it has been lifted. It then fails, so that a caller never takes a key for banned when it is not.
 func (g *Gateway) Ban(ctx context.Context, id catalog.ID, keys []schema.Key, order *ban.Order) (hlc.Timestamp, error) {
@@ -54,7 +62,7 @@ func (g *Gateway) BanGuarded(ctx context.Context, id catalog.ID, keys []schema.K
 			at, done = max(at, t), done+n-len(lifted)
 		}
 		if err == nil && len(lifted) > 0 {
-			err = failure.Invalid.Errorf("ban %v of key %.200s has been lifted; use a new ID to ban the key again", order.ID, lifted[0])
+			err = failure.Invalid.Errorf("ban %v of key %.200s has been lifted; use a new ID to ban the key again", order.ID, lifted[0].Spell(g.keyTypeOf(id)))
 		}
 		if errors.Is(err, ErrDecodeAgain) && done > 0 {
 			return 0, DecodeAgainError(true)
@@ -119,6 +127,7 @@ func (g *Gateway) addBans(ctx context.Context, id catalog.ID, records []ban.Reco
 	shards, added := len(c.Def().Shards), 0
 	for some := range slices.Chunk(records, bansPerWrite) {
 		w := shardclient.Write{Parts: make([]schema.Write, shards), Bans: make([][]ban.Record, shards), BanMode: protocol.DeleteBanned}
+		w.Audit = g.auditOfCopiedBan(ctx)
 		for _, r := range some {
 			shard := r.Key.Shard(shards)
 			w.Bans[shard] = append(w.Bans[shard], r)

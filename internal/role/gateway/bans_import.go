@@ -156,7 +156,7 @@ func (g *Gateway) DeleteIfBanned(ctx context.Context, id catalog.ID, keys []sche
 	for len(keys) > 0 {
 		n := banBatch(keys)
 		parts := split(Mutation{Deletes: keys[:n]}, len(c.Def().Shards))
-		_, spared, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned})
+		_, spared, err := c.Logs.Write(ctx, shardclient.Write{Parts: parts, BanMode: protocol.DeleteBanned, Audit: g.auditOfCopiedBan(ctx)})
 		if err != nil {
 			return deleted, g.Explain(id, err)
 		}

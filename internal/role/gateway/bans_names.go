@@ -232,6 +232,9 @@ func (g *Gateway) prepareRecords(ctx context.Context, before *catalog.Catalog, d
 	if err == nil {
 		err = g.checkFreeNameBans(ctx, name, cmp.Or(naming.Records, name)) // Its replicas check its own ledger.
 	}
+	if err == nil && !taken && def.Origin != nil { // A restore has had consent to any loss under its name, and its rows must go in.
+		err = own.GiveUpLoss(ctx)
+	}
 	if errors.Is(err, ban.ErrLost) {
 		return naming, errBansLost(name, err)
 	}

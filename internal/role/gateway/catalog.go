@@ -34,6 +34,9 @@ func (g *Gateway) Catalog(ctx context.Context) *catalog.Catalog {
 	return g.State.Catalog()
 }
 
+// CachedCatalog returns the catalog as this gateway last read it, at no cost.
+func (g *Gateway) CachedCatalog() *catalog.Catalog { return g.State.Catalog() }
+
 // CurrentCatalog returns the newest catalog. Only the object store can say that nothing is missing from it.
 func (g *Gateway) CurrentCatalog(ctx context.Context) (*catalog.Catalog, error) {
 	if err := g.Refresh(ctx); err != nil {
@@ -79,11 +82,17 @@ func (g *Gateway) cachedDefinition(ctx context.Context, name string) (*catalog.C
 // awaitDefinition returns what has replaced a superseded definition. Every call for a busy
 // collection gets here at the same moment, so they share the node's reader of the catalog.
 func (g *Gateway) awaitDefinition(ctx context.Context, name string) (*catalog.Collection, error) {
-	ctx, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
+	waiting, cancel := context.WithTimeout(ctx, serving.RefreshTimeout)
 	defer cancel()
 	g.State.Poll()
-	for wait.Sleep(ctx, catalogPause) == nil {
+	for wait.Sleep(waiting, catalogPause) == nil {
 		def, err := find(g.State.Catalog(), name)
+		if err != nil || def.Dropping() { // Only the object store can say that the name has not been taken again.
+			if err := g.Refresh(ctx); err != nil {
+				return nil, err
+			}
+			def, err = find(g.State.Catalog(), name)
+		}
 		if err != nil || !g.Superseded(def) {
 			return def, err
 		}
@@ -137,7 +146,6 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
-	def.NoteLogTime(g.LogsPresent())
 	g.awaitStreamNodes(ctx)
 	for {
 		var old *catalog.Collection
@@ -193,9 +201,10 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 			alive = staying
 		}
 		def.ID, def.Epoch, def.ChangedIn = catalog.ID(c.Version), 0, 0
-		def.Naming, def.FormerKeys, def.EndingTTL = naming, nil, catalog.TTL{}
+		def.Naming, def.FormerKeys, def.EndingTTL, def.Imports, def.DropCauses = naming, nil, catalog.TTL{}, nil, nil
 		c.Inherit(&def, def.Name)
-		def.Shards = c.PlaceShards(cmp.Or(shards, min(max(len(alive)/g.logReplicas, 1), maxShards)), g.logReplicas, alive, dead, meta.Zones(members))
+		count := cmp.Or(shards, defaultShards(&def.Schema, len(alive), g.logReplicas, len(g.ReadReplicas().All())))
+		def.Shards = c.PlaceShards(count, g.logReplicas, alive, dead, meta.Zones(members))
 		c.Collections = append(c.Collections, &def)
 		return cmp.Or(c.CheckRoom(&def), checkCapacity(c, &def, members))
 	})
@@ -235,6 +244,7 @@ func checkCapacity(c *catalog.Catalog, added *catalog.Collection, members []meta
 func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error {
 	var def *catalog.Collection
 	var before catalog.Epoch
+	var hadFeed bool
 	err := g.change(ctx, func(c *catalog.Catalog) (err error) {
 		def, err = find(c, name)
 		if err != nil {
@@ -243,7 +253,7 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 		if def.Dropping() {
 			return failure.NotFound.Errorf("collection %q is being dropped", name)
 		}
-		before = def.Epoch
+		before, hadFeed = def.Epoch, def.Properties.ChangeRetentionSeconds > 0
 		ttl := def.Properties.TTL
 		err = edit(def)
 		// If one is ending already, no read has used the TTL that followed it.
@@ -264,6 +274,9 @@ func (g *Gateway) Alter(ctx context.Context, name string, edit func(*catalog.Col
 	}
 	if err := g.finishTTLChange(ctx, def.ID); err != nil {
 		return failure.Unknown.Errorf("the change of the time to live has begun, and will finish by itself; until then rows may expire as before: %v", err)
+	}
+	if err := g.awaitFeedStart(ctx, def, hadFeed); err != nil {
+		return failure.Unknown.Errorf("the change is in the catalog, but writes may not be in the change feed yet: %v", err)
 	}
 	return nil
 }
@@ -312,7 +325,7 @@ func (g *Gateway) Drop(ctx context.Context, name string, call uint64, check func
 	g.broadcastCatalog(ctx)
 	if def.RecordName() != name { // A later collection may be given that ledger.
 		if err := g.detachBans(ctx, name); err != nil {
-			g.Log.Warn("a free name still follows the ledger of bans that its last holder had", "name", name, "error", err)
+			g.Log.Warn("the name of a dropped collection is still linked to that collection's bans in the store", "name", name, "error", err)
 		}
 	}
 	return nil
@@ -332,6 +345,7 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 	if err := g.CheckDroppable(ctx, def); err != nil {
 		return nil, err
 	}
+	successorTime := g.successorTime(ctx, def)
 	err = g.State.Update(ctx, func(c *catalog.Catalog) error {
 		marked = c.Get(def.ID)
 		if marked == nil || marked.Name != def.Name {
@@ -342,6 +356,9 @@ func (g *Gateway) beginDrop(ctx context.Context, def *catalog.Collection, call u
 		}
 		if def.RecordName() != def.Name {
 			c.RecordMoveByDrop(marked, g.departure(def, call))
+		}
+		if next := c.SwitchedSuccessor(marked); next != nil && c.Allows(compat.Audited) {
+			next.Naming.OriginalDropped = max(successorTime, g.Clock(next))
 		}
 		marked.MarkDropped(g.Clock(def))
 		c.RecordDrop(def.Name, call)
@@ -371,4 +388,18 @@ func (g *Gateway) broadcastCatalog(ctx context.Context) {
 		}
 	}
 	wg.Wait()
+}
+
+// KnownCollection is Collection if that would neither wait nor fail, and otherwise returns nil.
+func (g *Gateway) KnownCollection(name string) *catalog.Collection {
+	def := g.State.Catalog().Resolve(name)
+	if def == nil || def.Dropping() || g.Superseded(def) {
+		return nil
+	}
+	for _, move := range g.State.Catalog().UnfencedMoves() {
+		if _, fenced := g.fencedMoves.Load(move); move.Name == name && !fenced {
+			return nil
+		}
+	}
+	return def
 }

@@ -182,7 +182,8 @@ type identicalCalls struct {
 	records []challengeRecord // of Go and Node calls, oldest first
 	test    *backoffTest      // of pymilvus calls, or nil
 	rulings []ruling          // that their attempts have yet to collect
-	changed chan struct{}     // closed when those who await a ruling should look again, or nil
+	threads threadLateness
+	changed chan struct{} // closed when those who await a ruling should look again, or nil
 }
 
 type challengeRecord struct {

@@ -43,11 +43,13 @@ type backoffTest struct {
 	began, answered time.Time // when the first round was sent back, and the last
 	// owed is how many attempts the last round sent back. Their calls have been sent back failures times in all.
 	owed, failures int
+	oldest         int // how often one of them has been, or less
 	arrivals       []*heldAttempt
-	departed       int       // attempts that arrived in this round, and ended without a ruling
-	touched        time.Time // when an attempt last arrived, or asked for its ruling
-	closing        time.Time // when lastLook began, or zero
-	confirming     bool      // see needsConfirmation
+	departed       int           // attempts that arrived in this round, and ended without a ruling
+	touched        time.Time     // when an attempt last arrived, or asked for its ruling
+	closing        time.Time     // when lastLook began, or zero
+	lateHold       time.Duration // see threadLateness
+	confirming     bool          // see needsConfirmation
 }
 
 // heldAttempt is an attempt that has arrived in the current round.
@@ -117,7 +119,7 @@ func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time
 		t := c.test
 		switch {
 		case t == nil:
-			c.test = &backoffTest{Challenge: ask.Challenge, began: now, answered: now, owed: 1, failures: 1}
+			c.test = &backoffTest{Challenge: ask.Challenge, began: now, answered: now, owed: 1, failures: 1, oldest: 1}
 			c.test.Answers, c.test.Soonest = 1, protocol.FirstBackoff
 			return sendBack, due
 		case ask.Challenge.New:
@@ -137,6 +139,7 @@ func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time
 			t.PartialAttempt = cmp.Or(t.PartialAttempt, ask.Challenge.PartialAttempt)
 		}
 		var decision protocol.Ruling
+		t.lateHold = c.threads.hold(len(t.arrivals), now)
 		decision, due = t.judge(now)
 		if decision == protocol.Undecided {
 			return found, due
@@ -175,7 +178,7 @@ func (t *backoffTest) judge(now time.Time) (decision protocol.Ruling, due time.T
 		known = len(absences)
 	}
 	mayAllBeRetries := shown >= known+len(absences) // Each has then failed once more than it was sent back.
-	if len(absences) < t.owed || replaced && mayAllBeRetries {
+	if len(absences) < t.owed || replaced && mayAllBeRetries || mayAllBeRetries && t.oldestIsAway(absences) {
 		due = t.answered.Add(maxHold)
 		if t.departed >= max(t.owed-len(absences), 1) {
 			due = t.answered.Add(minHold) // Those that departed may have been other calls.
@@ -187,7 +190,7 @@ func (t *backoffTest) judge(now time.Time) (decision protocol.Ruling, due time.T
 	if mayAllBeRetries {
 		t.confirming = false
 		if replaced {
-			t.failures = 0
+			t.failures, t.oldest = 0, 0
 		}
 		hopeless := t.Answers > 1 && len(absences) == len(t.arrivals) && absences[0] >= protocol.Backoff(cappedFailures)
 		if hopeless || t.Answers >= maxRounds {
@@ -236,6 +239,12 @@ func (t *backoffTest) tally(absences []time.Duration) (known, shown int) {
 	return known, shown
 }
 
+// oldestIsAway reports whether a call that was in every round cannot have returned yet. If
+// newcomers ended rounds without it, the test would reach pymilvus's longest sleep before they had been judged.
+func (t *backoffTest) oldestIsAway(absences []time.Duration) bool {
+	return t.Answers >= confirmedFrom && absences[len(absences)-1] < protocol.Backoff(t.oldest)
+}
+
 // hold returns how long after the answer a call that is still owed may return.
 func (t *backoffTest) hold() time.Duration {
 	shortest := protocol.Backoff(t.Answers) + minHold - protocol.FirstBackoff
@@ -246,6 +255,7 @@ func (t *backoffTest) hold() time.Duration {
 		// A retry's last sleep was no longer than the test, and this one is three times that.
 		hold = min(4*t.answered.Sub(t.began), maxHold)
 	}
+	hold = max(hold, t.lateHold)
 	var upload time.Duration // An attempt is counted only once it has been read.
 	for _, a := range t.arrivals {
 		upload = max(upload, a.counted.Sub(a.arrived))
@@ -261,6 +271,7 @@ func (c *identicalCalls) endRound(decision protocol.Ruling, now time.Time) {
 	t, held := c.test, len(c.test.arrivals)
 	record := t.Challenge
 	record.New, record.Shared = decision == protocol.Pass, t.Shared || held > 1 || t.owed > 1
+	c.threads.note(t, decision, record.Shared, now)
 	for _, a := range t.arrivals {
 		found := protocol.ChallengeFound{Found: true, Challenge: record, Absence: a.arrived.Sub(t.answered), Ruling: decision}
 		c.rulings = append(c.rulings, ruling{found, a.name, now})
@@ -277,6 +288,10 @@ func (c *identicalCalls) endRound(decision protocol.Ruling, now time.Time) {
 			t.FirstSent, t.FirstHeld, t.Elapsed = newest.record.FirstSent, newest.record.FirstHeld, newest.record.Elapsed+now.Sub(newest.asked)
 		}
 		t.failures = max(t.failures-max(t.owed-held, 0)*t.Answers, 0) + held
+		if held < t.owed {
+			t.oldest = 0
+		}
+		t.oldest++
 		t.Answers, t.Shared = t.Answers+1, record.Shared
 		t.answered, t.owed, t.arrivals, t.departed = now, held, nil, 0
 	default:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,8 @@ type pythonThread struct {
 	hurried bool
 	// leaves, unless zero, is how often it is sent back before it gives up.
 	leaves int
+	// tried is how long the write takes to meet its conflict.
+	tried time.Duration
 }
 
 func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
@@ -29,7 +32,7 @@ func (p pythonThread) play(t *testing.T, table *ChallengeTable) protocol.Ruling 
 	time.Sleep(p.starts)
 	for failures := p.lost + 1; ; failures++ {
 		arrived := time.Now()
-		ask := protocol.AskChallenge{Op: protocol.NoteArrival, Attempt: rand.Uint64(), Challenge: protocol.Challenge{Twins: p.twins}}
+		ask := protocol.AskChallenge{Op: protocol.NoteArrival, Attempt: rand.Uint64(), Challenge: protocol.Challenge{Twins: p.twins, Elapsed: p.tried}}
 		if !p.hurried {
 			ask.MaxHold = time.Minute
 		}
@@ -213,5 +216,57 @@ func TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace(t *testing.T) {
 				t.Errorf("with the other at %d ms, the ruling is %d", after, got)
 			}
 		})
+	}
+}
+
+// stoppedInTurns plays six threads that each make two calls in turn for half a minute, and counts the calls that are stopped.
+// A thread waits for the interpreter before each attempt.
+func stoppedInTurns(t *testing.T, seed uint64, meanDelay time.Duration) int {
+	var stopped atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		var tables [2]ChallengeTable
+		var playing sync.WaitGroup
+		end := time.Now().Add(30 * time.Second)
+		for i := range uint64(6) {
+			r := rand.New(rand.NewPCG(seed, i))
+			delay := func() time.Duration { return time.Duration((r.ExpFloat64() + r.ExpFloat64()) * float64(meanDelay) / 2) }
+			playing.Go(func() {
+				for n := 0; time.Now().Before(end); n++ {
+					if (pythonThread{starts: delay(), delay: delay, tried: time.Millisecond, twins: n%2 == 0 && r.IntN(2) == 0}).play(t, &tables[n%2]) != protocol.Pass {
+						stopped.Add(1)
+					}
+				}
+			})
+		}
+		playing.Wait()
+	})
+	return int(stopped.Load())
+}
+
+// Bug 148. Calls join a test in different rounds, so that some have reached pymilvus's longest sleep while others have hardly begun.
+// A few calls are still stopped: those that are overtaken before anything is known of their threads.
+func TestIdenticalNewCallsPassWhenTheyKeepJoining(t *testing.T) {
+	const runs, allowed, allowedTogether = 300, 10, 3
+	failed, together := 0, 0
+	for seed := range uint64(runs) {
+		stopped := stoppedInTurns(t, seed, 120*time.Millisecond)
+		failed, together = failed+min(stopped, 1), together+min(stopped/6, 1)
+	}
+	if failed > allowed || together > allowedTogether {
+		t.Errorf("new calls were stopped in %d runs of %d, and six or more in %d", failed, runs, together)
+	}
+}
+
+// Retries join a test at any time, and have lost different numbers of attempts.
+func TestRetriesThatKeepJoiningDoNotPass(t *testing.T) {
+	for seed := range uint64(600) {
+		threads := randomThreads(seed, 1, 200*time.Millisecond<<(seed%7), 20*time.Millisecond)
+		for i := range threads {
+			threads[i].lost += i % 2 * int(seed%2)
+			threads[i].tried = time.Millisecond
+		}
+		if n := passes(t, threads...); n > 0 {
+			t.Errorf("seed %d: %d retries passed", seed, n)
+		}
 	}
 }

@@ -267,12 +267,12 @@ func (c *copyCall) completed(patch schema.Row, original, stored *schema.Row) (_ 
 			values[i], err = c.leftOut(i, values[i], original, stored)
 		}
 		if errors.Is(err, errMayBeStale) {
-			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its row in %q has been written again, and has no value there",
-				schema.NameKeys([]schema.Key{patch.Key}), f.Name, c.old.Name)
+			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its row in %q has been written again, and has no value there that a copy can take",
+				schema.NameKeys(c.next.Schema.Key.Type, []schema.Key{patch.Key}), f.Name, c.old.Name)
 		}
 		if err != nil {
 			return patch, failure.Invalid.Errorf("the copy of key %s must give the field %q, since its value in %q does not fit %q: %v",
-				schema.NameKeys([]schema.Key{patch.Key}), f.Name, c.old.Name, c.next.Name, err)
+				schema.NameKeys(c.next.Schema.Key.Type, []schema.Key{patch.Key}), f.Name, c.old.Name, c.next.Name, err)
 		}
 	}
 	patch.Attrs = schema.AppendAttrs(nil, values)
@@ -285,7 +285,7 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 	f := &c.next.Schema.Attrs[attr]
 	was, from := c.old.named(original, f.Name)
 	var misfit error
-	if from != nil {
+	if from != nil && !f.Type.IsVector() { // The original's vector is the old model's.
 		v, converts := f.Convert(was, from)
 		misfit = errOtherType
 		if converts {
@@ -301,12 +301,26 @@ func (c *copyCall) leftOut(attr int, fallback schema.Value, original, stored *sc
 	switch {
 	case stored != nil && c.isCurrent(f.Name, original, stored):
 		return fallback, nil
+	case stored != nil && slices.Contains(c.vectors, f.Name) && c.mayHaveOtherVector(f.Name, original, stored):
+		return fallback, errMayBeStale
+	case f.Type.IsVector():
+		return fallback, nil
 	case !was.Null():
 		return fallback, misfit
 	case stored != nil && c.hasStamps() && (from != nil || c.old.Schema.Dynamic) && !c.isUnset(f.Name, fallback):
 		return fallback, errMayBeStale
 	}
 	return fallback, nil
+}
+
+// mayHaveOtherVector reports whether a stored row's further vector may have been made from one that its original no longer has.
+func (c *copyCall) mayHaveOtherVector(name string, original, stored *schema.Row) bool {
+	if c.old.hasVector(name) {
+		return !c.sameVector(original, stored, name)
+	}
+	return slices.ContainsFunc(c.vectors, func(other string) bool {
+		return (other == name || !c.next.hasVector(other)) && !c.sameVector(original, stored, other)
+	})
 }
 
 // isCurrent reports whether a stored row's field was set by a copy of the original as that now is.
@@ -319,7 +333,7 @@ func (c *copyCall) isCurrent(name string, original, stored *schema.Row) bool {
 
 var (
 	errOtherType  = errors.New("it has another type")
-	errMayBeStale = errors.New("the original may have lost the value")
+	errMayBeStale = errors.New("the original may have lost or changed the value")
 )
 
 // replacing has an edit's patches replace whole rows, unless its call is a partial update.

@@ -56,7 +56,10 @@ func (g *Gateway) edit(ctx context.Context, id catalog.ID, e Edit) (at hlc.Times
 		return 0, nil, err
 	}
 	e.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
-	g.fillHiddenOfEdit(g.newestDefinition(c), &e)
+	e.Retry.Imported = g.newestDefinition(c).BulkImportBase()
+	e.Retry.Version = g.versionOfEdit(g.newestDefinition(c), &e)
+	c.Def().Schema.Place(&e.Patches)
+	g.fillHiddenOfEdit(ctx, g.newestDefinition(c), &e)
 	// Any snapshot gives the right result, since the leaders allow for what follows it. An edit
 	// that may well be refused reads the newest, so that no shard applies its part if another will not.
 	strong := e.Patches.Len() > maxBoundedRows || e.Patches.Size() > maxBoundedBytes || e.OnMissing == schema.FailMissing || !e.Idempotent()
@@ -155,7 +158,7 @@ func (g *Gateway) readForEdit(ctx context.Context, def *catalog.Collection, e *E
 // editRefusal says why an edit cannot apply to the rows that were read, given what shardclient.NewEdit returned.
 func editRefusal(def *catalog.Collection, w *shardclient.Write, err error) error {
 	if overflow, ok := errors.AsType[*schema.OverflowError](err); ok {
-		return failure.Invalid.Errorf("field %q: %v", def.Schema.Attrs[overflow.Op.Attr].Name, overflow)
+		return failure.Invalid.Errorf("field %q: %s", def.Schema.Attrs[overflow.Op.Attr].Name, overflow.Describe(def.Schema.Key.Type))
 	}
 	if err != nil {
 		return failure.TooLarge.Errorf("the rows to edit are over %d MiB on one shard; edit fewer at once", shardclient.MaxEditBytes>>20)
@@ -170,7 +173,7 @@ func editRefusal(def *catalog.Collection, w *shardclient.Write, err error) error
 		return nil
 	}
 	slices.SortFunc(missing, schema.Key.Compare)
-	return shardclient.ErrRowsMissing(missing)
+	return shardclient.ErrRowsMissing(def.Schema.Key.Type, missing)
 }
 
 // refuseUnlessApplied returns refusal, unless an earlier attempt at the call may have applied.

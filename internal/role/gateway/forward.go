@@ -57,7 +57,12 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	ctx, cancel := outliveCaller(ctx)
 	defer cancel()
 	for _, target := range targets {
-		if err := g.forwardTo(ctx, def, target, at, keys, records, &w); err != nil && !g.State.Catalog().Closed(target.ID) {
+		if w.Retry.Version.Absent {
+			err = g.forwardAbsent(ctx, c, def, target, at, keys, w)
+		} else {
+			err = g.forwardTo(ctx, def, target, at, keys, records, &w)
+		}
+		if err != nil && !g.State.Catalog().Closed(target.ID) {
 			return at, skipped, errNotForwarded(def, target, err)
 		}
 	}
@@ -76,7 +81,7 @@ func outliveCaller(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // forwardTargets returns the collections that get the takedowns in a write to def.
 func (g *Gateway) forwardTargets(def *catalog.Collection, w *shardclient.Write) (targets []*catalog.Collection) {
-	if w.Retry.DryRun || def.Naming.Successor == 0 && len(def.Naming.BanHeirs) == 0 {
+	if w.Retry.DryRun || w.Retry.AuditOnly || def.Naming.Successor == 0 && len(def.Naming.BanHeirs) == 0 {
 		return nil
 	}
 	for _, target := range g.State.Catalog().Collections {
@@ -130,11 +135,11 @@ func (g *Gateway) takeDownIn(ctx context.Context, target *catalog.Collection, be
 		return err
 	}
 	shards := len(target.Shards)
-	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode}
+	copied := shardclient.Write{Parts: split(Mutation{Deletes: keys}, shards), BanMode: w.BanMode, Audit: w.Audit}
 	if !w.Condition.Set() {
 		copied.Retry = w.Retry
 	}
-	copied.Retry.BeforeEpoch = before
+	copied.Retry.BeforeEpoch, copied.Retry.Version = before, w.Retry.Version
 	if w.Bans != nil {
 		copied.Bans = make([][]ban.Record, shards)
 		for _, record := range records {

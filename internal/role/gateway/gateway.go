@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/parcelbright/tidewater/internal/base/compat"
+	"github.com/parcelbright/tidewater/internal/cluster/admission"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -30,6 +31,7 @@ type Gateway struct {
 	fencedMoves sync.Map           // has each catalog.Move that is fenced, though the catalog may not say so yet
 	shared      singleflight.Group // see shareWork
 	challenges  ChallengeTable
+	demands     admission.DemandPool
 	handovers   sync.Map // an *unattended by the IDs of its two collections
 	takeovers   sync.Map // each *takeover that a call has left, by its takeoverKey
 	guarded     sync.Map // a *guardProgress by its catalog.Taker
@@ -46,6 +48,7 @@ type (
 	Query         = serving.Query
 	Page          = serving.Page
 	Answer        = serving.Answer
+	Search        = serving.Search
 	RecentDeletes = serving.RecentDeletes
 )
 
@@ -59,6 +62,7 @@ const catalogPause, coordinatorPause = 5 * time.Millisecond, 100 * time.Millisec
 func New(host *serving.Host, logReplicas int) *Gateway {
 	g := &Gateway{Host: host, logReplicas: logReplicas}
 	protocol.ChallengeMethod.Serve(g.Net, maxChallengeCalls, g.challenges.serve)
+	protocol.DemandMethod.Serve(g.Net, maxDemandCalls, g.poolDemand)
 	protocol.SupersededMethod.Serve(g.Net, maxSupersededCalls, g.applySuperseded)
 	g.State.Subscribe(func(context.Context) { g.versions.note(g.State.Catalog().Version, time.Now()) })
 	return g

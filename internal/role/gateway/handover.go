@@ -23,7 +23,7 @@ import (
 const (
 	// copyWait is how long a row may lack its copy before the switch is refused, and pausedWait is that time once writes are paused.
 	copyWait, pausedWait = 5 * time.Second, 3 * time.Second
-	// takenWait bounds the reading of catalog.Move.Taken, which a move can do without.
+	// takenWait bounds the reading of catalog.Move.Taken, which a move can do without unless its name has had other holders.
 	takenWait = 2 * time.Second
 	// maxDiffering ends a comparison early, since so many copies cannot all be on their way.
 	maxDiffering = 100_000
@@ -31,16 +31,23 @@ const (
 	maxUnsettled = 1 << 22
 )
 
-// passName publishes a change that gives to a name which from has, or last had.
-func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, move func(*catalog.Catalog) error) error {
+// passName publishes a change that gives to a name which from has, or last had. The takeover may be nil.
+func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.Collection, t *takeover, move func(*catalog.Catalog) error) error {
+	if err := g.passDeleteVersions(ctx, name, from, to); err != nil {
+		return err
+	}
 	brief, stop := context.WithTimeout(ctx, takenWait)
 	taken, err := g.Now(brief, to.ID)
 	stop()
 	if err != nil {
 		taken = 0 // A resumed import then counts all of its deletes.
 	}
+	var settled hlc.Timestamp
 	change := func(c *catalog.Catalog) error {
 		err := move(c)
+		if def := c.Get(to.ID); def != nil && c.Allows(compat.Retained) {
+			def.Naming.Settled = max(def.Naming.Settled, settled)
+		}
 		c.RecordTaking(name, taken)
 		if from != nil {
 			c.NoteSwitch(from.ID, to.ID)
@@ -48,6 +55,16 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 		return err
 	}
 	if from == nil || !g.State.Catalog().ChecksSwitch(from, to) {
+		// Without that time, a standby could copy the name before the takedowns of its earlier holders.
+		if taken == 0 && t != nil && len(t.record.tenures) > 0 && g.Allows(compat.Retained) {
+			taken, err = g.Now(ctx, to.ID)
+			if err != nil {
+				return errNotChecked(name, err)
+			}
+		}
+		if taken != 0 && g.mayHaveUnsealed(ctx, to.ID) {
+			settled = taken
+		}
 		return g.change(ctx, change)
 	}
 	if err := g.addStamps(ctx, from, to); err != nil {
@@ -70,6 +87,7 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 	}
 	err = errNotCompared(err)
 	if err == nil {
+		settled = h.comparedAt
 		err = g.change(ctx, func(c *catalog.Catalog) error {
 			if err := h.conclude(c); err != nil {
 				return err
@@ -85,6 +103,24 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 		return failure.Unknown.Errorf("the name has moved, but a takedown that failed during this call may have reached only %q: %v", from.Name, err)
 	}
 	return nil
+}
+
+// mayHaveUnsealed returns false if a published view is known to have all of a collection's writes, deletes and bans.
+func (g *Gateway) mayHaveUnsealed(ctx context.Context, id catalog.ID) bool {
+	ctx, stop := context.WithTimeout(ctx, takenWait)
+	defer stop()
+	c, err := g.Maintainable(ctx, id)
+	if err != nil {
+		return true
+	}
+	bans, errBans := c.UnsealedBans(ctx)
+	written, deleted, errRows := c.UnsealedRows(ctx)
+	if errBans != nil || errRows != nil || len(bans)+written+deleted > 0 {
+		return true
+	}
+	// That count may be from a read replica that is behind. This is a strong read.
+	recent, err := g.DeletesAfter(ctx, id, c.Newest().Frontier)
+	return err != nil || len(recent.Changes) > 0
 }
 
 // renewSuccessor does nothing unless from's successor has been dropped. If to has been restored or made anew since the
@@ -289,7 +325,7 @@ func (h *handover) refusal(keys []schema.Key) error {
 	return failure.Invalid.Errorf("the name has not moved, because %[1]q does not have the same rows as %[2]q, which forwards its takedowns there. "+
 		"Copy each of these keys from the collection that has its newest row, and switch again. That may be %[1]q, if it has other writers or %[2]q was restored, "+
 		"so delete a key there only if it was taken down or has expired. To switch without a check, drop the property tidewater.forward_takedowns_to. At least %[3]d differ: %[4]s",
-		h.pair.next.Name, h.pair.old.Name, len(keys), schema.NameKeys(sortedKeys(keys)))
+		h.pair.next.Name, h.pair.old.Name, len(keys), schema.NameKeys(h.pair.next.Schema.Key.Type, sortedKeys(keys)))
 }
 
 // conclude is part of the change that moves the name. It ends the pause, and returns errOvertaken if the comparison no longer holds.

@@ -36,22 +36,34 @@ func (g *Gateway) fillHidden(def *catalog.Collection, rows *schema.Rows) {
 }
 
 // noteListing records the definition that a write's rows are listed under, unless it is an edit.
-// That goes for restored rows too, whose versions may be another cluster's.
+// That goes for restored rows too, whose versions may be another cluster's. The leaders add the time.
 func noteListing(def *catalog.Collection, w *shardclient.Write) {
 	if !def.HasStamps() {
 		return
 	}
+	w.Retry.ListedAtAttr = uint8(max(def.Schema.Attr(schema.ListedAtField), 0))
+	for _, rows := range listedRows(w) {
+		setHidden(def, rows, schema.ListedField, int64(def.ChangedIn))
+	}
+}
+
+// listedRows returns the rows of those parts of a write that have some, and are no edits.
+func listedRows(w *shardclient.Write) (listed []*schema.Rows) {
 	for i := range w.Parts {
-		if w.Edits == nil || w.Edits[i] != nil && w.Edits[i].Inherits {
-			setHidden(def, &w.Parts[i].Rows, schema.ListedField, int64(def.ChangedIn))
+		if w.Parts[i].Rows.Len() > 0 && (w.Edits == nil || w.Edits[i] != nil && w.Edits[i].Inherits) {
+			listed = append(listed, &w.Parts[i].Rows)
 		}
 	}
+	return listed
 }
 
 // fillHiddenOfEdit prepares the patches to become new rows. It has an op renew the stamps
 // of the rows that exist, so that a leader which patches one again does that too.
-func (g *Gateway) fillHiddenOfEdit(def *catalog.Collection, e *Edit) {
+func (g *Gateway) fillHiddenOfEdit(ctx context.Context, def *catalog.Collection, e *Edit) {
 	g.fillHidden(def, &e.Patches)
+	if e.OnMissing == schema.InsertMissing && def.HasSuccessorTimes() {
+		setHidden(def, &e.Patches, schema.SuccessorTimeField, int64(g.successorTime(ctx, def)))
+	}
 	if def.HasStamps() {
 		setHidden(def, &e.Patches, schema.ListedField, int64(def.ChangedIn))
 		e.Ops = append(slices.Clip(e.Ops), def.Schema.Op(def.Schema.Attr(schema.StampField), schema.Set))

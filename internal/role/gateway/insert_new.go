@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -38,15 +37,15 @@ func ChooseKeys(ctx context.Context, g Inserter, c *catalog.Collection, keys []s
 		if errors.Is(err, failure.NotFound) {
 			return 0, err
 		}
+		if errors.Is(err, shardclient.ErrDropped) {
+			return 0, shardclient.ErrDropped
+		}
 		if err != nil { // Whatever became of the reservation, no row has been written.
 			return 0, failure.Unavailable.Errorf("cannot reserve auto IDs: %v", err)
 		}
 		free = min(free, at)
 		for id := first; id < first+n; id++ {
-			key := schema.Key{Int: id}
-			if c.Schema.Key.Type == schema.String {
-				key = schema.Key{Str: strconv.FormatInt(id, 10)}
-			}
+			key := c.AutoKey(id)
 			if key.Shard(shards) == shard {
 				keys[0], keys = key, keys[1:]
 			}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,12 +21,17 @@ import (
 // maxNameTakedowns bounds the keys that one move of a name holds in memory, at about 60 bytes each.
 const maxNameTakedowns = 1 << 24
 
+var errTooManyDeletes = errors.New("the name has had too many deletes")
+
 // nameRecord is the last delete of each key in some tenures of a name.
 type nameRecord struct {
 	g       *Gateway
 	tenures []catalog.Tenure
 	through []hlc.Timestamp // how far each has been read
+	settled []hlc.Timestamp // each one's Settled, in its holder's logs
 	last    map[takedown.Digest]lastDelete
+	// only, unless nil, passes the keys that the record is to have.
+	only func(takedown.Digest) bool
 	// keys has those of the takedowns that were read from mirrors. If sealed is set, others are known only by their digests.
 	keys   []schema.Key
 	sealed bool
@@ -51,45 +57,81 @@ func isTakedown(cause schema.DeleteCause) bool {
 // tenuresBefore is catalog.Catalog.TenuresBefore, with the history that it needs.
 func (g *Gateway) tenuresBefore(ctx context.Context, c *catalog.Catalog, name string, to *catalog.Collection) (_ []catalog.Tenure, err error) {
 	var history []*catalog.Collection
-	if c.NeedsHistory(name, to) {
+	if c.NeedsHistory(name) {
 		history, err = g.history.Through(ctx, g.Store, c.Version)
 	}
 	return c.TenuresBefore(name, to, history, g.Net.Cluster()), err
 }
 
 func (g *Gateway) newNameRecord(tenures []catalog.Tenure) *nameRecord {
-	return &nameRecord{g: g, tenures: tenures, through: make([]hlc.Timestamp, len(tenures)), last: map[takedown.Digest]lastDelete{}}
+	r := &nameRecord{g: g, tenures: tenures, settled: make([]hlc.Timestamp, len(tenures)), last: map[takedown.Digest]lastDelete{}}
+	for _, t := range tenures {
+		r.through = append(r.through, t.After)
+	}
+	return r
 }
 
-// begin finds from when each tenure's deletes concern a collection.
-func (r *nameRecord) begin(ctx context.Context, to catalog.ID) error {
+// skipSettled passes over the deletes that a collection's restore has settled, and reports whether there may be any.
+func (r *nameRecord) skipSettled(ctx context.Context, to catalog.ID) (skipped bool, err error) {
 	for i, t := range r.tenures {
-		if r.through[i] == hlc.Max {
-			continue
+		r.settled[i], err = r.g.settledInHolder(ctx, t, to)
+		if err != nil {
+			return false, fmt.Errorf("collection %q: %w", t.Holder.Name, err)
 		}
-		since, err := r.g.sinceInHolder(ctx, t, to)
+		if r.settled[i] > r.through[i] {
+			r.through[i], skipped = r.settled[i], true
+		}
+	}
+	return skipped, nil
+}
+
+// settledInHolder returns a tenure's Settled, less the time by which the holder's logs are now behind the copy's.
+func (g *Gateway) settledInHolder(ctx context.Context, t catalog.Tenure, to catalog.ID) (hlc.Timestamp, error) {
+	if t.Settled == 0 || g.State.Catalog().Closed(t.Holder.ID) {
+		return t.Settled, nil
+	}
+	now, err := g.presentIn(ctx, to)
+	if err != nil {
+		return 0, err
+	}
+	present, err := g.presentIn(ctx, t.Holder.ID)
+	return t.Settled.Add(min(present.Time().Sub(now.Time()), 0)), err
+}
+
+// skipAll forgets what has been read, and passes over every delete so far.
+func (r *nameRecord) skipAll(ctx context.Context) (err error) {
+	r.last, r.keys = map[takedown.Digest]lastDelete{}, nil
+	for i, t := range r.tenures {
+		r.through[i] = hlc.Max
+		if !r.g.State.Catalog().Closed(t.Holder.ID) {
+			r.through[i], err = r.g.Now(ctx, t.Holder.ID)
+		}
 		if err != nil {
 			return fmt.Errorf("collection %q: %w", t.Holder.Name, err)
 		}
-		r.through[i] = max(t.After, since)
 	}
 	return nil
 }
 
-// sinceInHolder returns a tenure's Since, less the time by which the holder's logs are now behind the clock that it is from.
-func (g *Gateway) sinceInHolder(ctx context.Context, t catalog.Tenure, to catalog.ID) (_ hlc.Timestamp, err error) {
-	now := hlc.At(failpoint.Wall())
-	if t.IsCopy {
-		now, err = g.presentIn(ctx, to)
+// lookUp reads every tenure again for some keys, whose deletes may have been skipped. It adds those that are still down.
+func (r *nameRecord) lookUp(ctx context.Context, keys map[takedown.Digest]bool) error {
+	if len(keys) == 0 {
+		return nil
 	}
-	if err != nil || t.Since > now { // That clock was ahead, by an unknown amount.
-		return 0, err
+	some := r.g.newNameRecord(r.tenures)
+	some.only = func(key takedown.Digest) bool { return keys[key] }
+	if err := some.update(ctx); err != nil {
+		return err
 	}
-	if g.State.Catalog().Closed(t.Holder.ID) || t.Since == 0 {
-		return t.Since, nil
+	down, err := some.stillDown(ctx, some.only)
+	for key, last := range down {
+		r.add(int(last.tenure), takedown.Entry{Key: key, Time: last.at, Cause: last.cause})
+		r.sealed = true
 	}
-	present, err := g.presentIn(ctx, t.Holder.ID)
-	return t.Since.Add(min(present.Time().Sub(now.Time()), 0)), err
+	if err == nil && len(r.last) > maxNameTakedowns {
+		err = failure.Invalid.Errorf("the name has not moved, because the other collection has over %d keys that were taken down under it", maxNameTakedowns)
+	}
+	return err
 }
 
 // presentIn is Now, except that it shows the time of logs that have been idle too.
@@ -120,9 +162,10 @@ func (r *nameRecord) readTenure(ctx context.Context, i int) (through hlc.Timesta
 	holder := r.tenures[i].Holder
 	through, gaps, err := r.g.eachDelete(ctx, holder, r.through[i], func(e takedown.Entry, key *schema.Key) error {
 		switch {
-		case len(r.last) > maxNameTakedowns:
-			return failure.Invalid.Errorf("the name has not moved, because it has had over %d deletes since the other collection got its rows, "+
-				"which is too many to check; set the property tidewater.forward_takedowns_to of %q, and switch again", maxNameTakedowns, holder.Name)
+		case r.only != nil && !r.only(e.Key):
+		case len(r.last) > maxNameTakedowns, r.only == nil && failpoint.Hit("alias/record-full") != nil:
+			return failure.Invalid.Errorf("the name has not moved, because %w while it was being checked; "+
+				"set the property tidewater.forward_takedowns_to of %q, and switch again", errTooManyDeletes, holder.Name)
 		case !r.add(i, e):
 		case key == nil:
 			r.sealed = true
@@ -185,7 +228,7 @@ func (r *nameRecord) add(tenure int, e takedown.Entry) bool {
 	return isTakedown(e.Cause)
 }
 
-// checkGaps allows only the gaps that the horizon explains. A restored copy is known to have
+// checkGaps allows only the gaps that the horizon explains, or that a restore has accepted. A restored copy is known to have
 // the holder's listings, so like a restore it must be able to prove that it knows every delete.
 func (r *nameRecord) checkGaps(t catalog.Tenure, gaps []takedown.Interval) error {
 	now := failpoint.Wall()
@@ -199,9 +242,9 @@ func (r *nameRecord) checkGaps(t catalog.Tenure, gaps []takedown.Interval) error
 			return failure.Invalid.Errorf("the name has not moved, because the other collection was restored before the horizon, and the record of the deletes in %q since then "+
 				"has expired; restore a newer backup, or set the property tidewater.forward_takedowns_to of %[1]q", t.Holder.Name)
 		}
-		if end > max(gap.After, expired) {
+		if end > max(gap.After, expired, t.Settled) {
 			return fmt.Errorf("some files under takedowns/%d/ in the object store, which have the deletes in %q until %s, are missing or cannot be read. "+
-				"If they are lost, forward that collection's takedowns before the switch, or use a collection that is newer than they are",
+				"If they are lost, forward that collection's takedowns before the switch, or create a collection under the name and fill that",
 				t.Holder.ID, t.Holder.Name, end.Time().UTC().Format(time.RFC3339))
 		}
 	}
@@ -214,7 +257,7 @@ func (r *nameRecord) takedownOf(key schema.Key, of schema.Type) (found nameTaked
 		return found, false
 	}
 	for _, t := range [...]schema.Type{schema.Int64, schema.String} {
-		form, exists := convertKey(key, of, t)
+		form, exists := key.Convert(of, t)
 		if !exists {
 			continue
 		}

@@ -22,6 +22,16 @@ type CatalogCall struct {
 	ID uint64
 	// Check is given the version of the catalog that last gave the name its meaning, and the calls that have freed it. An error stops the call.
 	Check func(made uint64, earlier []catalog.Drop) error
+	// Permit, unless nil, is asked before one collection takes a name or takedowns from another. An error stops the call.
+	Permit func(from, to *catalog.Collection) error
+}
+
+// permit asks Permit, unless from is nil because no collection has had the name, or that one has been dropped.
+func (call CatalogCall) permit(from, to *catalog.Collection) error {
+	if call.Permit == nil || from == nil {
+		return nil
+	}
+	return call.Permit(from, to)
 }
 
 // errOvertaken says that a change was prepared for a catalog that has since changed under it.
@@ -40,11 +50,12 @@ func (g *Gateway) untilCurrent(ctx context.Context, change func(*catalog.Catalog
 }
 
 // checkUnchanged returns errOvertaken unless some names have meant the same all the time since an earlier catalog.
+// A bulk import counts as a change, since no check that follows a collection's logs sees its rows.
 func checkUnchanged(earlier, now *catalog.Catalog, names ...string) error {
 	for _, name := range names {
 		was, is := earlier.Resolve(name), now.Resolve(name)
 		freed := slices.ContainsFunc(now.DropsOf(name), func(d catalog.Drop) bool { return d.Version > earlier.Version })
-		if freed || (was == nil) != (is == nil) || is != nil && is.ID != was.ID {
+		if freed || (was == nil) != (is == nil) || is != nil && (is.ID != was.ID || is.LastImport() != was.LastImport()) {
 			return errOvertaken
 		}
 	}
@@ -61,6 +72,8 @@ func findOwn(c *catalog.Catalog, name string) (*catalog.Collection, error) {
 		return nil, errIsAlias(name, def)
 	case def.Dropping():
 		return nil, failure.NotFound.Errorf("collection %q is being dropped", name)
+	case def.Importing():
+		return nil, failure.Invalid.Errorf("a bulk import is filling collection %q", name)
 	case def.Restoring() || def.CatchingUp():
 		return nil, failure.Invalid.Errorf("collection %q is being restored", name)
 	}
@@ -101,6 +114,9 @@ func (g *Gateway) CreateAlias(ctx context.Context, alias, collection string, cal
 		if err := cmp.Or(before.CheckFree(alias), def.CheckAliasRoom()); err != nil {
 			return err
 		}
+		if err := call.permit(before.Get(lastHolder(before, alias)), def); err != nil {
+			return err
+		}
 		if err := call.Check(0, before.DropsOf(alias)); err != nil {
 			return err
 		}
@@ -116,6 +132,9 @@ func (g *Gateway) Rename(ctx context.Context, from, to string, call CatalogCall)
 			return g.finishLeaving(ctx, renamed.ID, from) // The call repeats the last rename.
 		}
 		def, err := findOwn(before, from)
+		if err == nil {
+			err = call.permit(before.Get(lastHolder(before, to)), def)
+		}
 		if err == nil {
 			err = call.Check(def.NamedIn(), before.DropsOf(from))
 		}
@@ -171,7 +190,7 @@ func (g *Gateway) takeFreeName(ctx context.Context, before *catalog.Catalog, def
 	if err := t.settleChanges(ctx); err != nil {
 		return err
 	}
-	err = g.passName(ctx, name, before.Get(lastHolder(before, name)), def, func(c *catalog.Catalog) error {
+	err = g.passName(ctx, name, before.Get(lastHolder(before, name)), def, t, func(c *catalog.Catalog) error {
 		if err := checkUnchanged(before, c, name, def.Name); err != nil {
 			return err
 		}
@@ -206,6 +225,9 @@ func (g *Gateway) AlterAlias(ctx context.Context, alias, collection string, call
 		}
 		if from == to {
 			return g.fenceChanged(ctx, to.ID, lastHolder(before, alias))
+		}
+		if err := call.permit(from, to); err != nil {
+			return err
 		}
 		if err := cmp.Or(call.Check(from.AliasedIn(alias), before.DropsOf(alias)), to.CheckAliasRoom()); err != nil {
 			return err
@@ -271,7 +293,7 @@ func (g *Gateway) switchAlias(ctx context.Context, before *catalog.Catalog, alia
 		err = errNotChecked(alias, failpoint.Hit("alias/compared"))
 	}
 	if err == nil {
-		err = g.passName(ctx, alias, from, to, func(c *catalog.Catalog) error {
+		err = g.passName(ctx, alias, from, to, t, func(c *catalog.Catalog) error {
 			if err := checkUnchanged(before, c, alias, to.Name); err != nil {
 				return err
 			}
@@ -344,6 +366,9 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 		to := &catalog.Collection{}
 		if successor != "" {
 			to, err = findOwn(before, successor)
+			if err == nil {
+				err = call.permit(from, to)
+			}
 			if err != nil {
 				return err
 			}
@@ -365,7 +390,7 @@ func (g *Gateway) SetSuccessor(ctx context.Context, name, successor string, call
 // forward changes where a collection's takedowns go, waits until none can escape that, and gives to the earlier bans unless it is the zero value.
 func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to *catalog.Collection, edit func(*catalog.Naming)) error {
 	err := g.change(ctx, func(c *catalog.Catalog) error {
-		if err := checkUnchanged(before, c, from.Name); err != nil {
+		if err := checkUnchanged(before, c, from.Name, cmp.Or(to.Name, from.Name)); err != nil {
 			return err
 		}
 		naming := &c.Get(from.ID).Naming
@@ -379,8 +404,7 @@ func (g *Gateway) forward(ctx context.Context, before *catalog.Catalog, from, to
 		}
 		c.Reroute(c.Get(from.ID))
 		if to.ID != 0 && naming.Successor == to.ID && !c.Closed(to.ID) {
-			c.AddStamps(c.Get(from.ID))
-			c.AddStamps(c.Get(to.ID))
+			c.AddStampsToPair(c.Get(from.ID), c.Get(to.ID))
 		}
 		return nil
 	})

@@ -24,8 +24,11 @@ type pair struct {
 	onlyCopies bool
 	// switched says that next has taken a name from old. Copies are since partial updates, so a version vouches for no other field.
 	switched bool
-	// fields names those that either collection declares.
+	// fields names those that either collection declares, except for vectors.
 	fields []string
+	// vectors names the further vector fields whose values may be made from an original's. Each model
+	// has its own, so only a stamp can show that a copy's are current, unless they are equal.
+	vectors []string
 	// defaults has what next stores in place of a null, by field.
 	defaults map[string]schema.Value
 	// shorterLife, unless nil, passes the rows of next that its TTL has yet to expire. That TTL is shorter than old's.
@@ -69,6 +72,8 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 			p.fields = append(p.fields, f.Name)
 		}
 	}
+	p.fields = slices.DeleteFunc(p.fields, func(name string) bool { return p.old.hasVector(name) || p.next.hasVector(name) })
+	p.vectors = copiedVectors(p.old, p.next)
 	if p.sharesAge() && p.old.Properties.TTL.Relaxes(p.next.Properties.TTL) {
 		p.shorterLife = p.next.WithinTTL(g.ExpiryTime(p.next.Collection))
 	}
@@ -80,6 +85,32 @@ func (g *Gateway) pairOf(old, next catalog.ID) (*pair, error) {
 		}
 	}
 	return p, nil
+}
+
+// hasVector reports whether a name is that of a further vector field, or of a BM25 function's output.
+func (s side) hasVector(name string) bool {
+	attr := s.Schema.Attr(name)
+	return attr >= 0 && s.Schema.Attrs[attr].Type.IsVector()
+}
+
+// copiedVectors returns the further vector fields that both sides have. It adds the others if each side has some, since one may replace another.
+func copiedVectors(old, next side) (shared []string) {
+	var own [2][]string
+	for i, s := range []side{old, next} {
+		for _, f := range s.Schema.Attrs {
+			switch {
+			case !f.Type.IsVector() || f.Computed() || slices.Contains(shared, f.Name):
+			case old.hasVector(f.Name) && next.hasVector(f.Name):
+				shared = append(shared, f.Name)
+			default:
+				own[i] = append(own[i], f.Name)
+			}
+		}
+	}
+	if len(own[0]) == 0 || len(own[1]) == 0 {
+		return shared
+	}
+	return slices.Concat(shared, own[0], own[1])
 }
 
 // shows reports whether there is a row, and clients can see it.
@@ -190,12 +221,21 @@ func (p *pair) sameValues(original, copied *schema.Row, leewayOf func(name strin
 			return false
 		}
 	}
+	for _, name := range p.vectors {
+		if leewayOf(name) == noLeeway && !p.sameVector(original, copied, name) {
+			return false
+		}
+	}
 	a, b := p.old.field(original, schema.DynamicField), p.next.field(copied, schema.DynamicField)
 	if leewayOf(schema.DynamicField) == anyValue || !p.old.Schema.Dynamic || !p.next.Schema.Dynamic || bytes.Equal(a.Bytes, b.Bytes) {
 		return true
 	}
 	// This leaves out each dynamic field that the other schema declares.
 	return sameValue(p.next.Schema.WithDynamicFields(schema.Value{}, a), p.old.Schema.WithDynamicFields(schema.Value{}, b))
+}
+
+func (p *pair) sameVector(original, copied *schema.Row, name string) bool {
+	return sameValue(p.old.field(original, name), p.next.field(copied, name))
 }
 
 // sameField also returns true if a collection can have no such field.

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -76,10 +77,14 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 		}
 	}
 	// A drop of a partition is a client's takedown, so unlike expiry it goes to the collection's successor too.
-	for done := len(def.DroppedPartitions) == 0; !done; {
-		var err error
-		if done, err = g.deleteAll(Decoded(WithCause(ctx, schema.ByFilter), def.Name, def), def, def.InDroppedPartitions()); err != nil {
-			return err
+	for cause, partitions := range dropsByCause(def) {
+		dropping := Decoded(audit.WithCause(WithCause(ctx, schema.ByFilter), cause), def.Name, def)
+		for done := false; !done; {
+			var err error
+			done, err = g.deleteAll(dropping, def, def.InPartitionIDs(partitions))
+			if err != nil {
+				return err
+			}
 		}
 	}
 	logTime, err := g.Now(ctx, def.ID)
@@ -88,7 +93,7 @@ func (g *Gateway) purge(ctx context.Context, def *catalog.Collection) error {
 	}
 	// A delete cannot be undone, so it also waits for the logs' time, and for this gateway's clock even if that is outvoted.
 	now := slices.MinFunc([]time.Time{g.ExpiryTime(def), logTime.Time(), failpoint.Wall()}, time.Time.Compare)
-	ctx = WithCause(ctx, schema.Expiry)
+	ctx = audit.WithCause(WithCause(ctx, schema.Expiry), audit.NewCause(audit.Expiry, audit.TheCluster, ""))
 	for hidden, done := def.Visible(now).Not(), false; !done; {
 		if done, err = g.deleteAll(Decoded(ctx, "", def), def, hidden); err != nil || !final {
 			return err
@@ -223,7 +228,7 @@ func purgeInRounds(ctx context.Context, due func() []*catalog.Collection, purge 
 // due returns the collections that this gateway should purge.
 func (p Purger) due() (defs []*catalog.Collection) {
 	for _, def := range p.Gateway.State.Catalog().Collections {
-		if def.HidesRows() && !def.Dropping() && !def.Restoring() && p.Gateway.purges(def.ID) {
+		if def.HidesRows() && !def.Dropping() && !def.Restoring() && !def.Importing() && p.Gateway.purges(def.ID) {
 			defs = append(defs, def)
 		}
 	}

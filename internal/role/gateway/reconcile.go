@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 )
 
 // This file reads the same keys in both collections of a pair, and mends the successor's rows.
@@ -102,6 +103,7 @@ func sortedKeys(keys []schema.Key) []schema.Key {
 
 // reconcile mends what it can of some keys' copies, and returns the keys that may still differ.
 func (p *pair) reconcile(ctx context.Context, keys []schema.Key) (differing []schema.Key, _ error) {
+	ctx = audit.WithAction(ctx, audit.Switch)
 	ctx = p.ownWrites(ctx)
 	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
 		originals, copies, err := p.readBoth(ctx, some)
@@ -258,6 +260,7 @@ func (p *pair) scanPage(ctx context.Context, after *schema.Key) (suspects []sche
 // repeatDeletes takes keys that have changed in the old collection. It deletes from the
 // successor those that now have no original, unless they have changed there since a snapshot.
 func (p *pair) repeatDeletes(ctx context.Context, keys []schema.Key, since hlc.Timestamp) error {
+	ctx = audit.WithAction(ctx, audit.Switch)
 	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
 		originals, err := p.readKeys(ctx, p.old, some, false)
 		if err != nil {

@@ -58,6 +58,7 @@ func (g *Gateway) sendByName(ctx context.Context, c *serving.Collection, def *ca
 	if err := g.checkLateCopies(ctx, def, name, &w); err != nil {
 		return 0, nil, err
 	}
+	g.noteSuccessorTime(ctx, def, &w)
 	if len(def.Naming.Takers) == 0 {
 		return g.sendAndForward(ctx, c, def, w)
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/data/filter"
@@ -25,18 +24,6 @@ func typeOfKey(key schema.Key, def *catalog.Collection) schema.Type {
 	return def.Schema.Key.Type
 }
 
-// convertKey returns what stands for a key in a collection with some type of key. As with bans, 7 stands for "7".
-func convertKey(key schema.Key, from, to schema.Type) (_ schema.Key, exists bool) {
-	switch {
-	case from == to:
-		return key, true
-	case to == schema.String:
-		return schema.Key{Str: strconv.FormatInt(key.Int, 10)}, true
-	}
-	n, err := strconv.ParseInt(key.Str, 10, 64)
-	return schema.Key{Int: n}, err == nil && strconv.FormatInt(n, 10) == key.Str
-}
-
 // keysFor converts keys of any type to those of a collection, and leaves out those that it cannot have.
 func keysFor(def *catalog.Collection, keys []schema.Key) (converted []schema.Key) {
 	for _, key := range keys {
@@ -44,7 +31,7 @@ func keysFor(def *catalog.Collection, keys []schema.Key) (converted []schema.Key
 		if key.Str != "" {
 			from = schema.String
 		}
-		if form, exists := convertKey(key, from, def.Schema.Key.Type); exists {
+		if form, exists := key.Convert(from, def.Schema.Key.Type); exists {
 			converted = append(converted, form)
 		}
 		if key == (schema.Key{}) {

@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
@@ -48,6 +49,7 @@ func (g *Gateway) applySuperseded(ctx context.Context, old protocol.SupersededWr
 		if w.Time <= lost[0].After {
 			continue
 		}
+		ctx := audit.WithCause(ctx, w.Audit.As(audit.Returned))
 		lifts, lifted, err := g.liftsSince(ctx, append(heirs, def), w)
 		if err != nil {
 			return none, err
@@ -169,12 +171,12 @@ func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection
 	if p.old.AwaitsSwitchTo(p.next.Collection) {
 		return p.deleteTakenDown(ctx, (*filter.Expr)(nil).Among(&p.next.Schema, sortedKeys(keys)))
 	}
-	since, version := w.Time, uint64(0)
+	r := relisting{deleted: w.Time, since: w.Time}
 	moves := g.State.Catalog().Moves
 	if i := slices.IndexFunc(moves, func(m catalog.Move) bool { return m.From == def.ID && p.next.HasName(m.Name) }); i >= 0 {
-		since = max(since, moves[i].At)
+		r.since = max(r.since, moves[i].At)
 		if force.Version != 0 && moves[i].Version > force.Version { // Only then is it sure that the successor had stamps by the switch.
-			version = moves[i].Version
+			r.version, r.timed = moves[i].Version, force.Timed
 		}
 	}
 	for some := range slices.Chunk(sortedKeys(keys), comparedKeys) {
@@ -183,11 +185,13 @@ func (g *Gateway) forwardSuperseded(ctx context.Context, def *catalog.Collection
 			return err
 		}
 		gone := slices.DeleteFunc(some, func(key schema.Key) bool { return originals.rows[key] != nil })
-		spared, err := g.deleteReturned(p.ownWrites(ctx), p.next.Collection, gone, since, version)
-		if err != nil {
-			return err
+		for shard, part := range split(Mutation{Deletes: gone}, len(p.next.Shards)) {
+			spared, err := g.deleteReturned(p.ownWrites(ctx), p.next.Collection, part.Deletes, r.orByForceOf(p.next.Shards[shard]))
+			if err != nil {
+				return err
+			}
+			g.logKeys(sparedMessage, p.next.Collection, spared)
 		}
-		g.logKeys(sparedMessage, p.next.Collection, spared)
 	}
 	return nil
 }
@@ -199,7 +203,7 @@ func (g *Gateway) deleteAgain(ctx context.Context, def *catalog.Collection, w pr
 			return nil, err
 		}
 	}
-	spared, err = g.deleteReturned(ctx, def, w.Deletes, w.Time, force.Version)
+	spared, err = g.deleteReturned(ctx, def, w.Deletes, relisting{w.Time, w.Time, force.Version, force.Timed})
 	if err == nil && len(w.Bans) > 0 && len(spared) > 0 {
 		_, err = g.DeleteIfBanned(ctx, def.ID, spared)
 	}

@@ -28,6 +28,8 @@ const maxBansLookedUp = 1 << 16
 type takeoverKey struct {
 	name string
 	to   catalog.ID
+	// lastImport is to's. A scan that began before a bulk import has not seen its rows.
+	lastImport int64
 }
 
 // takeover is one such check. Its scan runs in the background, since it may take longer than a call may last.
@@ -46,6 +48,9 @@ type takeover struct {
 	written, deleted *changedKeys
 	// suspects has every key that the collection may show and must not, as of the last collect.
 	suspects map[schema.Key]bool
+	// skipped says that the record has passed over some deletes. The keys in unchecked have yet to be looked up in those.
+	skipped   bool
+	unchecked []schema.Key
 }
 
 // checkTakedowns scans a collection that is to take a name, and settles what it finds. It returns nil if there is nothing to check.
@@ -71,7 +76,7 @@ func (g *Gateway) checkTakedowns(ctx context.Context, before *catalog.Catalog, n
 			}
 		}
 	}
-	t := g.resumeTakeover(takeoverKey{name, to.ID}, tenures)
+	t := g.resumeTakeover(takeoverKey{name, to.ID, to.LastImport()}, tenures)
 	if t == nil {
 		t = g.beginTakeover(name, to, before.Resolve(name), tenures)
 	}
@@ -107,7 +112,7 @@ func (g *Gateway) beginTakeover(name string, to, holder *catalog.Collection, ten
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	t := &takeover{
-		takeoverKey: takeoverKey{name, to.ID}, g: g, keyType: to.Schema.Key.Type, scanned: make(chan struct{}),
+		takeoverKey: takeoverKey{name, to.ID, to.LastImport()}, g: g, keyType: to.Schema.Key.Type, scanned: make(chan struct{}),
 		record: g.newNameRecord(tenures), suspects: map[schema.Key]bool{},
 		close: func() {
 			cancel()
@@ -132,7 +137,7 @@ func (g *Gateway) beginTakeover(name string, to, holder *catalog.Collection, ten
 		close(t.scanned)
 		for t.scanErr == nil && wait.Sleep(ctx, unattendedPause) == nil {
 			t.mu.Lock()
-			_ = t.collect(ctx) // The next call covers the same changes, or reports that they are lost.
+			_ = t.catchUp(ctx) // The next call covers the same changes, or reports that they are lost.
 			t.mu.Unlock()
 		}
 	})
@@ -160,7 +165,7 @@ func (g *Gateway) resumeTakeover(key takeoverKey, tenures []catalog.Tenure) *tak
 	}
 	t := left.(*takeover)
 	usable := slices.EqualFunc(t.record.tenures, tenures, func(a, b catalog.Tenure) bool {
-		return a.Holder.ID == b.Holder.ID && a.After == b.After && a.Through == b.Through && a.Since == b.Since
+		return a.Holder.ID == b.Holder.ID && a.After == b.After && a.Through == b.Through && a.Settled == b.Settled
 	})
 	select {
 	case <-t.scanned:
@@ -187,10 +192,8 @@ func (t *takeover) end(err error) {
 
 // scan finds the first suspects. It reads the collection's keys only to name those that are known by their digests alone.
 func (t *takeover) scan(ctx context.Context) error {
-	if err := t.record.begin(ctx, t.to); err != nil {
-		return err
-	}
-	if err := t.record.update(ctx); err != nil {
+	byKey, err := t.readRecord(ctx)
+	if err != nil {
 		return err
 	}
 	unnamed, err := t.loadBans(ctx)
@@ -202,14 +205,28 @@ func (t *takeover) scan(ctx context.Context) error {
 		return ErrDropped
 	}
 	maps.Copy(t.suspects, keySet(keysFor(def, t.record.keys)))
-	mayHave, err := t.mayHaveAny(ctx, def, unnamed)
+	mayHave := byKey
+	if !byKey {
+		mayHave, err = t.mayHaveAny(ctx, def, unnamed)
+	}
 	if err != nil || !mayHave {
 		return cmp.Or(err, failpoint.Hit("alias/scanning"))
 	}
-	return t.g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
+	err = t.g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
 		t.suspect(keys)
-		return cmp.Or(failpoint.Hit("alias/scanning"), failpoint.Hit("alias/reading-keys"), t.collect(ctx))
+		if byKey {
+			t.postpone(keys)
+		}
+		err := cmp.Or(failpoint.Hit("alias/scanning"), failpoint.Hit("alias/reading-keys"), t.collect(ctx))
+		if err != nil || len(t.unchecked) < lookedUpAtOnce {
+			return err
+		}
+		return t.lookUpUnchecked(ctx)
 	})
+	if err != nil {
+		return err
+	}
+	return t.lookUpUnchecked(ctx)
 }
 
 // loadBans also suspects the keys of the name's new bans. It returns the digests of those whose keys it cannot tell.
@@ -257,6 +274,7 @@ func (t *takeover) suspect(keys []schema.Key) {
 func (t *takeover) collect(ctx context.Context) error {
 	written, err := t.written.take(ctx)
 	t.suspect(written)
+	t.postpone(written)
 	def := t.g.State.Catalog().Get(t.to)
 	if err != nil || t.deleted == nil || def == nil {
 		return err
@@ -267,6 +285,14 @@ func (t *takeover) collect(ctx context.Context) error {
 	}
 	maps.Copy(t.suspects, keySet(keysFor(def, deleted)))
 	return err
+}
+
+// catchUp makes the suspects complete.
+func (t *takeover) catchUp(ctx context.Context) error {
+	if err := t.collect(ctx); err != nil {
+		return err
+	}
+	return t.lookUpUnchecked(ctx)
 }
 
 // settle returns nil once the collection shows no key that had been taken down or banned under the name when it was called.
@@ -291,7 +317,7 @@ func (t *takeover) settleChanges(ctx context.Context) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	err := t.collect(ctx)
+	err := t.catchUp(ctx)
 	if err == nil {
 		err = t.record.update(ctx)
 	}
@@ -318,6 +344,9 @@ func (t *takeover) settleSuspects(ctx context.Context) error {
 	def := t.g.State.Catalog().Get(t.to)
 	if def == nil {
 		return ErrDropped
+	}
+	if err := t.dropSettled(ctx, def, down); err != nil {
+		return err
 	}
 	var held []heldRow
 	var refused []schema.Key
@@ -361,8 +390,8 @@ func (t *takeover) refusal(def *catalog.Collection, keys []schema.Key) error {
 		remedy += "; 'tidewater bans copy " + t.name + " " + def.Name + "' deletes the banned ones"
 	}
 	return failure.Invalid.Errorf("the name has not moved, because %[1]q has rows whose keys were taken down or banned under %[2]q, and not listed again there. "+
-		"If they are the same listings, %[3]s. Then repeat the call, and insert again any that should be listed. If they are unrelated, give %[1]q another name or alias. The keys, %[4]d in all: %[5]s",
-		def.Name, t.name, remedy, len(keys), schema.NameKeys(sortedKeys(keys)))
+		"If they are the same listings, %[3]s. Then repeat the call, and insert through %[2]q any that should be listed. If they are unrelated, give %[1]q another name or alias. The keys, %[4]d in all: %[5]s",
+		def.Name, t.name, remedy, len(keys), schema.NameKeys(def.Schema.Key.Type, sortedKeys(keys)))
 }
 
 // checkedBans returns those of the name's records that the last settle knew of. If t is nil, it returns them all.

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -40,10 +43,11 @@ func (g *Gateway) findWrites(ctx context.Context, def *catalog.Collection, withi
 			}
 		}
 	}
-	if recent.After <= within.After {
-		return true, nil
+	whole = true
+	if recent.After > within.After {
+		whole, err = lastwrite.Writes(ctx, g.Store, def, within, recent.After, last)
 	}
-	return lastwrite.Writes(ctx, g.Store, def, within, recent.After, last)
+	return whole && def.BulkImportBase() == 0, err // No log has had the rows of a bulk import.
 }
 
 // mayHaveAny returns false if the records show that a collection has no row for any of some bans, or of the name's sealed takedowns.
@@ -138,34 +142,55 @@ func (r *nameRecord) stillDown(ctx context.Context, wanted func(takedown.Digest)
 	return down, nil
 }
 
-// TakedownsOfFreeName returns what a name keeps down against the rows of a backed-up collection, which is to be restored under it.
+// TakedownsOfFreeName visits what a name keeps down, for a restore under it.
 // It leaves out the deletes of the holders that the restore reads itself.
-func (g *Gateway) TakedownsOfFreeName(ctx context.Context, name string, backedUp *catalog.Collection, read []catalog.ID) ([]takedown.Deletion, error) {
+func (g *Gateway) TakedownsOfFreeName(ctx context.Context, name string, read []catalog.ID, visit func([]takedown.Deletion) error) error {
 	current, err := g.CurrentCatalog(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	to := &catalog.Collection{Notes: backedUp.Notes, Origin: &catalog.Origin{}}
-	tenures, err := g.tenuresBefore(ctx, current, name, to)
+	tenures, err := g.tenuresBefore(ctx, current, name, &catalog.Collection{})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	r := g.newNameRecord(tenures)
-	for i, t := range tenures {
-		if slices.Contains(read, t.Holder.ID) {
-			r.through[i] = hlc.Max
+	// If the deletes are too many to hold, it takes a part of the digests at a time.
+	for part, parts := uint64(0), uint64(1); part < parts; {
+		r := g.newNameRecord(tenures)
+		inPart := func(key takedown.Digest) bool { return scaled(key, parts) == part }
+		if parts > 1 {
+			r.only = inPart
 		}
+		for i, t := range tenures {
+			if slices.Contains(read, t.Holder.ID) {
+				r.through[i] = hlc.Max
+			}
+		}
+		err := r.update(ctx)
+		if errors.Is(err, errTooManyDeletes) {
+			part, parts = 2*part, 2*parts
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		down, err := r.stillDown(ctx, inPart)
+		if err != nil {
+			return err
+		}
+		var deletions []takedown.Deletion
+		for key, last := range down {
+			deletions = append(deletions, takedown.Deletion{Key: key, Time: last.at, In: g.placeOf(tenures[last.tenure].Holder)})
+		}
+		if err := visit(deletions); err != nil {
+			return err
+		}
+		part++
 	}
-	if err := r.begin(ctx, to.ID); err != nil {
-		return nil, err
-	}
-	if err := r.update(ctx); err != nil {
-		return nil, err
-	}
-	down, err := r.stillDown(ctx, func(takedown.Digest) bool { return true })
-	var deletions []takedown.Deletion
-	for key, last := range down {
-		deletions = append(deletions, takedown.Deletion{Key: key, Time: last.at, In: g.placeOf(tenures[last.tenure].Holder)})
-	}
-	return deletions, err
+	return nil
+}
+
+// scaled returns which of n equal ranges has a digest.
+func scaled(key takedown.Digest, n uint64) uint64 {
+	index, _ := bits.Mul64(binary.BigEndian.Uint64(key[:]), n)
+	return index
 }

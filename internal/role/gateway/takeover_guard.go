@@ -190,7 +190,7 @@ func (g *Gateway) keepDown(ctx context.Context, holder, to *catalog.Collection, 
 	for len(shown) > 0 && to.IsRestoredCopyOf(holder, g.Net.Cluster()) {
 		// The name may have moved by now, so this must spare a key that has been listed again under it.
 		n := ConditionalBatch(shown)
-		_, skipped, err := g.WriteRestored(ctx, to.ID, Mutation{Deletes: shown[:n]}, protocol.Condition{UnchangedSince: taker.At})
+		_, skipped, err := g.WriteRestored(holding(ctx), to.ID, Mutation{Deletes: shown[:n]}, protocol.Condition{UnchangedSince: taker.At})
 		if err == nil {
 			skipped, err = g.shownKeys(ctx, to.ID, skipped)
 		}
@@ -203,7 +203,7 @@ func (g *Gateway) keepDown(ctx context.Context, holder, to *catalog.Collection, 
 		shown = shown[n:]
 	}
 	if len(shown) > 0 {
-		return fmt.Errorf("%q has the keys %s", to.Name, schema.NameKeys(shown))
+		return fmt.Errorf("%q has the keys %s", to.Name, schema.NameKeys(to.Schema.Key.Type, shown))
 	}
 	progress.through = recent.Through
 	return nil

@@ -90,7 +90,7 @@ func (g *Gateway) holdBatch(ctx context.Context, def *catalog.Collection, rows [
 	kept := map[schema.Key]bool{}
 	for len(keys) > 0 {
 		n := ConditionalBatch(keys)
-		written, skipped, err := g.WriteRestored(ctx, def.ID, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: since})
+		written, skipped, err := g.WriteRestored(holding(ctx), def.ID, Mutation{Deletes: keys[:n]}, protocol.Condition{UnchangedSince: since})
 		if err != nil {
 			return nil, err
 		}
@@ -136,38 +136,48 @@ var ErrWritesUnrecorded = errors.New("its record of writes has a gap, so the res
 // UnchangedSinceOpening returns those keys that a restored collection has taken no write of since it opened, and the strong
 // snapshot up to which that is so.
 func (g *Gateway) UnchangedSinceOpening(ctx context.Context, def *catalog.Collection, keys []schema.Key) ([]schema.Key, hlc.Timestamp, error) {
-	recent, err := g.ChangesAfter(ctx, def.ID, def.Origin.Opened)
+	unchanged := make(map[takedown.Digest]schema.Key, len(keys))
+	for _, key := range keys {
+		unchanged[takedown.DigestOf(key)] = key
+	}
+	through, err := g.eachChangeSinceOpening(ctx, def, func(key takedown.Digest) error {
+		delete(unchanged, key)
+		return nil
+	})
 	if err != nil {
 		return nil, 0, err
 	}
-	unchanged := make(map[schema.Key]takedown.Digest, len(keys))
-	for _, key := range keys {
-		unchanged[key] = takedown.DigestOf(key)
+	return slices.Collect(maps.Values(unchanged)), through, nil
+}
+
+// eachChangeSinceOpening visits every key that has been written in a restored collection since it opened, and some that
+// have been deleted. It returns the strong snapshot up to which that is so.
+func (g *Gateway) eachChangeSinceOpening(ctx context.Context, def *catalog.Collection, visit func(takedown.Digest) error) (hlc.Timestamp, error) {
+	recent, err := g.ChangesAfter(ctx, def.ID, def.Origin.Opened)
+	if err != nil {
+		return 0, err
 	}
 	for _, change := range recent.Changes {
 		for _, key := range slices.Concat(change.Deletes, change.Rows.Keys) {
-			delete(unchanged, key)
-		}
-	}
-	if sealed := (takedown.Interval{After: def.Origin.Opened, Through: recent.After}); sealed.After < sealed.Through {
-		byDigest := make(map[takedown.Digest]schema.Key, len(unchanged))
-		for key, digest := range unchanged {
-			byDigest[digest] = key
-		}
-		gaps, err := takedown.NewWriteRecord(g.Store, uint64(def.ID)).Scan(ctx, sealed, len(def.Shards), func(writes []takedown.Entry) error {
-			for _, w := range writes {
-				if key, ok := byDigest[w.Key]; ok {
-					delete(unchanged, key)
-				}
+			if err := visit(takedown.DigestOf(key)); err != nil {
+				return 0, err
 			}
-			return nil
-		})
-		if err != nil {
-			return nil, 0, err
-		}
-		if len(gaps) > 0 {
-			return nil, 0, failure.Invalid.Errorf("collection %q: %w", def.Name, ErrWritesUnrecorded)
 		}
 	}
-	return slices.Collect(maps.Keys(unchanged)), recent.Through, nil
+	sealed := takedown.Interval{After: def.Origin.Opened, Through: recent.After}
+	if sealed.After >= sealed.Through {
+		return recent.Through, nil
+	}
+	gaps, err := takedown.NewWriteRecord(g.Store, uint64(def.ID)).Scan(ctx, sealed, len(def.Shards), func(writes []takedown.Entry) error {
+		for _, w := range writes {
+			if err := visit(w.Key); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && len(gaps) > 0 {
+		err = failure.Invalid.Errorf("collection %q: %w", def.Name, ErrWritesUnrecorded)
+	}
+	return recent.Through, err
 }

@@ -63,7 +63,7 @@ const (
 // compaction, so zero means that the index is in its final shape. Under steady writes some seal
 // and some compaction are always under way, so it then counts only what is more than routine.
 func (g *Gateway) PendingRows(ctx context.Context, id catalog.ID) (int, error) {
-	c, err := g.Readable(ctx, id)
+	c, err := g.Maintainable(ctx, id)
 	if err != nil {
 		return 0, err
 	}

@@ -13,24 +13,27 @@ import (
 )
 
 // This file records which write of its original a copy was made from. A copy that is true when it is written takes that row's
-// stamp, plus the number of fields that the successor has. Any other write leaves a random one. See journal/api/row-stamps.md.
+// stamp, plus the numbers of fields that the two collections have. Any other write leaves a random one. See journal/api/row-stamps.md.
 
 // vouchTimeout bounds the reading of a write's originals. The write goes ahead without them, and the switch then compares every field.
 const vouchTimeout = 5 * time.Second
 
+// fieldCounts exceeds the number of any schema's fields, hidden ones included.
+const fieldCounts = 2 * schema.MaxFields
+
 func (p *pair) hasStamps() bool { return p.old.HasStamps() && p.next.HasStamps() }
 
-// addStamps gives stamps to a collection and its successor that were paired below compat.Stamped.
+// addStamps gives stamps to a collection and its successor that were paired under an earlier cluster version.
 func (g *Gateway) addStamps(ctx context.Context, old, next *catalog.Collection) error {
-	if old.HasStamps() && next.HasStamps() || !g.Allows(compat.Stamped) {
+	complete := catalog.PairHasStamps(old, next) && (old.HasSuccessorTimes() || !g.Allows(compat.Audited))
+	if complete || !g.Allows(compat.Stamped) {
 		return nil
 	}
 	err := g.change(ctx, func(c *catalog.Catalog) error {
 		if c.Closed(old.ID) || c.Closed(next.ID) {
 			return ErrDropped
 		}
-		c.AddStamps(c.Get(old.ID))
-		c.AddStamps(c.Get(next.ID))
+		c.AddStampsToPair(c.Get(old.ID), c.Get(next.ID))
 		return nil
 	})
 	if err == nil {
@@ -44,24 +47,26 @@ func (g *Gateway) addStamps(ctx context.Context, old, next *catalog.Collection) 
 
 // vouched returns a row of the successor with the stamp of a true copy.
 func (p *pair) vouched(copied schema.Row, original *schema.Row) schema.Row {
-	stamp := p.old.field(original, schema.StampField).Int + int64(len(p.next.Schema.Attrs))
+	stamp := p.old.field(original, schema.StampField).Int + int64(len(p.old.Schema.Attrs)*fieldCounts+len(p.next.Schema.Attrs))
 	return p.next.withField(copied, schema.StampField, schema.Value{Type: schema.Int64, Int: stamp})
 }
 
-// fieldsCopied returns how many fields s had when a row was copied to it from one of from's, as that now is. It is 0 if it was not.
-func (s side) fieldsCopied(row *schema.Row, from side, source *schema.Row) int {
+// fieldsCopied returns how many fields s and from had when a row was copied to s from one of from's, as that now is. Both are 0 if it was not.
+func (s side) fieldsCopied(row *schema.Row, from side, source *schema.Row) (own, ofSource int) {
 	n := s.field(row, schema.StampField).Int - from.field(source, schema.StampField).Int
-	if n < 0 || n > int64(len(s.Schema.Attrs)) {
-		return 0
+	if n < 0 || n >= fieldCounts*fieldCounts || int(n%fieldCounts) > len(s.Schema.Attrs) {
+		return 0, 0
 	}
-	return int(n)
+	return int(n % fieldCounts), int(n / fieldCounts)
 }
 
-// leewayByStamps excuses the fields that a true copy could set. In a switch back, the original may be the copy.
+// leewayByStamps excuses the fields that a true copy could set, unless its original has
+// since gained a value there as the default of a new field. In a switch back, the original may be the copy.
 func (p *pair) leewayByStamps(original, copied *schema.Row) func(name string) leeway {
-	forth, back := p.next.fieldsCopied(copied, p.old, original), p.old.fieldsCopied(original, p.next, copied)
+	forth, seen := p.next.fieldsCopied(copied, p.old, original)
+	back, _ := p.old.fieldsCopied(original, p.next, copied)
 	return func(name string) leeway {
-		if forth > 0 && p.next.Schema.Attr(name) < forth {
+		if forth > 0 && p.next.Schema.Attr(name) < forth && (p.old.Schema.Attr(name) < seen || p.old.field(original, name).Null()) {
 			return anyValue
 		}
 		if back > 0 && p.old.Schema.Attr(name) < back && !p.next.mayPredate(copied, name) {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -22,6 +24,8 @@ import (
 type Mutation struct {
 	Deletes []schema.Key
 	Rows    schema.Rows
+	// AuditOnly takes the place of Deletes for keys that are recorded as deleted, and left as they are. See protocol.GuardFlags.
+	AuditOnly []schema.Key
 	// Confirm is for a delete by filter: see shardclient.Write.
 	Confirm bool
 	Retry   shardclient.Retry
@@ -70,8 +74,20 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 			return 0, nil, err
 		}
 	}
+	var unnoted error
+	if m.Retry.Version.Field != 0 {
+		unnoted, err = g.beforeVersionedDelete(ctx, id)
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+	if len(m.AuditOnly) > 0 && g.Allows(compat.Audited) {
+		m.Deletes, m.Retry.AuditOnly = m.AuditOnly, true
+	}
+	c.Def().Schema.Place(&m.Rows)
 	parts, newest := split(m, len(c.Def().Shards)), c.Newest()
 	m.Retry.Restored = c.Def().RestoredFromElsewhere(g.Net.Cluster())
+	m.Retry.Imported = g.newestDefinition(c).BulkImportBase()
 	if len(m.Deletes) > 0 {
 		m.Retry.Cause = g.causeOf(ctx)
 	}
@@ -92,9 +108,9 @@ func (g *Gateway) WriteIf(ctx context.Context, id catalog.ID, m Mutation, condit
 		parts[i].Tags = newest.Tag(&parts[i].Rows)
 	}
 	at, skipped, err := g.send(ctx, c, shardclient.Write{
-		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Edits: m.edits(parts), Bans: bans, BanMode: banMode,
+		Parts: parts, Confirm: m.Confirm, Retry: m.Retry, Condition: condition, Edits: m.edits(parts), Bans: bans, BanMode: banMode, Audit: g.auditOf(ctx, &m),
 	})
-	return at, skipped, g.Explain(id, err)
+	return at, skipped, cmp.Or(g.Explain(id, err), unnoted)
 }
 
 // WriteRestored is WriteIf for a backup's keys or rows. They are in their stored form, so they mean the same under every definition.
@@ -174,7 +190,7 @@ func split(m Mutation, shards int) []schema.Write {
 
 // Now returns a timestamp at or after every write acknowledged so far.
 func (g *Gateway) Now(ctx context.Context, id catalog.ID) (hlc.Timestamp, error) {
-	c, err := g.Readable(ctx, id)
+	c, err := g.Maintainable(ctx, id)
 	if err != nil {
 		return 0, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -62,7 +63,7 @@ func (c *courier) hold(delta view.Delta, now time.Time) *held {
 		h.read = sync.OnceValues(func() (*segment.Parcels, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), readPatience) // others wait for it too
 			defer cancel()
-			return segment.ReadParcels(ctx, c.store, delta.File)
+			return segment.ReadParcels(peercache.Fresh(ctx), c.store, delta.File)
 		})
 	}
 	h.asked, c.held = now, slices.Insert(c.held, 0, h)

@@ -86,6 +86,7 @@ func (w *Worker) writeRegions(ctx context.Context, job protocol.Job, base hlc.Ti
 		r := view.Region{
 			File: view.BaseFile(job.Prefix, i), Base: base, Rows: part.Len(), Bytes: part.Size(),
 			Normalized: job.Metric == vector.Cosine, Sketch: placement.Sketch(cellmap.Middle(part.Centres, job.Dim)),
+			Lengths: view.MeasureLengths(part.Vectors, job.Dim),
 		}
 		part.Precision = job.Precision
 		writes.Go(func() error {

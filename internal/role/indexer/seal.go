@@ -6,8 +6,10 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/cellmap"
@@ -53,13 +55,16 @@ func (w *Worker) Seal(ctx context.Context, job protocol.SealJob) (result protoco
 	rows = appendRemnants(rows, remnants, append(earlier, seals...))
 	var sections []segment.Section
 	if len(a.Regions) > 0 {
-		sections = route(a, rows, job.Dim)
-		result.Sections = describe(sections)
+		sections = route(a, rows, job.Dim, cpu.Handoff)
+		result.Sections = describe(sections, job.Dim)
 	} else if result.Regions, err = w.writeFirstRegions(ctx, job, rows); err != nil {
 		return result, err
 	}
-	result.Delta, err = w.writeDelta(ctx, job.Job, view.Delta{After: job.After, Through: job.Through}, job.Regions, changed, sections)
-	return result, err
+	result.Delta, sections = layOutDelta(job.Job, view.Delta{After: job.After, Through: job.Through}, job.Regions, changed, sections)
+	if job.Ticket != "" && w.Offer != nil {
+		ctx = peercache.Early(ctx, func() { w.Offer(job.Ticket, result) })
+	}
+	return result, segment.WriteDelta(ctx, w.store, result.Delta.File, changed, sections)
 }
 
 // sealsAtOnce files are read together: those of a few cuts.
@@ -121,7 +126,7 @@ func appendRemnants(rows []arrival, holdings []*segment.Holding, seals []*segmen
 const rowsPerRouter = 8192
 
 // route returns a section for each region of the atlas.
-func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
+func route(a *cellmap.Atlas, rows []arrival, dim int, priority cpu.Priority) []segment.Section {
 	cells := make([]ivf.Probe, len(rows))
 	share := max(rowsPerRouter, len(rows)/cpu.Cores()+1)
 	var routers panics.Group
@@ -131,12 +136,13 @@ func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
 				var tagged bool
 				cells[i], tagged = a.Find(rows[i].tag)
 				if !tagged {
+					kernel.Prefetch(rows[min(i+1, len(rows)-1)].Vector)
 					cells[i] = a.Table.Assign(rows[i].Vector, rows[i].Key.Hash())
 				}
 			}
 			return nil
 		}
-		routers.Go(func() error { return cpu.Run(cpu.Handoff, routeShare) })
+		routers.Go(func() error { return cpu.Run(priority, routeShare) })
 	}
 	_ = routers.Wait()
 
@@ -153,12 +159,13 @@ func route(a *cellmap.Atlas, rows []arrival, dim int) []segment.Section {
 	return sections
 }
 
-func describe(sections []segment.Section) (described []protocol.Section) {
+func describe(sections []segment.Section, dim int) (described []protocol.Section) {
 	for _, s := range sections {
 		if s.Len() == 0 {
 			continue
 		}
 		d, counts := protocol.Section{Region: s.Region, Rows: s.Len(), Bytes: s.Size()}, make([]int, slices.Max(s.Cells)+1)
+		d.Longest = view.MeasureLengths(s.Vectors, dim).Longest
 		for _, cell := range s.Cells {
 			counts[cell]++
 			if counts[cell] > d.Crowd {

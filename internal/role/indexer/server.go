@@ -1,5 +1,5 @@
 // Package indexer is the index role. It routes the shards' sealed rows to their
-// regions, compacts regions, merges deltas, writes checkpoints, and hands new ones to a large cluster's query nodes.
+// regions, compacts regions, merges deltas, writes checkpoints, builds bulk imports, and hands new deltas to a large cluster's query nodes.
 //
 // Invariant: the rows in a job's files depend on nothing but the job and the files
 // that it names. An index node keeps only caches, so any node may run any job, twice too.
@@ -8,6 +8,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,7 +38,7 @@ const (
 	// shelfPerCore is about a minute of what a core writes in a bulk load. It is
 	// allowed for shelfCores at most.
 	shelfPerCore, shelfCores = 640 << 20, 8
-	// tidyEvery is how long the shelf and the courier may keep what has expired.
+	// tidyEvery is how long the caches may keep what has expired.
 	tidyEvery = 10 * time.Second
 	// An owner may reach a view a little after it is published. Waiting for it costs
 	// far less than replaying a large collection's deltas.
@@ -46,12 +47,17 @@ const (
 
 // Server runs jobs for the coordinator, and refuses those it has no room for.
 type Server struct {
-	node    cluster.Node
-	seconds *prometheus.HistogramVec
-	shelf   *peercache.Shelf
-	mark    string
-	courier courier
+	node     cluster.Node
+	seconds  *prometheus.HistogramVec
+	shelf    *peercache.Shelf
+	gateways *peercache.GatewayCache
+	mark     string
+	courier  courier
+	stored   chan storedDelta // see readBack
 }
+
+// gatewayCachePerCore lets a node of eight cores hold all the centroids of 400 million rows of 128 dimensions.
+const gatewayCachePerCore = 128 << 20
 
 // New registers the role's handlers.
 func New(node cluster.Node) *Server {
@@ -59,9 +65,11 @@ func New(node cluster.Node) *Server {
 		Name: "tidewater_index_job_seconds", Help: "Time taken by index jobs.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 3, 9),
 	}, []string{"job", "outcome"})}
+	s.stored = make(chan storedDelta, maxReadBacks)
 	s.shelf, s.mark = peercache.NewShelf(node.Store, node.Net, shelfPerCore*min(cpu.Cores(), shelfCores)), peercache.Mark(node.Net.Self())
+	s.gateways = peercache.ServeGateways(node.Net, node.Store, node.State.Views, gatewayCachePerCore*cpu.Cores())
 	w := NewWorker(s.shelf)
-	w.Lender = lender(node.Net)
+	w.Lender, w.Offer = lender(node.Net), peercache.ServeOffers(node.Net, protocol.DeltaOfferMethod).Make
 	rewritten := promauto.With(node.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidewater_index_rewritten_rows_total", Help: "Live rows that compaction has rewritten, evicted ones included.",
 	})
@@ -70,14 +78,36 @@ func New(node cluster.Node) *Server {
 		if err == nil {
 			rewritten.Add(float64(result.Rows()))
 		}
+		result.Busy = node.Busy()
 		return result, err
 	}
-	protocol.SealJobMethod.Serve(node.Net, maxSealJobs, handler(s, "seal", atPriority(cpu.Handoff, w.Seal)))
+	seal := func(ctx context.Context, job protocol.SealJob) (protocol.Sealed, error) {
+		result, err := w.Seal(peercache.HeldBy(peercache.Fresh(ctx), job.Holders), job)
+		result.Busy = node.Busy()
+		return result, err
+	}
+	handleSeal := handler(s, "seal", atPriority(cpu.Handoff, seal))
+	protocol.SealJobMethod.Serve(node.Net, maxSealJobs, func(ctx context.Context, ask protocol.Abridged[protocol.SealJob, *protocol.SealJob]) (protocol.Sealed, error) {
+		result, err := handleSeal(ctx, ask)
+		if err == nil && ask.Job.OfferBriefly && !ask.Job.Offer {
+			s.readBackLater(ask.Collection, result.Delta.File, ask.Job.FanOut)
+		}
+		return result, err
+	})
 	protocol.CompactJobMethod.Serve(node.Net, min(cpu.Cores()*3/2, maxCompactions), handler(s, "compact", atPriority(cpu.Compaction, compact)))
 	protocol.MergeJobMethod.Serve(node.Net, 1, handler(s, "merge", atPriority(cpu.Compaction, w.Merge)))
 	protocol.CheckpointJobMethod.Serve(node.Net, 1, handler(s, "checkpoint", atPriority(cpu.Compaction, w.Checkpoint)))
+	protocol.ImportTaskMethod.Serve(node.Net, protocol.ImportSlots(cpu.Cores()), s.importHandler(w))
 	protocol.ParcelMethod.Serve(node.Net, maxParcelCalls, s.courier.parcel)
 	return s
+}
+
+func (s *Server) importHandler(w *Worker) func(context.Context, protocol.ImportTask) (protocol.ImportResult, error) {
+	run := atPriority(cpu.Compaction, w.Import)
+	return func(ctx context.Context, task protocol.ImportTask) (_ protocol.ImportResult, err error) {
+		defer s.node.Panics.Recover("", "a task of a bulk import", &err)
+		return run(ctx, task)
+	}
 }
 
 // lender asks query nodes over the network.
@@ -93,12 +123,15 @@ func lender(net *transport.Network) Lender {
 
 // Run tidies up until ctx ends. The jobs run on the network's goroutines.
 func (s *Server) Run(ctx context.Context) error {
-	var warming sync.WaitGroup
-	defer panics.WaitOrExit(&warming)
-	warming.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) }) // a compaction that cannot borrow must replay
+	var chores sync.WaitGroup
+	defer panics.WaitOrExit(&chores)
+	for range readBacksAtOnce {
+		chores.Go(func() { s.readBack(ctx) })
+	}
+	chores.Go(func() { s.node.WarmLinks(ctx, transport.Bulk) }) // a compaction that cannot borrow must replay
 	for wait.Sleep(ctx, tidyEvery) == nil {
 		failpoint.Panic("index/run", "")
-		s.shelf.Expire(time.Now())
+		s.gateways.Expire(time.Now())
 		s.courier.expire(time.Now())
 	}
 	return nil
@@ -135,11 +168,12 @@ func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name 
 			common.Prefix += peercache.BriefMark(s.node.Net.Self())
 		}
 		if err = failpoint.Hit("index/job"); err == nil {
-			result, err = run(blob.Impatient(ctx), job)
+			result, err = run(blob.Provisional(blob.Impatient(ctx)), job)
 		}
 		if err != nil {
 			outcome = "failed"
-			s.node.ReportDamage(ctx, abridged.Collection, segment.DamagedFiles(err))
+			uploading := func(file string) bool { return slices.Contains(Pointer(&job).Common().Uploading, file) }
+			s.node.ReportDamage(ctx, abridged.Collection, slices.DeleteFunc(segment.DamagedFiles(err), uploading))
 		}
 		s.seconds.WithLabelValues(name, outcome).Observe(time.Since(start).Seconds())
 		return result, err

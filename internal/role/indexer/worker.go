@@ -16,7 +16,9 @@ import (
 // Worker runs jobs against an object store. It is safe for concurrent use.
 type Worker struct {
 	// Lender may be nil, and then jobs read nothing but the store.
-	Lender  Lender
+	Lender Lender
+	// Offer, unless nil, is given the result of a seal job that has a ticket, as soon as the store offers its delta.
+	Offer   func(ticket string, result protocol.Sealed)
 	store   blob.Store
 	atlases *cellmap.Cache
 	fetcher *segment.Fetcher
@@ -39,12 +41,13 @@ func (w *Worker) Merge(ctx context.Context, job protocol.MergeJob) (view.Delta, 
 		delta.Through, delta.Tier = d.Through, max(delta.Tier, d.Tier+1)
 		delta.Earliest = cmp.Or(delta.Earliest, d.Earliest)
 	}
-	return w.writeDelta(ctx, job.Job, delta, job.Regions, changed, sections)
+	delta, sections = layOutDelta(job.Job, delta, job.Regions, changed, sections)
+	return delta, segment.WriteDelta(ctx, w.store, delta.File, changed, sections)
 }
 
-// writeDelta stores a delta, and returns it with its file and size. It reorders
-// the sections, so that a query node can read most of its own in a few ranges.
-func (w *Worker) writeDelta(ctx context.Context, job protocol.Job, delta view.Delta, regions []view.Region, changed []segment.Changed, sections []segment.Section) (view.Delta, error) {
+// layOutDelta returns a delta with its file and size, and the sections to store.
+// It reorders them, so that a query node can read most of its own in a few ranges.
+func layOutDelta(job protocol.Job, delta view.Delta, regions []view.Region, changed []segment.Changed, sections []segment.Section) (view.Delta, []segment.Section) {
 	owners := make(map[view.RegionID]string, len(regions))
 	for _, r := range regions {
 		for _, owner := range slices.Sorted(slices.Values(r.Owners)) {
@@ -62,5 +65,5 @@ func (w *Worker) writeDelta(ctx context.Context, job protocol.Job, delta view.De
 		sections[i].Precision = job.Precision
 		delta.Bytes += sections[i].Size()
 	}
-	return delta, segment.WriteDelta(ctx, w.store, delta.File, changed, sections)
+	return delta, sections
 }

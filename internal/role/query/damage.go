@@ -23,9 +23,13 @@ const (
 // damage says when reads of a file first and last failed.
 type damage struct{ first, last time.Time }
 
-// noteDamage records the damaged files that err names. Every load and every application of deltas passes its error here.
-func (f *follower) noteDamage(err error) {
+// noteDamage records the damaged files that err names, apart from those that the store need not have had yet.
+// Every load and every application of deltas passes its error here.
+func (f *follower) noteDamage(err error, uploading ...string) {
 	for _, file := range segment.DamagedFiles(err) {
+		if slices.Contains(uploading, file) {
+			continue
+		}
 		met := damage{first: time.Now(), last: time.Now()}
 		if known, ok := f.damagedFiles.Load(file); ok {
 			met.first = known.(damage).first

@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
+	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
@@ -38,15 +39,20 @@ type follower struct {
 	host        *sealed.Host
 	shelf       *sealed.Shelf
 	parallelism int
+	// partition is nil except on a text node, which loads nothing until the collection hasFurtherVectors.
+	partition         *Partition
+	hasFurtherVectors atomic.Bool
 	// stopping is closed when the whole node stops, and the regions' files should be kept. It is set before the follower runs.
 	stopping     <-chan struct{}
 	views        views
+	prepares     protocol.PrepareReceiver
 	wake         wait.Signal
 	chores       sync.WaitGroup // loading and closing regions
 	closing      atomic.Int32   // how many of the chores are closing regions
 	damagedFiles sync.Map       // from a name to its damage
 	unread       sync.Map       // the base files of the regions that verifyUnread has yet to verify
 	verifyFailed atomic.Pointer[time.Time]
+	lastShare    atomic.Pointer[ownShare]
 	storeFailure atomic.Pointer[storeFailure]
 	loadFailure  atomic.Pointer[storeFailure] // the last failure to load a region or apply a delta
 	// crashed says that the follower's work has panicked, or that a view which it may have applied
@@ -62,12 +68,13 @@ type follower struct {
 	published *view.View   // the newest known
 	prepared  []*view.View // numbered above published, in order of arrival
 	couriers  []transport.Addr
+	uploading []string // see protocol.Prepare
 	preloads  map[string]preload
 	loaded    []*sealed.Region          // and yet to join regions
 	regions   map[string]*sealed.Region // by file; only the follower's goroutine changes it, or them
 	loading   map[string]bool           // by file
 	caughtUp  map[string]bool           // by file: the coming regions that reached the published view in the last step
-	loads     int                       // under way
+	loads     map[sealed.Pace]int       // batches under way
 	progress  chan struct{}             // closed and replaced after each step
 
 	discarded []*sealed.Region // to be closed when no view has them; the goroutine's own
@@ -87,22 +94,33 @@ func newFollower(node cluster.Node, c *catalog.Collection, host *sealed.Host, m 
 		host: host, shelf: host.NewShelf(&c.Schema), parallelism: host.Parallelism(),
 		views: views{byStamp: map[uint64]*servedView{}}, wake: wait.NewSignal(),
 		published: &view.View{Collection: c.ID}, preloads: map[string]preload{},
-		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, progress: make(chan struct{}),
+		regions: map[string]*sealed.Region{}, loading: map[string]bool{}, loads: map[sealed.Pace]int{}, progress: make(chan struct{}),
 	}
 	f.shelf.Courier = f.parcel
 	f.shelf.IndexWanted = f.wake.Raise
 	return f
 }
 
-// owned returns the regions that v gives this node.
-func (f *follower) owned(v *view.View) (regions []view.Region) {
-	self := f.node.Net.Self()
-	for _, r := range v.Regions {
-		if slices.Contains(r.Owners, self) {
-			regions = append(regions, r)
+// ownShare is a view, and a copy of it that lists only this node's regions.
+type ownShare struct{ whole, share *view.View }
+
+// share returns v with only the regions that it gives this node. A published view names every region of
+// the collection, and each step needs its share several times, so the last such result is kept.
+func (f *follower) share(v *view.View) *view.View {
+	if last := f.lastShare.Load(); last != nil && last.whole == v {
+		return last.share
+	}
+	share := *v
+	share.Regions = nil
+	for i := range v.Regions {
+		if f.owns(&v.Regions[i]) {
+			share.Regions = append(share.Regions, v.Regions[i])
 		}
 	}
-	return regions
+	if len(share.Regions) < len(v.Regions) {
+		f.lastShare.Store(&ownShare{v, &share})
+	}
+	return &share
 }
 
 // newest returns the newest published view that the follower knows.
@@ -111,6 +129,9 @@ func (f *follower) newest() *view.View {
 	defer f.mu.Unlock()
 	return f.published
 }
+
+// owned returns the regions that v gives this node. They must not be modified.
+func (f *follower) owned(v *view.View) []view.Region { return f.share(v).Regions }
 
 func (f *follower) serves(v *view.View) bool { return f.views.serves(v.Stamp, f.owned(v)) }
 
@@ -139,10 +160,10 @@ func (f *follower) notice(metric vector.Metric, v *view.View) {
 }
 
 // prepare takes a view that the coordinator hopes to publish.
-func (f *follower) prepare(v *view.View, couriers []transport.Addr) error {
+func (f *follower) prepare(v *view.View, couriers []transport.Addr, uploading []string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.couriers = couriers
+	f.couriers, f.uploading = couriers, uploading
 	switch {
 	case v.Stamp == f.published.Stamp || slices.ContainsFunc(f.prepared, func(p *view.View) bool { return p.Stamp == v.Stamp }):
 		return nil

@@ -2,6 +2,7 @@ package query
 
 import (
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,27 +20,34 @@ const (
 type headroom struct {
 	mu      sync.Mutex // guards the rest
 	checked time.Time
-	low     bool
+	spare   int64
 }
 
-func (h *headroom) isLow(root fs.FS) bool {
+// read returns spareMemory as of a moment ago.
+func (h *headroom) read(root fs.FS) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Since(h.checked) >= memoryCheckEvery {
-		h.low, h.checked = memoryIsLow(root), time.Now()
+		h.spare, h.checked = spareMemory(root), time.Now()
 	}
-	return h.low
+	return h.spare
 }
 
-// memoryIsLow reads Linux's figures for the machine and for the container's control group (version 2).
-// The page cache counts as available. Where there are no figures, memory is never low.
-func memoryIsLow(root fs.FS) bool {
-	total, available := numberAfter(root, "proc/meminfo", "MemTotal:"), numberAfter(root, "proc/meminfo", "MemAvailable:")
-	if available > 0 && available < total/lowMemoryShare {
-		return true
+// spareMemory returns how many bytes can be taken before memory is low, which is negative if it is low already. It
+// reads Linux's figures for the machine and for the container's control group (version 2), and returns 0 where
+// there are none. The page cache counts as available.
+func spareMemory(root fs.FS) int64 {
+	var spares []int64
+	if available := numberAfter(root, "proc/meminfo", "MemAvailable:"); available > 0 {
+		spares = append(spares, (available-numberAfter(root, "proc/meminfo", "MemTotal:")/lowMemoryShare)<<10)
 	}
-	limit := numberAfter(root, "sys/fs/cgroup/memory.max", "")
-	return limit > 0 && limit-numberAfter(root, "sys/fs/cgroup/memory.stat", "anon ") < limit/lowMemoryShare
+	if limit := numberAfter(root, "sys/fs/cgroup/memory.max", ""); limit > 0 {
+		spares = append(spares, limit-numberAfter(root, "sys/fs/cgroup/memory.stat", "anon ")-limit/lowMemoryShare)
+	}
+	if len(spares) == 0 {
+		return 0
+	}
+	return slices.Min(spares)
 }
 
 // numberAfter returns the number that follows a prefix on some line of a file, or 0 if there is none.

@@ -20,7 +20,7 @@ func TestMemoryIsLowOnAFullMachineOrInAFullContainer(t *testing.T) {
 		root := fstest.MapFS{
 			"proc/meminfo": {Data: []byte(c.meminfo)}, "sys/fs/cgroup/memory.max": {Data: []byte(c.limit)}, "sys/fs/cgroup/memory.stat": {Data: []byte(c.stat)},
 		}
-		if got := memoryIsLow(root); got != c.low {
+		if got := spareMemory(root) < 0; got != c.low {
 			t.Errorf("%s: low is %t", name, got)
 		}
 	}

@@ -152,7 +152,7 @@ func (f *follower) salvage(spec *view.Region) *sealed.Region {
 // saveLiveness keeps the regions' images fit for salvage. It writes up to limit records, the
 // most outdated first, and reports whether it has left some for later.
 func (f *follower) saveLiveness(published *view.View, regions []*sealed.Region, limit int) (more bool) {
-	if f.crashed.Load() || published.Number == 0 {
+	if f.crashed.Load() || published.Number == 0 || f.partition != nil { // A text node keeps no images.
 		return false
 	}
 	saved := map[*sealed.Region]hlc.Timestamp{}

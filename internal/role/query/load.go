@@ -13,7 +13,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
-	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -21,8 +20,8 @@ import (
 )
 
 const (
-	// maxLoads is how many batches of regions may be loading: enough that a seal's
-	// few rows need not wait for a move or a compaction.
+	// maxLoads is how many batches of regions may be loading at each pace, so
+	// that a seal's few rows never wait for a move or a compaction.
 	maxLoads = 8
 	// loadPatience gives up on an object store that has stopped answering.
 	loadPatience = 5 * time.Minute
@@ -31,31 +30,44 @@ const (
 )
 
 // startLoad loads the wanted regions that are missing, or encoded for an earlier
-// metric, as one batch that shares a pass over the deltas. The caller holds f.mu.
+// metric. Those of one pace make a batch, which shares a pass over the deltas. The caller holds f.mu.
 func (f *follower) startLoad(ctx context.Context, wanted map[string]view.Region) {
-	if f.loads == maxLoads {
-		return
-	}
-	var batch []view.Region
+	batches := map[sealed.Pace][]view.Region{}
 	for file, r := range wanted {
 		if f.published.Number == 0 && f.host.HasImage(file) {
 			continue // Only a published view lists the checkpoints, without which an image would lose all but its base.
 		}
-		if have := f.regions[file]; (have == nil || !have.Suits(f.metric)) && !f.loading[file] {
-			f.loading[file], batch = true, append(batch, r)
+		if have := f.regions[file]; have != nil && have.Suits(f.metric) || f.loading[file] {
+			continue
+		}
+		if pace := f.paceFor(file); f.loads[pace] < maxLoads {
+			f.loading[file], batches[pace] = true, append(batches[pace], r)
 		}
 	}
-	if len(batch) > 0 {
-		f.loads++
+	for pace, batch := range batches {
+		f.loads[pace]++
 		metric := f.metric
-		f.chores.Go(func() { f.load(ctx, batch, metric) })
+		f.chores.Go(func() { f.load(ctx, batch, metric, pace) })
 	}
+}
+
+// paceFor returns how far a region's load should make way for searches. Only a preload does, since
+// any other region is in a view already. One with an image costs little. The caller holds f.mu.
+func (f *follower) paceFor(file string) sealed.Pace {
+	switch pre, preloading := f.preloads[file]; {
+	case !preloading || f.host.HasImage(file):
+		return 0
+	case pre.moving != 0:
+		return sealed.CopyPace
+	}
+	return sealed.UpkeepPace
 }
 
 // load runs beside the follower's goroutine, and hands it regions that are nearly
 // current, so that the regions already in service never wait for new ones.
-func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric) {
+func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.Metric, pace sealed.Pace) {
 	defer f.recoverPanic("loading a region")
+	ctx = sealed.AtPace(ctx, pace)
 	defer f.shelf.Expect(batch)()
 	regions := make([]*sealed.Region, len(batch))
 	var group errgroup.Group
@@ -93,7 +105,7 @@ func (f *follower) load(ctx context.Context, batch []view.Region, metric vector.
 	for _, r := range batch {
 		delete(f.loading, r.File)
 	}
-	f.loads--
+	f.loads[pace]--
 	f.wake.Raise()
 }
 
@@ -155,6 +167,9 @@ func (f *follower) loadBase(ctx context.Context, spec *view.Region, metric vecto
 // were a thousand nodes to turn to the store, it would serve nobody. The exception is a loan
 // that lacks vectors which this node needs, since only the store has those.
 func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.Metric) (*sealed.Region, error) {
+	if f.partition != nil {
+		return f.loadFromStore(ctx, spec, metric)
+	}
 	if r := f.restore(ctx, spec, metric); r != nil {
 		f.unread.Store(spec.File, nil)
 		return r, nil
@@ -171,9 +186,8 @@ func (f *follower) obtain(ctx context.Context, spec *view.Region, metric vector.
 		if !errors.Is(err, sealed.ErrNeedsVectors) {
 			return r, err
 		}
-	case !listed: // It is a compaction's output, whose input serves meanwhile.
-		ctx = peercache.Fresh(ctx)
-	case listed && published.WorthBorrowing(spec, f.dim):
+	case !listed: // It is a compaction's output.
+	case published.WorthBorrowing(spec, f.dim):
 		if r, err := f.borrow(ctx, *spec, published, metric); err == nil {
 			return r, nil
 		}

@@ -40,7 +40,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		restoredRows:   counters("restored_rows_total", "Rows loaded from images on the node's own disk, after a restart.").WithLabelValues(),
 		loadSeconds:    counters("load_seconds_total", "Time spent loading base files.").WithLabelValues(),
 		borrowed:       counters("borrowed_total", "Regions loaded from another owner.").WithLabelValues(),
-		parcels:        counters("parcels_total", "Deltas got from an index node, and not from the store.").WithLabelValues(),
+		parcels:        counters("parcels_total", "Deltas received directly from an index node, instead of through the object store.").WithLabelValues(),
 		applySeconds:   counters("apply_seconds_total", "Time spent applying deltas.").WithLabelValues(),
 		rows:           gauges("rows", "Rows held, by their state at the newest published view.", "state"),
 		regions:        gauges("regions", "Regions that the newest published view gives this node.", "state"),

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
+	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
 // maxPages bounds the pages being read at once. A borrower asks for one at a time.
@@ -20,7 +22,7 @@ const maxPages = 32
 var pageBuffers = sync.Pool{New: func() any { return new(sealed.PageBuffer) }}
 
 // page lends some of a region's rows to a compaction, or to its next owner.
-func (s *Server) page(_ context.Context, body, room []byte) (_ []byte, err error) {
+func (s *Server) page(ctx context.Context, body, room []byte) (_ []byte, err error) {
 	var ask protocol.AskPage
 	if err := codec.Unmarshal(body, &ask); err != nil {
 		return nil, failure.Invalid.Errorf("asking for a page: %w", err)
@@ -32,6 +34,12 @@ func (s *Server) page(_ context.Context, body, room []byte) (_ []byte, err error
 		return nil, err
 	}
 	defer v.unpin()
+	urgent := ask.Loan && s.host.Overloaded() && f.hasOnlyCopy(ask.Region)
+	if ask.Loan && ask.Cursor != 0 { // A small region is not worth a wait.
+		if err := s.host.AwaitLoan(ctx, urgent); err != nil {
+			return nil, err
+		}
+	}
 	f.views.extend(v, time.Now())
 	buf := pageBuffers.Get().(*sealed.PageBuffer)
 	defer pageBuffers.Put(buf)
@@ -40,9 +48,15 @@ func (s *Server) page(_ context.Context, body, room []byte) (_ []byte, err error
 		f.noteFailure(err)
 		return nil, err
 	}
+	page.Urgent = urgent && s.node.State.Catalog().Allows(compat.Retained)
 	reply := codec.Writer{Buf: room}
 	page.Encode(&reply)
 	return reply.Buf, nil
+}
+
+func (f *follower) hasOnlyCopy(id view.RegionID) bool {
+	r := f.newest().Region(id)
+	return r != nil && len(r.Owners) == 1
 }
 
 // pin returns a view for reading. The follower is nil if the collection is unknown.

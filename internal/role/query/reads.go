@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -33,8 +34,10 @@ const (
 type reads struct {
 	panics   *panics.Monitor
 	net      *transport.Network
+	allows   func(compat.Version) bool
 	follower func(catalog.ID) *follower
 	metrics  *metrics
+	host     *sealed.Host
 	quick    chan task
 	slowReads
 }
@@ -45,8 +48,8 @@ type task struct {
 	view    *servedView // pinned by the quick worker, so that it outlasts the slow queue
 }
 
-func newReads(follower func(catalog.ID) *follower, m *metrics) *reads {
-	r := &reads{follower: follower, metrics: m, quick: make(chan task, admission.InboxSize())}
+func newReads(follower func(catalog.ID) *follower, host *sealed.Host, m *metrics) *reads {
+	r := &reads{follower: follower, host: host, metrics: m, quick: make(chan task, admission.InboxSize())}
 	r.queues = admission.NewSlowQueues()
 	return r
 }
@@ -120,6 +123,7 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) serve(ctx context.Context, t task, m meter) {
 	start := time.Now()
 	if err := admission.CheckInboxWait(start.Sub(t.arrived)); err != nil {
+		w.host.NoteSearch(start.Sub(t.arrived))
 		w.fail(t, err)
 		return
 	}
@@ -135,6 +139,7 @@ func (w *worker) serve(ctx context.Context, t task, m meter) {
 	switch err := w.answer(ctx, &t, start); {
 	case err == nil:
 		w.send(&t, m, start)
+		w.host.NoteSearch(time.Since(t.arrived))
 	case errors.Is(err, sealed.ErrNeedsStore):
 		w.passOn(t, w.queues.Store)
 	case errors.Is(err, sealed.ErrSlow):
@@ -153,8 +158,12 @@ func (w *worker) passOn(t task, c *admission.Queue) {
 // send replies with what answer has encoded.
 func (w *worker) send(t *task, m meter, start time.Time) {
 	t.view.unpin()
+	spent := protocol.Spent{Queued: start.Sub(t.arrived), Working: time.Since(start)}
+	if w.allows(compat.Retained) {
+		spent.Append(&w.reply)
+	}
 	t.request.Reply(w.reply.Buf)
-	m.observe(start.Sub(t.arrived), time.Since(start), w.reader.Fetches())
+	m.observe(spent.Queued, spent.Working, w.reader.Fetches())
 	if n := w.reader.StoreFetches(); n > 0 {
 		w.metrics.storeFetches.Add(float64(n))
 	}
@@ -171,7 +180,7 @@ func (w *worker) reset() {
 // answer pins t's view, and encodes the result in w.reply.
 func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error) {
 	m := &w.message
-	if err := codec.Unmarshal(t.request.Body, m); err != nil {
+	if err := codec.UnmarshalInPlace(t.request.Body, m); err != nil {
 		return failure.Invalid.Errorf("reading sealed rows: %w", err)
 	}
 	f := w.follower(m.Collection)
@@ -199,11 +208,13 @@ func (w *worker) answer(ctx context.Context, t *task, now time.Time) (err error)
 		f.noteFailure(err)
 		return err
 	}
-	if size := result.Size(); size > read.MaxBytes {
+	size := result.Size()
+	if size > read.MaxBytes {
 		return read.ErrTooLarge
 	} else if m.Room > 0 && size > m.Room {
 		return failure.TooLarge.Errorf("a reply of %d bytes needs a lane to itself", size)
 	}
+	w.reply.Buf = codec.Grow(w.reply.Buf, int(size))
 	result.Encode(&w.reply)
 	return nil
 }

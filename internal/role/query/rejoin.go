@@ -43,7 +43,7 @@ func (s *Server) checkRejoined() bool {
 // copiesAreMissing reports whether some region's only copy is on another node, and this node could hold the second.
 func (s *Server) copiesAreMissing() bool {
 	self, current := s.node.Net.Self(), s.node.State.Catalog()
-	if slices.Contains(current.Drained, self) {
+	if s.partition != nil || slices.Contains(current.Drained, self) {
 		return false
 	}
 	for _, c := range current.Collections {
@@ -57,5 +57,5 @@ func (s *Server) copiesAreMissing() bool {
 func (f *follower) isLoading() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.loads > 0 || len(f.preloads) > 0
+	return len(f.loading) > 0 || len(f.preloads) > 0
 }

@@ -1,10 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -14,13 +16,19 @@ import (
 // give up their space, the region is loaded afresh from the store. One is reloaded at a time, and the
 // old copy serves until the new one has reached the published view, so a reload that fails costs no read.
 
-// reloadRetry is the pause after a reload that has failed, perhaps after reading the whole region.
-const reloadRetry = 10 * time.Second
+const (
+	// reloadRetry is the pause after a reload that has failed, perhaps after reading the whole region.
+	reloadRetry = 10 * time.Second
+	// After it has regained a region's vectors, a node rests for restPerSearch for each search that it served meanwhile, up to maxRest.
+	// At 5,000 a second it then reloads for a sixteenth of the time. A quarter took 6% of its processor time.
+	restPerSearch, maxRest = 3 * time.Millisecond, time.Minute
+)
 
 // reload is the state of a follower's reloads. It belongs to the follower's goroutine.
 type reload struct {
 	old       *sealed.Region      // that is being reloaded, or nil
 	result    chan *sealed.Region // gets its new copy, or nil after a failure
+	searches  uint64              // that the node had begun when it started
 	notBefore time.Time
 }
 
@@ -36,18 +44,27 @@ func (f *follower) startReload(ctx context.Context, p plan) (again bool) {
 			regions = append(regions, r)
 		}
 	}
-	old, watch := f.shelf.ToReload(regions, len(f.discarded) > 0 || len(p.coming) > 0 || f.closing.Load() > 0)
+	freeing := len(f.discarded) > 0 || len(p.coming) > 0 || f.closing.Load() > 0
+	old, watch := f.shelf.ToReload(regions, freeing)
 	if old == nil || time.Now().Before(f.reload.notBefore) {
 		return watch || old != nil
 	}
+	// Most of a reload's cost is the keys of the deltas since the region's checkpoint, so the newest go first.
+	share, checkpointed := f.share(p.published), map[string]hlc.Timestamp{}
+	for i, at := range share.AllCheckpointed() {
+		checkpointed[share.Regions[i].File] = at
+	}
+	slices.SortStableFunc(regions, func(a, b *sealed.Region) int { return cmp.Compare(checkpointed[b.File()], checkpointed[a.File()]) })
+	cheapest, _ := f.shelf.ToReload(regions, freeing)
+	old = cmp.Or(cheapest, old)
 	if err := old.MakeRoomForReload(); err != nil {
 		f.log.Warn("cannot move a region's vectors off the full disk", "error", err)
 	}
 	spec := &owned[slices.IndexFunc(owned, func(spec view.Region) bool { return spec.File == old.File() })]
 	result := make(chan *sealed.Region, 1)
-	f.reload = reload{old: old, result: result}
+	f.reload = reload{old: old, result: result, searches: f.host.Searches()}
 	f.chores.Go(func() {
-		result <- f.loadAgain(ctx, spec, p.metric)
+		result <- f.loadAgain(sealed.AtPace(ctx, sealed.UpkeepPace), spec, p.metric)
 		f.wake.Raise()
 	})
 	return false
@@ -84,7 +101,7 @@ func (f *follower) finishReload(ctx context.Context, p plan) {
 	if !ended {
 		return
 	}
-	old := f.reload.old
+	old, searches := f.reload.old, f.host.Searches()-f.reload.searches
 	f.reload = reload{notBefore: time.Now().Add(reloadRetry)}
 	if fresh == nil {
 		return
@@ -95,6 +112,9 @@ func (f *follower) finishReload(ctx context.Context, p plan) {
 		return
 	}
 	f.discarded[len(f.discarded)-1], f.reload.notBefore = old, time.Time{}
+	if fresh.HasAllVectors() { // Giving vectors up cannot wait.
+		f.reload.notBefore = time.Now().Add(min(time.Duration(searches)*restPerSearch, maxRest))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.regions[old.File()], p.regions[old.File()] = fresh, fresh

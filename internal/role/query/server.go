@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -35,7 +36,7 @@ const (
 	maxWaiters = 256
 )
 
-// Server is a query node.
+// Server is a query node, or a text node.
 type Server struct {
 	node     cluster.Node
 	host     *sealed.Host
@@ -48,20 +49,29 @@ type Server struct {
 	wake      wait.Signal
 	imageKeep time.Duration // see the constant
 	rejoined  atomic.Bool   // see rejoin
+	partition *Partition    // nil unless it is a text node
 }
 
 // New returns a query node, whose calls wait or fail until it runs.
 func New(node cluster.Node) *Server {
-	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal(), imageKeep: imageKeep}
-	s.reads = newReads(s.follower, s.metrics)
-	s.reads.panics, s.reads.net = node.Panics, node.Net
-	s.reads.queues.Register(node.Metrics)
-	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
+	s := newServer(node, nil)
 	node.Net.Handle(protocol.KindKeepViews, s.keepViews)
 	node.Net.ServeLong(protocol.KindPage, maxPages, s.page)
 	protocol.KeysMethod.Serve(node.Net, maxKeyCalls, s.keys)
 	protocol.PrepareMethod.Serve(node.Net, maxWaiters, s.prepare)
+	protocol.PrepareDiffMethod.Serve(node.Net, maxWaiters, s.prepareDiff)
 	protocol.PreloadMethod.Serve(node.Net, maxWaiters, s.preload)
+	return s
+}
+
+func newServer(node cluster.Node, partition *Partition) *Server {
+	s := &Server{node: node, host: sealed.NewHost(node.Store, node.Dir), metrics: newMetrics(node.Metrics), wake: wait.NewSignal(), imageKeep: imageKeep}
+	s.partition, s.host.FieldsOnly = partition, partition != nil
+	s.reads = newReads(s.follower, s.host, s.metrics)
+	s.reads.panics, s.reads.net = node.Panics, node.Net
+	s.reads.queues.Register(node.Metrics)
+	s.reads.allows = func(v compat.Version) bool { return node.State.Catalog().Allows(v) }
+	node.Net.Handle(protocol.KindReadSealed, s.reads.accept)
 	node.State.Subscribe(s.notice)
 	return s
 }
@@ -156,7 +166,9 @@ func (s *Server) updateFollowers(closed *follower) {
 		next[c.ID] = old[c.ID]
 		if next[c.ID] == nil || next[c.ID] == closed {
 			next[c.ID] = newFollower(s.node, c, s.host, s.metrics)
+			next[c.ID].partition = s.partition
 		}
+		next[c.ID].noteSchema(&c.Schema)
 		if next[c.ID].shelf.Declare(&c.Schema, c.IndexedFields()) {
 			next[c.ID].wake.Raise()
 		}
@@ -190,6 +202,14 @@ func (s *Server) followerFor(ctx context.Context, id catalog.ID) (*follower, err
 	return nil, failure.NotFound.Errorf("collection %d", id)
 }
 
+func (s *Server) prepareDiff(ctx context.Context, ask protocol.PrepareDiff) (protocol.PreparedDiff, error) {
+	f, err := s.followerFor(ctx, ask.Collection)
+	if err != nil {
+		return protocol.PreparedDiff{}, err
+	}
+	return f.prepares.Serve(ctx, ask, s.prepare)
+}
+
 func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Prepared, error) {
 	v, bare := ask.View, ask.View
 	bare.Regions = nil // the deltas do not reach back to their bases
@@ -200,7 +220,7 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	if err != nil {
 		return protocol.Prepared{}, err
 	}
-	if err := f.prepare(&v, ask.Couriers); err != nil {
+	if err := f.prepare(&v, ask.Couriers, ask.Uploading); err != nil {
 		return protocol.Prepared{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)
@@ -209,9 +229,11 @@ func (s *Server) prepare(ctx context.Context, ask protocol.Prepare) (protocol.Pr
 	if !f.await(ctx, func() bool { return f.serves(&v) }) {
 		why = f.recentFailure()
 	}
+	spare := s.headroom.read(os.DirFS("/"))
 	return protocol.Prepared{
 		Failure: why, Images: f.imaged(),
-		Regions: f.views.states(v.Stamp), Damaged: append(f.unmended(s.node.State.View(v.Collection)), f.unmended(&v)...), Steps: f.shelf.Steps(), LowMemory: s.headroom.isLow(os.DirFS("/")),
+		Regions: f.views.states(v.Stamp), Damaged: append(f.unmended(s.node.State.View(v.Collection)), f.unmended(&v)...), Steps: f.shelf.Steps(),
+		LowMemory: spare < 0, SpareMemory: max(spare, 0), Busy: s.node.Busy(),
 	}, nil
 }
 

@@ -211,3 +211,24 @@ func TestOverloadIsRefused(t *testing.T) {
 		t.Errorf("only %d of %d reads were refused", refused, calls)
 	}
 }
+
+func TestADeltaThatIsStillBeingUploadedIsNotDamaged(t *testing.T) {
+	h := startWithRows(t)
+	next := h.seal(h.draft())
+	file := next.Deltas[len(next.Deltas)-1].File
+	data, err := h.node.Store.Get(h.Context(), file)
+	h.must(errors.Join(err, h.node.Store.Delete(h.Context(), file)))
+	h.await("the node to miss the delta", func() bool {
+		ask := protocol.Prepare{View: *next.View, Uploading: []string{file}}
+		prepared, err := protocol.PrepareMethod.Call(h.Context(), h.node.Net, h.node.Net.Self(), ask)
+		h.must(err)
+		if len(prepared.Damaged) > 0 {
+			t.Fatalf("it reports %v as damaged", prepared.Damaged)
+		}
+		return prepared.Failure != ""
+	})
+	h.must(h.node.Store.Put(h.Context(), file, data))
+	h.prepare(next)
+	h.publish(next)
+	h.check(next)
+}

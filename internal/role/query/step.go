@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -188,7 +189,7 @@ func (f *follower) serve(ctx context.Context, p plan, v *view.View) error {
 	if served && v != p.published {
 		return nil // but a published view is advanced regardless, which settles its versions
 	}
-	err := f.advance(ctx, regions, v, p.published)
+	err := f.advance(ctx, regions, f.share(v), p.published)
 	if !served {
 		snapshot := f.shelf.Snapshot(regions, v)
 		snapshot.NotePublished(p.published)
@@ -220,8 +221,18 @@ func (f *follower) advance(ctx context.Context, regions []*sealed.Region, v, pub
 		return err
 	}
 	defer func(start time.Time) { f.metrics.applySeconds.Add(time.Since(start).Seconds()) }(time.Now())
-	err := f.shelf.Advance(ctx, regions, v, published.Frontier)
-	f.noteDamage(err)
+	var uploading []string
+	reading := peercache.Fresh(ctx)
+	if v != published {
+		f.mu.Lock()
+		uploading = f.uploading
+		f.mu.Unlock()
+		if len(uploading) == 0 { // Every owner is reading it at this moment, and the writer's link has the next delta to carry.
+			reading = peercache.FreshHeads(ctx)
+		}
+	}
+	err := f.shelf.Advance(reading, regions, v, published.Frontier)
+	f.noteDamage(err, uploading...)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/role/query/sealed"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -35,7 +36,7 @@ func (s *Server) verifyUnread(ctx context.Context) {
 					unread = append(unread, *r)
 				}
 			}
-			for _, r := range f.verify(ctx, unread, v, verifyRest) {
+			for _, r := range f.verify(sealed.AtPace(ctx, sealed.UpkeepPace), unread, v, verifyRest) {
 				f.unread.Store(r.File, nil)
 			}
 		}
@@ -59,10 +60,10 @@ func (f *follower) verify(ctx context.Context, regions []view.Region, v *view.Vi
 		}
 		return wait.Sleep(ctx, rest*time.Since(start)) == nil
 	}
-	if !passes(func(ctx context.Context) error { return segment.VerifyShares(ctx, f.node.Store, regions, v) }) {
+	if !passes(func(ctx context.Context) error { return segment.VerifyShares(ctx, f.host.Store(), regions, v) }) {
 		return regions
 	}
 	return slices.DeleteFunc(regions, func(r view.Region) bool {
-		return passes(func(ctx context.Context) error { return segment.VerifyStored(ctx, f.node.Store, r, v) })
+		return passes(func(ctx context.Context) error { return segment.VerifyStored(ctx, f.host.Store(), r, v) })
 	})
 }

@@ -26,8 +26,8 @@ const banTimeout = 5 * time.Minute
 // repairInSeal is how long a seal waits for a repair of the ledger.
 const repairInSeal = 3 * time.Second
 
-var errBansLost = errors.New("the ledger lacks a ban that the log has sealed, so the store has lost a file or was rolled back; " +
-	"put the file back, or run tidewater bans sync with a place that has a copy; failing both, delete the ledger's tallies and repeat the bans, newest first")
+var errBansLost = errors.New("the object store lacks a ban that the log has sealed, so it has lost a file or was rolled back; " +
+	"put the file back, or run tidewater bans sync with a place that has a copy; failing both, delete bans/NAME/tallies/ in the store and repeat the bans, newest first")
 
 // shardBans is a replica's part of its collection's ledger of bans.
 type shardBans struct {
@@ -119,11 +119,16 @@ func (r *runner) recordBans(ctx context.Context, changes []*growing.Change) erro
 	if len(records) == 0 {
 		return nil
 	}
+	last := r.report()
+	recount := last.loadingBans || last.segment == nil
+	if recount { // The replica has no count that would keep these records from standing in for lost ones.
+		if err := r.bans.ledger.Doubt(blob.UsingReserve(ctx), r.bans.keys); err != nil {
+			return fmt.Errorf("checking bans: %w", err)
+		}
+	}
 	if err := r.bans.ledger.Add(blob.UsingReserve(ctx), records); err != nil {
 		return fmt.Errorf("storing bans: %w", err)
 	}
-	last := r.report()
-	recount := last.loadingBans || last.segment == nil
 	if err := r.tallyBans(blob.UsingReserve(ctx), changes[len(changes)-1].Time, len(records)); err != nil {
 		return fmt.Errorf("counting bans: %w", err)
 	}
@@ -145,7 +150,8 @@ func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp, added int
 	if last.segment == nil {
 		return nil // The replica is not running.
 	}
-	records := last.banRecords - len(growing.Bans(last.segment.Since(through)))
+	later := growing.Bans(last.segment.Since(through))
+	records := last.banRecords - len(later)
 	if records <= 0 {
 		return nil
 	}
@@ -159,7 +165,7 @@ func (r *runner) tallyBans(ctx context.Context, through hlc.Timestamp, added int
 		_ = r.repairBans(brief) // The seal must go on, and watchBans tries again.
 		cancel()
 	}
-	return r.bans.ledger.Tally(ctx, r.bans.keys, records)
+	return r.bans.ledger.Tally(ctx, r.bans.keys, records, last.banChecksum-ban.ChecksumOf(later...))
 }
 
 // recountBans stands in for tallyBans while the replica is not running, or has yet to read the sealed records.
@@ -168,7 +174,7 @@ func (r *runner) recountBans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.bans.ledger.Tally(ctx, r.bans.keys, set.Len())
+	return r.bans.ledger.Tally(ctx, r.bans.keys, set.Len(), set.Checksum())
 }
 
 func (r *runner) compactBans(ctx context.Context, recount bool) (err error) {

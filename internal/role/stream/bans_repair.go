@@ -101,6 +101,10 @@ func (r *runner) repairBans(ctx context.Context) (err error) {
 	if err == nil {
 		err = r.bans.ledger.Add(blob.UsingReserve(ctx), lost)
 	}
+	endsDoubts := loss != nil && !status.loadingBans
+	if err == nil && endsDoubts {
+		err = r.bans.ledger.EndDoubts(ctx, r.bans.keys)
+	}
 	if err != nil {
 		r.noteBanLoss(loss)
 		return err
@@ -108,6 +112,8 @@ func (r *runner) repairBans(ctx context.Context) (err error) {
 	if len(lost) > 0 {
 		r.log.Warn("the object store had lost some of the shard's bans, and they have been stored again", "records", len(lost))
 		r.bans.repair.Store(&banRepair{len(lost), time.Now()})
+	}
+	if len(lost) > 0 || endsDoubts {
 		_, loss = r.bans.ledger.LoadWhole(ctx, r.bans.keys)
 	}
 	r.noteBanLoss(loss)

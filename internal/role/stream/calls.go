@@ -10,6 +10,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -25,6 +26,14 @@ const (
 	// catchUpWait is how long a call waits for a replica to reach its interval.
 	// A follower hears of an idle tick well within it.
 	catchUpWait = 400 * time.Millisecond
+	// sealShelfBytes holds all the seal files that one collection may be uploading, were every shard sealed here.
+	sealShelfBytes = 320 << 20
+	// sealSpeedup is how many times as fast as its rows arrived a seal's file may leave for the index node, which waits for it.
+	// The store's copy is needed only once the delta has been built, and has uploadSpeedup. Together they send as much as a lead
+	// with seven read replicas, so a link with room for two leads has room for them. See journal/log/strong-reads.md.
+	sealSpeedup, uploadSpeedup = 6, 3
+	// maxSealSpread bounds what that adds to the frontier's age, after a long or idle interval.
+	maxSealSpread = 500 * time.Millisecond
 )
 
 func (s *Server) runner(id catalog.ShardID) (*runner, error) {
@@ -81,17 +90,22 @@ func (s *Server) backlog(ctx context.Context, ask protocol.AskBacklog) (protocol
 	}
 	backlog, err := shard.Backlog(held, ask)
 	last := r.report()
-	backlog.Leader, backlog.Quiet = last.leader, last.quiet && last.leading
+	backlog.Leader, backlog.Sealer, backlog.Quiet = last.leader, last.sealer, last.quiet && last.leading
 	backlog.Crowded = shard.Crowded(held, r.maxBacklog()) || last.refusal != shard.NotRefusing
 	return backlog, err
 }
 
-func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, err error) {
+func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none protocol.SealStored, err error) {
 	r, err := s.runner(seal.Shard)
 	if err != nil {
 		return none, err
 	}
 	defer s.Panics.Recover(r.collection, "a seal", &err)
+	var lending, spread time.Duration
+	if s.Net.HasUrgentWork() {
+		lending, spread = sealSpreads(seal)
+		ctx = blob.WithGentleParts(ctx) // At full speed a large seal fills the link that this node's replication streams need.
+	}
 	r.offer(1, func(replica *shard.Replica, _ shard.Now) { replica.TickTo(seal.Through) })
 	held, err := r.await(ctx, seal.Through)
 	if err != nil {
@@ -104,6 +118,7 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	if err := failpoint.Hit("seal/before"); err != nil {
 		return none, err
 	}
+	ctx = blob.SharingCheck(ctx)
 	var writes panics.Group
 	sealed := takedown.Interval{After: seal.After, Through: seal.Through}
 	repeated, add := hlc.Timestamp(r.lastSealThrough.Swap(uint64(seal.Through))) > seal.After, takedown.Record.AddSealed
@@ -119,15 +134,51 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none struct{}, e
 	writes.Go(func() error {
 		return add(takedown.NewRecord(s.Store, uint64(r.id.Collection)), blob.UsingReserve(ctx), r.id.Index, sealed, takedowns(changes))
 	})
+	writes.Go(func() error { return r.auditDeletes(ctx, changes, repeated) })
 	writes.Go(func() error { return r.recordBans(ctx, changes) })
 	writes.Go(func() error { return r.recordLastWrites(ctx, seal, changes, repeated) })
 	writes.Go(func() error {
-		return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(blob.Gently(ctx), s.Store, seal.File, changes) })
+		return s.writeSeal(peercache.LendOver(blob.SpreadOver(ctx, spread), lending), seal, changes)
 	})
+	var stored protocol.SealStored
+	if seal.Segment != "" {
+		writes.Go(func() (err error) {
+			stored, err = s.writeSegment(blob.SpreadOver(ctx, spread), seal.Segment, changes)
+			return err
+		})
+	}
 	if err := writes.Wait(); err != nil {
 		return none, err
 	}
-	return none, failpoint.Hit("seal/after")
+	return stored, failpoint.Hit("seal/after")
+}
+
+// sealSpreads returns how long a seal's file should take to reach the index node, and the store.
+func sealSpreads(seal protocol.Seal) (lending, upload time.Duration) {
+	interval := seal.Through.Time().Sub(seal.After.Time())
+	lending = min(interval/sealSpeedup, maxSealSpread)
+	if seal.Ticket == "" { // The index node waits for the upload.
+		return lending, lending
+	}
+	return lending, min(interval/uploadSpeedup, maxSealSpread)
+}
+
+// writeSegment stores the changes for the change feed. Nothing looks for the file before its view is published, so the put is not provisional.
+func (s *Server) writeSegment(ctx context.Context, name string, changes []*growing.Change) (protocol.SealStored, error) {
+	err := cpu.Run(cpu.Handoff, func() error { return segment.WriteLog(blob.Gently(ctx), s.Store, name, changes) })
+	if blob.IsFull(err) {
+		return protocol.SealStored{NoRoomForSegment: true}, nil
+	}
+	return protocol.SealStored{}, err
+}
+
+// writeSeal stores the seal file. Unlike the records, it matters only if an index node finds it.
+func (s *Server) writeSeal(ctx context.Context, seal protocol.Seal, changes []*growing.Change) error {
+	ctx = blob.Provisional(blob.Gently(ctx))
+	if seal.Ticket != "" {
+		ctx = peercache.Early(ctx, func() { s.sealOffers.Make(seal.Ticket, struct{}{}) })
+	}
+	return cpu.Run(cpu.Handoff, func() error { return segment.WriteSeal(ctx, s.sealShelf, seal.File, changes) })
 }
 
 // recordLastWrites adds a seal's changes to the record of last writes.

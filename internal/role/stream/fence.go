@@ -149,6 +149,9 @@ func (r *runner) recordTail(ctx context.Context, floor hlc.Timestamp, changes []
 	if err := r.recordBans(ctx, changes); err != nil {
 		return err
 	}
+	if err := r.auditDeletes(ctx, changes, false); err != nil {
+		return err
+	}
 	if err := r.lastWrites.AddTail(ctx, floor, changes); err != nil {
 		return err
 	}

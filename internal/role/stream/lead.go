@@ -36,6 +36,9 @@ func (s *Server) standings(context.Context, struct{}) (protocol.Standings, error
 	return standings, nil
 }
 
+// hasStore reports whether the object store is answering. The coordinator takes the leads from a node that has lost it.
+func (s *Server) hasStore() bool { return s.State.CatalogWait(time.Now()) < 2*time.Second }
+
 // handOver waits a little for a moment when the heir is level with the leader.
 func (s *Server) handOver(ctx context.Context, h protocol.HandOver) (none struct{}, err error) {
 	r, err := s.runner(h.Shard)

@@ -1,10 +1,13 @@
 package stream
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -33,6 +36,26 @@ func (s *Server) peersToWatch() (peers []transport.Addr) {
 	peers = append(peers, gateways...)
 	slices.Sort(peers)
 	return slices.Compact(peers)
+}
+
+// warmEvery is the pause between looks at the connections that a new leader would need. It is less than a shard takes to count as under steady load.
+const warmEvery = time.Second
+
+// warmReplicationLinks keeps those connections open while this node follows a busy shard. Dialling them only
+// after an election would take as long again as the election, and far longer if a packet were lost.
+func (s *Server) warmReplicationLinks(ctx context.Context) {
+	for wait.Sleep(ctx, warmEvery) == nil {
+		var peers []transport.Addr
+		for _, r := range s.all() {
+			if r.report().watching {
+				peers = slices.Concat(peers, s.placedMembers(r.id), s.Gateways())
+			}
+		}
+		slices.Sort(peers)
+		for _, peer := range slices.Compact(peers) {
+			s.Net.Warm(peer, transport.Log)
+		}
+	}
 }
 
 // placedMembers returns where the catalog puts a shard.

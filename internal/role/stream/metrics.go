@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	elections, trims prometheus.Counter
 	yields           prometheus.Counter
+	suspicions       prometheus.Counter
 	revocations      *prometheus.CounterVec
 	deleteWait, sync prometheus.Histogram
 }
@@ -32,6 +33,9 @@ func newMetrics(reg prometheus.Registerer, runners func() map[catalog.ShardID]*r
 	return &metrics{
 		elections: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_elections_total", Help: "Times that this node has begun to lead a shard.",
+		}),
+		suspicions: with.NewCounter(prometheus.CounterOpts{
+			Name: "tidewater_stream_leader_stalls_total", Help: "Times that a replica on this node has found a busy leader silent, and called for an early election.",
 		}),
 		yields: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidewater_stream_slow_handovers_total", Help: "Times that this node has begun to hand a lead to a far faster replica.",
@@ -86,7 +90,7 @@ var gauges = []gauge{
 	}),
 	newGauge("banned_keys", "Keys that have ever been banned, each of which takes memory.", func(r report) float64 { return float64(r.bannedKeys) }),
 	newGauge("lease_holders", "Gateways registered in the log.", func(r report) float64 { return float64(r.holders) }),
-	newGauge("tick_age_seconds", "Age of the newest entry applied, or 0 if the shard has quiesced.", func(r report) float64 {
+	newGauge("tick_age_seconds", "Age of the newest entry applied, or 0 if the shard is idle.", func(r report) float64 {
 		if r.quiet {
 			return 0
 		}

@@ -66,6 +66,7 @@ type runner struct {
 	name         string
 	founders     []transport.Addr
 	lastWrites   lastwrite.Shard
+	promotion    catalog.Promotion
 	bans         shardBans
 	log          *slog.Logger
 	wake         wait.Signal
@@ -80,6 +81,8 @@ type runner struct {
 	doubtDue     wait.Signal
 
 	lastSealThrough atomic.Uint64 // the hlc.Timestamp at which the last attempt at a seal ended
+	// auditedNames has the names under which the audit log is known to list the collection.
+	auditedNames sync.Map
 
 	lastPanic atomic.Pointer[lastPanic] // or nil
 	closing   sync.Mutex                // guards the log's files once the replica has stopped for good
@@ -104,7 +107,7 @@ type placement struct {
 // report describes a replica after a step.
 type report struct {
 	segment                 *growing.Segment // nil until the log is open
-	leader                  transport.Addr
+	leader, sealer          transport.Addr
 	term                    uint64
 	serving, leading, voter bool
 	dismissed, diskFailed   bool
@@ -119,14 +122,16 @@ type report struct {
 	suspectGateways         []transport.Addr
 	holders, logBytes       int
 	bannedKeys, banRecords  int
+	banChecksum             ban.Checksum
 	loadingBans, quiet      bool
+	watching                bool
 }
 
 func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index int, workers *sync.WaitGroup) *runner {
 	r := &runner{
 		server: s, id: catalog.ShardID{Collection: c.ID, Index: index}, collection: c.Name, name: c.ShardName(index),
 		log: s.Log.With("shard", c.ShardName(index)), wake: wait.NewSignal(), done: make(chan struct{}),
-		shards: len(c.Shards), founders: c.Shards[index].Founders, recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
+		shards: len(c.Shards), founders: c.Shards[index].Founders, promotion: c.Shards[index].Promotion, recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
 	r.lastWrites.Namesake = c.Naming.Namesake
@@ -241,10 +246,11 @@ func (r *runner) run(ctx context.Context, log *raftlog.Replica) {
 	lookUp, stopLookups := r.serveLookups(ctx)
 	defer stopLookups()
 	replica := shard.New(shard.Config{
-		Slack: r.server.Net.Slack, Allows: func(v compat.Version) bool { return r.server.State.Catalog().Allows(v) },
+		Slack: r.server.Net.OwnSlack, Allows: func(v compat.Version) bool { return r.server.State.Catalog().Allows(v) },
 		ID: r.id, Self: r.server.Net.Self(), Log: log, Send: r.server.send, SendLarge: r.server.Net.SendLarge,
 		MaxBacklog: r.maxBacklog(), Links: r.server, Observer: r, LookUp: lookUp,
-		InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
+		Promotion: r.promotion, InheritsBans: r.inheritsBans(ctx), LoadBans: r.banLoader(ctx), IdleAfter: protocol.IdleAfter() / 3,
+		NodeLoad: &r.server.load, HasStore: r.server.hasStore, Stolen: r.server.Stolen,
 	}, r.now())
 	log.OnSuperseded(func() { r.saveSuperseded(replica) })
 
@@ -360,6 +366,7 @@ func (r *runner) collect(spent []event) (events []event) {
 func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 	status := replica.Log.Status()
 	bannedKeys, knowsBans := replica.Bans()
+	banRecords, banChecksum := replica.BanRecords()
 	next := report{
 		segment: replica.Segment(), leader: status.Leader, holders: len(replica.Holders()), logBytes: status.RetainedBytes,
 		serving: status.Phase == raftlog.Serving, leading: status.Leading, voter: status.Voter,
@@ -367,7 +374,8 @@ func (r *runner) publish(replica *shard.Replica, now shard.Now) {
 		clockOffset: replica.ClockOffset(now), slow: replica.Slow(now), slowGateways: replica.SlowGateways(now),
 		suspectGateways: replica.SuspectGateways(now), refusingDeletes: replica.RefusingLargeDeletes(),
 		unrecorded: replica.Log.Unrecorded(), outOfTouch: replica.Log.OutOfTouch(), openError: replica.Log.Unreadable(),
-		bannedKeys: bannedKeys, banRecords: replica.BanRecords(), loadingBans: !knowsBans, quiet: replica.Quiet(),
+		bannedKeys: bannedKeys, banRecords: banRecords, banChecksum: banChecksum, loadingBans: !knowsBans, quiet: replica.Quiet(),
+		watching: replica.Watching(), sealer: replica.Sealer(),
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -409,10 +417,27 @@ func (r *runner) Elected(term uint64) {
 	r.log.Info("leading", "term", term)
 }
 
+// Suspecting implements shard.Observer.
+func (r *runner) Suspecting(leader transport.Addr, silence time.Duration) {
+	r.server.metrics.suspicions.Inc()
+	r.log.Info("the leader has stalled", "leader", leader, "silence", silence.String())
+}
+
 // Yielding implements shard.Observer.
 func (r *runner) Yielding(to transport.Addr, ours, theirs time.Duration) {
 	r.server.metrics.yields.Inc()
 	r.log.Warn("handing the lead to a faster replica", "to", to, "delay", ours.String(), "its_delay", theirs.String())
+}
+
+// Spreading implements shard.Observer.
+func (r *runner) Spreading(to transport.Addr, ours, theirs int) {
+	r.log.Info("handing the lead to a node that has less to send", "to", to, "bytes_per_second", ours, "its_bytes_per_second", theirs)
+}
+
+// Fleeing implements shard.Observer.
+func (r *runner) Fleeing(to transport.Addr, ours, theirs int) {
+	r.server.metrics.yields.Inc()
+	r.log.Info("handing the lead to a node whose host steals less time", "to", to, "stolen_percent", ours, "its_stolen_percent", theirs)
 }
 
 // TakedownHeld implements shard.Observer.

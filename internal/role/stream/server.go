@@ -22,6 +22,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
+	"github.com/parcelbright/tidewater/internal/cluster/peercache"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/role/stream/shard"
@@ -33,7 +34,8 @@ import (
 // Server is the stream role of one node.
 type Server struct {
 	cluster.Node
-	Retiring bool // see meta.Member.Retiring; set before Run
+	Retiring bool       // see meta.Member.Retiring; set before Run
+	Stolen   func() int // see shard.Config.Stolen; likewise
 
 	metrics *metrics
 	disk    diskHealth
@@ -49,8 +51,11 @@ type Server struct {
 	room         atomic.Int64                     // see roomForInserts
 	backlogLimit atomic.Int64                     // see collectionBacklog
 	ballasts     ballasts
+	load         shard.NodeLoad
 	migration    lastwrite.Migration
 	expiry       lastwrite.Expiry
+	sealShelf    *peercache.Shelf
+	sealOffers   *peercache.Offers[struct{}]
 
 	// runners is replaced, never changed, and only by Run.
 	runners atomic.Pointer[map[catalog.ShardID]*runner]
@@ -71,7 +76,13 @@ func New(node cluster.Node) *Server {
 	node.Net.Handle(protocol.KindRequest, s.handleRequest)
 	node.Net.Handle(protocol.KindAskVouch, s.handleAskVouch)
 	protocol.BacklogMethod.Serve(node.Net, maxWatches, s.backlog)
-	protocol.SealMethod.Serve(node.Net, maxCalls, s.seal)
+	s.sealShelf = peercache.NewSealShelf(node.Store, node.Net, sealShelfBytes)
+	s.sealOffers = peercache.ServeOffers(node.Net, protocol.SealOfferMethod)
+	protocol.SealMethod.Serve(node.Net, maxCalls, func(ctx context.Context, seal protocol.Seal) (struct{}, error) {
+		_, err := s.seal(ctx, seal)
+		return struct{}{}, err
+	})
+	protocol.ArchivingSealMethod.Serve(node.Net, maxCalls, s.seal)
 	protocol.FenceMethod.Serve(node.Net, maxCalls, s.fence)
 	protocol.RecordDropMethod.Serve(node.Net, maxCalls, s.recordDropForLeader)
 	protocol.BrokenMethod.Serve(node.Net, maxCalls, s.broken)
@@ -127,6 +138,9 @@ func (s *Server) handleRequest(req transport.Request) {
 		return
 	}
 	if r := s.all()[m.Shard]; r != nil {
+		if slices.ContainsFunc(m.Attempts, func(a protocol.Attempt) bool { return a.Takedown }) {
+			s.Net.NoteUrgent()
+		}
 		offer := r.offer
 		if m.Probe == 0 && len(m.Attempts) == 1 && (m.Attempts[0].Write.Rows.Len() > 0 || len(req.Body) > bulkRequest) {
 			offer = r.offerBulk // A gateway sends each sizeable write in a request of its own.
@@ -152,6 +166,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.watchSpace(ctx) })
 	workers.Go(func() { s.watchDisk(ctx) })
 	workers.Go(func() { s.Net.WatchLinks(ctx, s.peersToWatch) })
+	workers.Go(func() { s.warmReplicationLinks(ctx) })
 	workers.Go(func() { s.watchMachines(ctx) })
 	workers.Go(func() { s.watchForRollback(ctx) })
 	workers.Go(func() { s.watchForLeftOut(ctx) })
@@ -202,6 +217,9 @@ func (s *Server) start(ctx context.Context, c *catalog.Catalog, id catalog.Shard
 	collection := c.Get(id.Collection)
 	if collection == nil || id.Index < 0 || id.Index >= len(collection.Shards) || s.all()[id] != nil {
 		return
+	}
+	if collection.IsUnplaced() {
+		return // A peer has a newer catalog. A replica keeps the founders that it starts with, so it must wait for those.
 	}
 	runners := maps.Clone(s.all())
 	runners[id] = startRunner(ctx, s, collection, id.Index, workers)

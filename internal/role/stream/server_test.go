@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait/waittest"
@@ -296,4 +297,28 @@ func TestAReplacedNodeStillAnswersItsPeers(t *testing.T) {
 	r.nodes[0], r.nodes[1] = r.start(r.members[0], t.TempDir()), r.start(r.members[1], r.nodes[1].Dir)
 	r.awaitReady()
 	r.expect(spare, 1)
+}
+
+// Bug 1921: a replica that a peer summoned before its node had read the placement kept "unplaced" as its log's founder.
+func TestAPromotedLogWaitsForItsFounders(t *testing.T) {
+	r := newRig(t)
+	promoted := &catalog.Collection{ID: 2, Name: "promoted", Shards: make([]catalog.Shard, 1)}
+	promoted.Promote(catalog.Promotion{})
+	elsewhere := []transport.Addr{r.net.Self()}
+	marker := &catalog.Collection{ID: 3, Name: "marker", Shards: []catalog.Shard{{Founders: elsewhere, Members: elsewhere}}}
+	r.edit(func(next *catalog.Catalog) { next.Collections = append(next.Collections, promoted, marker) })
+
+	// A node takes summonses in order, so a further replica shows that it has dealt with the first.
+	for _, n := range r.nodes {
+		waittest.Until(t, "a summoned replica", func() bool {
+			for _, id := range []catalog.ID{promoted.ID, marker.ID} {
+				r.net.Send(n.Net.Self(), transport.Log, protocol.KindRaft, codec.Marshal(&protocol.Raft{Shard: catalog.ShardID{Collection: id}}))
+			}
+			return n.Replicas() > 1
+		})
+	}
+	r.edit(func(next *catalog.Catalog) {
+		next.Get(promoted.ID).Shards[0] = catalog.Shard{Founders: r.members, Members: r.members}
+	})
+	r.awaitReady()
 }

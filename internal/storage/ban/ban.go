@@ -83,6 +83,8 @@ func ShardRange(index, shards int) Range {
 
 func (r Range) contains(hash uint64) bool { return r.First <= hash && hash <= r.Last }
 
+func (r Range) includes(other Range) bool { return r.contains(other.First) && r.contains(other.Last) }
+
 func (r Range) overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }
 
 // ID names a ban. The keys that one call bans share it, and it need differ only from the other bans of the same key.

@@ -240,7 +240,7 @@ func TestFindAndPageJoinSealedAndUnsealedRecords(t *testing.T) {
 	}
 }
 
-// BenchmarkTenMillion gives the figures in docs/capacity.md. Run it with -benchtime 2s.
+// BenchmarkTenMillion gives the figures in journal/performance/capacity-from-earlier-builds.md. Run it with -benchtime 2s.
 func BenchmarkTenMillion(b *testing.B) {
 	const total, perCall, perSeal = 10_000_000, 10, 30_000
 	ctx := b.Context()

@@ -2,6 +2,7 @@ package ban
 
 import (
 	"context"
+	"errors"
 	"slices"
 )
 
@@ -40,10 +41,21 @@ func (s Source) InForce(roots ...string) Source {
 	}
 }
 
-// AddAndCompact is Add, for a ledger that no replica keeps compact.
+// AddAndCompact is Add, for a ledger that no replica keeps compact or counts. The records can hide no earlier loss, and no later one.
 func (l Ledger) AddAndCompact(ctx context.Context, records []Record) error {
-	if err := l.Add(ctx, records); err != nil {
+	set, whole, err := l.doubt(ctx, All)
+	if err == nil {
+		err = l.Add(ctx, records)
+	}
+	if err != nil {
 		return err
+	}
+	set.Add(records...)
+	for _, within := range whole {
+		n, sum := set.countIn(within)
+		if err := errors.Join(l.Tally(ctx, within, n, sum), l.PruneTallies(ctx, within)); err != nil {
+			return err
+		}
 	}
 	return l.Compact(ctx, All)
 }

@@ -101,11 +101,15 @@ func (l Ledger) list(ctx context.Context, within Range) ([]file, error) {
 	return nil, fmt.Errorf("the files in %s keep changing", l.folder)
 }
 
-func (l Ledger) listOnce(ctx context.Context, within Range) (files []file, err error) {
+func (l Ledger) listOnce(ctx context.Context, within Range) ([]file, error) {
 	objects, err := l.store.List(ctx, l.folder)
 	if err != nil {
 		return nil, fmt.Errorf("listing %s: %w", l.folder, err)
 	}
+	return l.filesAmong(objects, within), nil
+}
+
+func (l Ledger) filesAmong(objects []blob.Object, within Range) (files []file) {
 	for _, object := range objects {
 		name, suffix := strings.TrimPrefix(object.Name, l.folder), path.Ext(object.Name)
 		f, ok := parseName(strings.TrimSuffix(name, suffix))
@@ -118,13 +122,18 @@ func (l Ledger) listOnce(ctx context.Context, within Range) (files []file, err e
 		last := &files[len(files)-1]
 		last.copies, last.size = last.copies+1, max(last.size, object.Size)
 	}
-	return files, nil
+	return files
 }
 
-// Empty reports whether the ledger is sure to have no record in a range.
+// Empty reports whether the ledger is sure never to have had a record in a range. It lists twice, for list's reason.
 func (l Ledger) Empty(ctx context.Context, within Range) (bool, error) {
-	files, err := l.list(ctx, within)
-	return err == nil && len(files) == 0, err
+	for range 2 {
+		objects, err := l.store.List(ctx, l.folder)
+		if err != nil || len(l.filesAmong(objects, within))+len(l.talliesAmong(objects, within)) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // eachFile visits, so many at once, files that between them hold every record in a range that was stored before the call.

@@ -2,7 +2,6 @@ package ban
 
 import (
 	"iter"
-	"math/bits"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -17,6 +16,7 @@ type Set struct {
 	more map[Digest]*history
 	// records counts the different bans and lifts in both.
 	records int
+	sum     Checksum // of those
 }
 
 type slot struct {
@@ -46,21 +46,17 @@ func (s *Set) Keys() int { return len(s.first) }
 // Len returns how many different bans and lifts the set has.
 func (s *Set) Len() int { return s.records }
 
-func (s *Set) lenIn(r Range) (n int) {
-	for hash := range s.first {
-		if r.contains(hash) {
-			n++
+// Checksum returns that of the set's records.
+func (s *Set) Checksum() Checksum { return s.sum }
+
+// countIn returns the number and the checksum of the records in a range.
+func (s *Set) countIn(within Range) (n int, sum Checksum) {
+	for r := range s.All() {
+		if within.contains(r.Key.Hash) {
+			n, sum = n+1, sum+ChecksumOf(r)
 		}
 	}
-	for key, h := range s.more {
-		if !r.contains(key.Hash) {
-			continue
-		}
-		for _, flag := range h.ids {
-			n += bits.OnesCount8(uint8(flag))
-		}
-	}
-	return n
+	return n, sum
 }
 
 // Add adds records, in any order and any number of times.
@@ -77,7 +73,7 @@ func (s *Set) Add(records ...Record) {
 				s.first = map[uint64]slot{}
 			}
 			s.first[r.Key.Hash] = added
-			s.records++
+			s.records, s.sum = s.records+1, s.sum+ChecksumOf(r)
 		case held != added:
 			s.addToHistory(r, made)
 		}
@@ -122,7 +118,7 @@ func (s *Set) addToHistory(r Record, flag flags) {
 		h.inForce--
 	}
 	if h.ids[r.ID]&flag == 0 {
-		s.records++
+		s.records, s.sum = s.records+1, s.sum+ChecksumOf(r)
 	}
 	h.ids[r.ID] |= flag
 	if h.ids[r.ID] == made {

@@ -3,16 +3,18 @@ package ban
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
+	"strings"
 
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // Records are never removed, so a range that has fewer than it once had has lost a file, however the
 // files have been merged since. A tally is an object whose name says how many a range has had.
+// Its contents are their checksum: see doubt.go.
 
 const (
 	tallyFolder = "tallies/"
@@ -27,9 +29,15 @@ type Loss struct {
 	Folder string
 	// Expected is a lower bound.
 	Found, Expected int
+	// Unproved says that it has gained enough records since, but that those may be others.
+	Unproved bool `json:",omitempty"`
 }
 
 func (l *Loss) Error() string {
+	if l.Unproved {
+		return fmt.Sprintf("%v under %s, and the bans and lifts that it has gained since are not known to be the lost ones; put the file back, or run tidewater bans sync "+
+			"with a place that has a copy; if you have done so or cannot, delete %s and repeat any bans that are missing, newest first", ErrLost, l.Folder, l.Folder+tallyFolder)
+	}
 	return fmt.Sprintf("%v under %s, which has %d of %d bans and lifts; stream nodes that still have them store them again within minutes, so do not restart those; "+
 		"otherwise put the file back, or run tidewater bans sync with a place that has a copy; failing all that, delete %s and repeat the bans, newest first",
 		ErrLost, l.Folder, l.Found, l.Expected, l.Folder+tallyFolder)
@@ -42,19 +50,26 @@ type tally struct {
 	Range
 	records int
 	object  blob.Object
+	doubted bool // see Ledger.Doubt
 }
 
 // tallies returns those of the ranges that overlap one.
-func (l Ledger) tallies(ctx context.Context, within Range) (found []tally, err error) {
+func (l Ledger) tallies(ctx context.Context, within Range) ([]tally, error) {
 	objects, err := l.store.List(ctx, l.folder+tallyFolder)
+	return l.talliesAmong(objects, within), err
+}
+
+func (l Ledger) talliesAmong(objects []blob.Object, within Range) (found []tally) {
 	for _, object := range objects {
 		t := tally{object: object}
-		_, err := fmt.Sscanf(path.Base(object.Name), tallyFormat, &t.First, &t.Last, &t.records)
+		name, doubted := strings.CutPrefix(strings.TrimPrefix(object.Name, l.folder+tallyFolder), doubtedPrefix)
+		t.doubted = doubted
+		_, err := fmt.Sscanf(name, tallyFormat, &t.First, &t.Last, &t.records)
 		if err == nil && t.overlaps(within) {
 			found = append(found, t)
 		}
 	}
-	return found, err
+	return found
 }
 
 // LoadWhole is Load, except that it fails with ErrLost if a range that overlaps this one has fewer records than Tally has counted.
@@ -64,55 +79,105 @@ func (l Ledger) LoadWhole(ctx context.Context, within Range) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	set, err := l.Load(ctx, within)
+	set, unmet, err := l.loadAndCompare(ctx, within, tallies)
 	if err != nil {
 		return nil, err
 	}
-	return set, l.shortfall(tallies, set.Len(), func(r Range) (*Set, error) {
-		if within.contains(r.First) && within.contains(r.Last) {
-			return set, nil
-		}
-		return l.Load(ctx, r) // An earlier collection had another number of shards.
-	})
+	return set, l.lossOf(unmet, set.Len())
 }
 
-// shortfall returns a *Loss if the sets that load returns have fewer records than some of the tallies.
-func (l Ledger) shortfall(tallies []tally, found int, load func(Range) (*Set, error)) error {
-	slices.SortFunc(tallies, func(a, b tally) int { return b.records - a.records })
-	var short []Range
-	lost := 0
+// shortfall is a tally that a ledger does not meet. It has so many records too few, or none if the tally is doubted and unproved.
+type shortfall struct {
+	tally
+	missing int
+}
+
+// loadAndCompare returns a range's records, and those of some tallies that the ledger does not meet, highest first. It ends any doubt that it can.
+func (l Ledger) loadAndCompare(ctx context.Context, within Range, tallies []tally) (set *Set, unmet []shortfall, err error) {
+	set, err = l.Load(ctx, within)
+	if err != nil {
+		return nil, nil, err
+	}
+	slices.SortStableFunc(tallies, func(a, b tally) int { return b.records - a.records })
 	for _, t := range tallies {
-		set, err := load(t.Range)
-		if err != nil {
-			return err
+		counted := set
+		if !within.includes(t.Range) { // An earlier collection had another number of shards.
+			counted, err = l.Load(ctx, t.Range)
 		}
-		missing := t.records - set.lenIn(t.Range)
-		if missing > 0 && !slices.ContainsFunc(short, t.overlaps) {
-			short, lost = append(short, t.Range), lost+missing
+		if err != nil {
+			return nil, nil, err
+		}
+		found, _ := counted.countIn(t.Range)
+		met := found >= t.records
+		if met && t.doubted {
+			met, err = l.settleDoubt(ctx, t)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if !met {
+			unmet = append(unmet, shortfall{t, max(t.records-found, 0)})
 		}
 	}
-	if lost == 0 {
+	return set, unmet, nil
+}
+
+// lossOf returns a *Loss unless every tally has been met.
+func (l Ledger) lossOf(unmet []shortfall, found int) error {
+	if len(unmet) == 0 {
 		return nil
 	}
-	return &Loss{l.folder, found, found + lost}
+	var short []Range
+	lost := 0
+	for _, t := range unmet {
+		if t.missing > 0 && !slices.ContainsFunc(short, t.overlaps) {
+			short, lost = append(short, t.Range), lost+t.missing
+		}
+	}
+	return &Loss{Folder: l.folder, Found: found, Expected: found + max(lost, 1), Unproved: lost == 0}
 }
 
 // CheckAbandoned is LoadWhole's check for a ledger that no collection owns. Nothing can repair such a ledger,
-// and a sync stores the lost records elsewhere, so those of a source that includes it count too.
+// and a sync stores the lost records elsewhere, so those of a source that includes it count too, if they are proved to be the same.
 func (l Ledger) CheckAbandoned(ctx context.Context, source Source) error {
-	err := l.Check(ctx)
-	if !errors.Is(err, ErrLost) {
-		return err
-	}
 	tallies, err := l.tallies(ctx, All)
+	if err != nil || len(tallies) == 0 {
+		return err
+	}
+	set, unmet, err := l.loadAndCompare(ctx, All, tallies)
 	if err != nil {
 		return err
 	}
-	set, err := source.Load(ctx)
-	if err != nil {
+	for _, t := range highestOfEachRange(unmet) {
+		proved, err := l.proves(ctx, source, t.tally)
+		if err != nil {
+			return err
+		}
+		if !proved {
+			return l.lossOf(unmet, set.Len())
+		}
+	}
+	return nil
+}
+
+// GiveUpLoss lowers the tallies that the ledger does not meet to what it has, as an operator does by deleting them.
+func (l Ledger) GiveUpLoss(ctx context.Context) error {
+	tallies, err := l.tallies(ctx, All)
+	if err != nil || len(tallies) == 0 {
 		return err
 	}
-	return l.shortfall(tallies, set.Len(), func(Range) (*Set, error) { return set, nil })
+	set, unmet, err := l.loadAndCompare(ctx, All, tallies)
+	if errors.Is(err, blob.ErrDamaged) {
+		return nil // The replicas report that.
+	}
+	for _, t := range unmet {
+		err = errors.Join(err, l.store.Delete(ctx, t.object.Name))
+	}
+	for _, t := range unmet {
+		n, sum := set.countIn(t.Range)
+		err = errors.Join(err, l.Tally(ctx, t.Range, n, sum))
+	}
+	return err
 }
 
 // HasTally reports whether any of a range's records are counted.
@@ -141,8 +206,12 @@ func (l Ledger) Fingerprint(ctx context.Context) (string, error) {
 }
 
 // Tally notes that a range has at least so many records, all of which have been stored.
-func (l Ledger) Tally(ctx context.Context, within Range, records int) error {
-	err := l.store.Put(ctx, l.folder+tallyFolder+fmt.Sprintf(tallyFormat, within.First, within.Last, records), []byte{fileVersion})
+func (l Ledger) Tally(ctx context.Context, within Range, records int, sum Checksum) error {
+	return l.putTally(ctx, "", within, records, binary.LittleEndian.AppendUint64([]byte{fileVersion}, uint64(sum)))
+}
+
+func (l Ledger) putTally(ctx context.Context, prefix string, within Range, records int, contents []byte) error {
+	err := l.store.Put(ctx, l.folder+tallyFolder+prefix+fmt.Sprintf(tallyFormat, within.First, within.Last, records), contents)
 	if errors.Is(err, blob.ErrExists) {
 		return nil
 	}
@@ -152,7 +221,7 @@ func (l Ledger) Tally(ctx context.Context, within Range, records int) error {
 // PruneTallies deletes all of a range's tallies but the highest.
 func (l Ledger) PruneTallies(ctx context.Context, within Range) error {
 	tallies, err := l.tallies(ctx, within)
-	tallies = slices.DeleteFunc(tallies, func(t tally) bool { return t.Range != within })
+	tallies = slices.DeleteFunc(tallies, func(t tally) bool { return t.Range != within || t.doubted })
 	if err != nil || len(tallies) == 0 {
 		return err
 	}

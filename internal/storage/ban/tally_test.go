@@ -26,8 +26,8 @@ func TestTheLossOfAnOlderFileIsNoticedUntilItsBansAreBack(t *testing.T) {
 		within := ShardRange(shard, 2)
 		set, err := l.Load(ctx, within)
 		check(err)
-		check(l.Tally(ctx, within, set.Len()))
-		check(l.Tally(ctx, within, 0)) // as a replica may that has yet to load the ledger
+		check(l.Tally(ctx, within, set.Len(), set.Checksum()))
+		check(l.Tally(ctx, within, 0, 0)) // as a replica may that has yet to load the ledger
 		check(l.PruneTallies(ctx, within))
 	}
 	check(blob.DeleteAll(ctx, store, older))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 )
 
 // ClusterIDObject is the object that says which cluster a store belongs to.
@@ -21,21 +22,29 @@ var ErrWrongStore = errors.New("the object store is not this cluster's")
 // listing is complete. Once a check has failed, every request waits for one to pass.
 // A read that finds its object is not checked, since a file's name is never used twice.
 // A Ledger's names are the same in every cluster, but it ends each operation with a checked request.
+// Provisional and SharingCheck spare a put some of its checks.
 type Bound struct {
 	store   Store
 	cluster string
-	wrong   atomic.Pointer[error] // what the last check found, or nil if it passed
-	probes  probes
+	remote  bool // it is not a folder
+	// identifiesPuts says that the store itself checks the ID after each put, at the endpoint that took it.
+	identifiesPuts bool
+
+	wrong  atomic.Pointer[error]     // what the last check found, or nil if it passed
+	passed atomic.Pointer[time.Time] // when a check last did
+	probes probes
 }
 
 // Bind returns store, for the use of one cluster.
 func Bind(store Store, cluster string) *Bound {
+	_, folder := store.(dirStore)
+	b := &Bound{store: store, cluster: cluster, remote: !folder, probes: probes{hung: map[string]verdict{}}}
 	if s3, ok := store.(*s3Store); ok && len(s3.endpoints) > 1 {
 		checked := *s3
 		checked.cluster = cluster
-		store = &checked
+		b.store, b.identifiesPuts = &checked, true
 	}
-	return &Bound{store: store, cluster: cluster, probes: probes{hung: map[string]verdict{}}}
+	return b
 }
 
 // Check reads the store's ID, and fails with ErrWrongStore if it is not the cluster's.
@@ -51,6 +60,7 @@ func (b *Bound) Check(ctx context.Context) error {
 		err = fmt.Errorf("%w: its object %s holds %.64q instead of %s; put the right store back", ErrWrongStore, ClusterIDObject, id, b.cluster)
 	default:
 		b.wrong.Store(nil)
+		b.passed.Store(new(time.Now()))
 		return nil
 	}
 	b.wrong.Store(&err)
@@ -105,10 +115,13 @@ func (b *Bound) recheck(ctx context.Context) error {
 
 // Put implements Store.
 func (b *Bound) Put(ctx context.Context, name string, data []byte) error {
-	if err := b.Check(ctx); err != nil {
+	if err := b.checkBeforePut(ctx); err != nil {
 		return err
 	}
 	err := b.store.Put(ctx, name, data)
+	if err == nil && (b.identifiesPuts || b.remote && isProvisional(ctx)) {
+		return nil
+	}
 	if err == nil || errors.Is(err, ErrExists) {
 		return b.confirm(ctx, err)
 	}
@@ -133,6 +146,7 @@ func (b *Bound) Get(ctx context.Context, name string) ([]byte, error) {
 
 // ReadAt implements Store.
 func (b *Bound) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	b.beginSharedCheck(ctx)
 	if err := b.recheck(ctx); err != nil {
 		return err
 	}

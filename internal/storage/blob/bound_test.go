@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 )
 
 // mountPoint is a store whose contents can be exchanged, as a folder's are when it is unmounted.
@@ -45,26 +46,30 @@ func TestBoundStoreBelievesNothingOfAnEmptyOrForeignOne(t *testing.T) {
 	for kind, wrong := range map[string]Store{"empty": NewMemory(), "foreign": foreign} {
 		for name, request := range requests {
 			t.Run(kind+"/"+name, func(t *testing.T) {
-				ctx, own := t.Context(), storeOf(t, "ours")
-				mount := &mountPoint{Store: own}
-				bound := Bind(mount, "ours")
-				ledger := NewLedger(bound, "v/")
-				publishThrough(t, ledger, 2)
-				before, _ := wrong.List(ctx, "")
+				synctest.Test(t, func(t *testing.T) {
+					ctx, own := t.Context(), storeOf(t, "ours")
+					mount := &mountPoint{Store: own}
+					bound := Bind(mount, "ours")
+					ledger := NewLedger(bound, "v/")
+					publishThrough(t, ledger, 2)
+					before, _ := wrong.List(ctx, "")
 
-				mount.Store = wrong
-				err := request(ctx, bound, ledger)
-				if !errors.Is(err, ErrWrongStore) || errors.Is(err, ErrNotFound) || bound.Wrong() == nil {
-					t.Errorf("got %v, want only %v", err, ErrWrongStore)
-				}
-				if after, _ := wrong.List(ctx, ""); len(after) != len(before) {
-					t.Errorf("the wrong store had %v, and now has %v", before, after)
-				}
+					synctest.Wait()
+					mount.Store = wrong
+					err := request(ctx, bound, ledger)
+					if !errors.Is(err, ErrWrongStore) || errors.Is(err, ErrNotFound) || bound.Wrong() == nil {
+						t.Errorf("got %v, want only %v", err, ErrWrongStore)
+					}
+					if after, _ := wrong.List(ctx, ""); len(after) != len(before) {
+						t.Errorf("the wrong store had %v, and now has %v", before, after)
+					}
 
-				mount.Store = own
-				wantLatest(t, ledger, 2)
-				publishThrough(t, ledger, 3)
-				must(t, bound.Wrong())
+					synctest.Wait() // A shared check may outlast the request that failed.
+					mount.Store = own
+					wantLatest(t, ledger, 2)
+					publishThrough(t, ledger, 3)
+					must(t, bound.Wrong())
+				})
 			})
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/disk"
+	"github.com/parcelbright/tidewater/internal/base/failpoint"
 )
 
 const (
@@ -73,7 +74,7 @@ func (d dirStore) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	draft := d.path(path.Join(drafts, rand.Text()))
-	err := d.writeSynced(draft, data)
+	err := cmp.Or(d.writeSynced(draft, data), failpoint.Hit("blob/link")) // From here on, no cancellation stops it.
 	if err == nil {
 		err = d.link(draft, name)
 	}

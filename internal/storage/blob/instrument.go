@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,7 +13,8 @@ import (
 )
 
 // Instrument returns store with metrics, and with the failpoints "blob/read"
-// (Get, ReadAt, List) and "blob/write" (Put, Delete). reg may be nil.
+// (Get, ReadAt, List) and "blob/write" (Put, Delete). "blob/write/FOLDER" strikes only the Puts
+// under one top-level folder. reg may be nil.
 func Instrument(store Store, reg prometheus.Registerer) Store {
 	metrics := promauto.With(reg)
 	return &instrumented{
@@ -61,7 +63,13 @@ func (s *instrumented) observe(op, point string, request func() error) error {
 }
 
 func (s *instrumented) Put(ctx context.Context, name string, data []byte) error {
-	err := s.observe("put", "blob/write", func() error { return s.store.Put(ctx, name, data) })
+	err := s.observe("put", "blob/write", func() error {
+		folder, _, _ := strings.Cut(name, "/")
+		if err := failpoint.Hit("blob/write/" + folder); err != nil {
+			return err
+		}
+		return s.store.Put(ctx, name, data)
+	})
 	if err == nil {
 		s.written.Add(float64(len(data)))
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 )
 
 var (
@@ -65,6 +66,9 @@ func NewLedger(store Store, folder string) *Ledger {
 }
 
 func (l *Ledger) record(n uint64) string { return fmt.Sprintf("%s/records/%020d", l.folder, n) }
+
+// Object returns the name under which record n is stored.
+func (l *Ledger) Object(n uint64) string { return l.record(n) }
 
 // Latest returns a record that was the newest at some moment during the call,
 // or 0 and nil if there is none. It costs two small reads if nothing has
@@ -178,10 +182,11 @@ func (l *Ledger) Get(ctx context.Context, n uint64) ([]byte, error) {
 	return data, nil
 }
 
-// ReadAt fills p from part of record n. The record's checksum covers only the whole,
-// so the caller must have its own.
-func (l *Ledger) ReadAt(ctx context.Context, n uint64, p []byte, offset int64) error {
-	if err := l.store.ReadAt(ctx, l.record(n), p, recordHeader+offset); err != nil {
+// ReadParts lets read fill buffers from parts of record n. What it has read counts only if ReadParts succeeds.
+// The record's checksum covers only the whole, so the caller must have its own.
+func (l *Ledger) ReadParts(ctx context.Context, n uint64, read func(readAt func(p []byte, offset int64) error) error) error {
+	readAt := func(p []byte, offset int64) error { return l.store.ReadAt(ctx, l.record(n), p, recordHeader+offset) }
+	if err := read(readAt); err != nil {
 		return err
 	}
 	return l.checkUnpruned(ctx, n)
@@ -195,10 +200,21 @@ func (l *Ledger) ReadAt(ctx context.Context, n uint64, p []byte, offset int64) e
 // same bytes settles it, since a record with those bytes counts as one's own.
 // Writers that must tell their records apart put something unique in them.
 func (l *Ledger) Publish(ctx context.Context, n uint64, data []byte) error {
+	return l.PublishIf(ctx, n, data, func() error { return nil })
+}
+
+// PublishIf is Publish, unless a precondition fails. That runs beside the ledger's own checks of the store.
+func (l *Ledger) PublishIf(ctx context.Context, n uint64, data []byte, precondition func() error) error {
 	if n == 0 {
 		return errors.New("records are numbered from 1")
 	}
+	ctx = SharingCheck(ctx)
+	var beside panics.Group
+	beside.Go(precondition)
 	end, err := l.verifyEnd(ctx, n-1)
+	if unmet := beside.Wait(); unmet != nil {
+		return unmet
+	}
 	if err != nil {
 		return fmt.Errorf("cannot publish %s: %w", l.record(n), err)
 	}

@@ -20,6 +20,7 @@ import (
 // consistency that honours If-None-Match, as Amazon's and SeaweedFS do.
 type s3Store struct {
 	endpoints []*endpoint
+	keys      *credentials.Credentials
 	timeouts  timeouts
 	bucket    string
 	prefix    string // empty, or ends in a slash
@@ -36,13 +37,17 @@ func openS3(location string) (Store, error) {
 	}
 	s := &s3Store{timeouts: defaultTimeouts, bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	region := cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
+	s.keys, err = credentialsFor(u.Query(), region)
+	if err != nil {
+		return nil, err
+	}
 	endpoints := u.Query()["endpoint"]
 	if len(endpoints) == 0 {
 		endpoints = []string{"https://s3.amazonaws.com"}
 	}
 	for _, address := range endpoints {
 		e := &endpoint{timeouts: &s.timeouts}
-		if e.Client, err = e.dial(address, region); err != nil {
+		if e.Client, err = e.dial(address, region, s.keys); err != nil {
 			return nil, err
 		}
 		s.endpoints = append(s.endpoints, e)
@@ -50,7 +55,7 @@ func openS3(location string) (Store, error) {
 	return s, nil
 }
 
-func (e *endpoint) dial(address, region string) (*minio.Client, error) {
+func (e *endpoint) dial(address, region string, keys *credentials.Credentials) (*minio.Client, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("S3 endpoint %q must start with http:// or https://", address)
@@ -67,9 +72,7 @@ func (e *endpoint) dial(address, region string) (*minio.Client, error) {
 		Secure:     u.Scheme == "https",
 		Region:     region,
 		MaxRetries: 1,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
-		}),
+		Creds:      keys,
 	}
 	return minio.New(e.host, &e.options)
 }
@@ -135,7 +138,7 @@ func (s *s3Store) read(ctx context.Context, name string, options minio.GetObject
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
+	return s.do(reading(ctx), name, func(ctx context.Context, c *endpoint) error {
 		body, info, _, err := c.GetObject(ctx, s.bucket, s.prefix+name, options)
 		if err != nil {
 			return err
@@ -186,6 +189,7 @@ func (s *s3Store) Delete(ctx context.Context, name string) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
+	ctx = context.WithValue(ctx, provisionalKey{}, nil) // No deletion is harmless to another store.
 	err := s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 		return c.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	})

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,12 +106,30 @@ func (s *s3Store) identify(ctx context.Context, e *endpoint) error {
 	return nil
 }
 
-func (s *s3Store) identifyUnlessRecent(ctx context.Context, e *endpoint) error {
-	if last := e.identified.Load(); last != nil && time.Since(*last) < identifyEvery {
-		return nil
+// attempt makes a request of an endpoint that has lately shown the cluster's ID, or shows it now. A request that could
+// do no harm to another store goes beside that check, and its result is discarded if the check fails.
+func (s *s3Store) attempt(ctx context.Context, e *endpoint, request s3Request) (sent bool, err error) {
+	last := e.identified.Load()
+	if s.cluster == "" || last != nil && time.Since(*last) < identifyEvery {
+		return true, request(ctx, e)
 	}
-	return s.identify(ctx, e)
+	harmless := last != nil && (ctx.Value(readingKey{}) != nil || isProvisional(ctx) && time.Since(*last) < provisionalTrust)
+	if !harmless {
+		if err := s.identify(ctx, e); err != nil {
+			return false, err
+		}
+		return true, request(ctx, e)
+	}
+	identified := make(chan error, 1)
+	go func() { identified <- s.identify(ctx, e) }()
+	err = request(ctx, e)
+	return true, cmp.Or(<-identified, err)
 }
+
+type readingKey struct{}
+
+// reading marks a request that changes nothing.
+func reading(ctx context.Context) context.Context { return context.WithValue(ctx, readingKey{}, true) }
 
 // attemptKey is the context key of how many attempts have failed, not counting throttled ones.
 type attemptKey struct{}

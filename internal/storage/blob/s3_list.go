@@ -19,7 +19,7 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 	action := fmt.Sprintf("listing s3://%s/%s", s.bucket, s.prefix+folder)
 	for token, more := "", true; more && err == nil; {
 		var page minio.ListBucketV2Result
-		err = s.do(ctx, action, func(ctx context.Context, e *endpoint) (err error) {
+		err = s.do(reading(ctx), action, func(ctx context.Context, e *endpoint) (err error) {
 			page, err = e.listPage(ctx, s.bucket, s.prefix+folder, token)
 			return err
 		})

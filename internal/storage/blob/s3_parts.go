@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -68,7 +67,7 @@ func (s *s3Store) uploadParts(ctx context.Context, name string, data []byte, ifA
 	if err := inParts(ctx, data, func(ctx context.Context, i int, part []byte) error {
 		return s.do(ctx, name, func(ctx context.Context, c *endpoint) error {
 			options := minio.PutObjectPartOptions{DisableContentSha256: true, Md5Base64: contentMD5(part)}
-			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, bytes.NewReader(part), int64(len(part)), options)
+			stored, err := c.PutObjectPart(ctx, s.bucket, key, upload, i+1, partBody(ctx, part, min(len(data)/partBytes, partsAtOnce)), int64(len(part)), options)
 			parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: stored.ETag}
 			return err
 		})

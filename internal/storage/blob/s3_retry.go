@@ -38,10 +38,8 @@ func (s *s3Store) do(ctx context.Context, name string, request s3Request) error 
 	endpoints, failures, maybeApplied := s.inOrder(), 0, false
 	for attempt := 0; ; attempt++ {
 		ctx, e := context.WithValue(ctx, attemptKey{}, failures), endpoints[attempt%len(endpoints)]
-		err := s.identifyUnlessRecent(ctx, e)
-		sent := err == nil
+		sent, err := s.attempt(ctx, e, request)
 		if sent {
-			err = request(ctx, e)
 			if err == nil {
 				return nil
 			}
@@ -52,6 +50,9 @@ func (s *s3Store) do(ctx context.Context, name string, request s3Request) error 
 			if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
 				err = errors.New("the reply was 404 without an S3 error code, so it may be a proxy's")
 			}
+		}
+		if reply, _ := errors.AsType[minio.ErrorResponse](err); reply.Code == expiredToken {
+			s.keys.Expire()
 		}
 		throttled := isThrottled(err)
 		if !throttled {
@@ -103,7 +104,7 @@ func isTransient(reply minio.ErrorResponse) bool {
 	return reply.Code == badDigest || reply.Code == expiredToken || reply.Code == "RequestTimeout"
 }
 
-// expiredToken is S3's code for keys that have run out. The file that they came from may have new ones.
+// expiredToken is S3's code for keys that have run out. The file or role that they came from may have new ones.
 const expiredToken = "ExpiredToken"
 
 // isThrottled reports whether the store is up, but asks for fewer requests.

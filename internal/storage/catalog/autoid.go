@@ -122,6 +122,14 @@ func (c *Collection) setNote(key, text string) {
 	c.Notes = notes
 }
 
+// AutoKey returns the key that an auto ID is in c.
+func (c *Collection) AutoKey(id int64) schema.Key {
+	if c.Schema.Key.Type == schema.String {
+		return schema.Key{Str: strconv.FormatInt(id, 10)}
+	}
+	return schema.Key{Int: id}
+}
+
 // AutoIDOf returns the auto ID that a key could be, or 0.
 func AutoIDOf(key schema.Key) int64 {
 	if key.Str == "" {

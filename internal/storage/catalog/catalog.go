@@ -54,6 +54,13 @@ type Catalog struct {
 	HorizonSetting time.Duration
 	// HorizonRaise is the last rise in the Horizon, or zero.
 	HorizonRaise HorizonRaise
+	// AuditRetentionSetting is the AuditRetention that an operator has set, or 0 for the default.
+	AuditRetentionSetting time.Duration
+	// AuditFloor is a time before which the audit log may lack records, whatever its retention. See AuditedSince.
+	AuditFloor time.Time
+	Access     Access
+	// Superseded says that the cluster's standby has been promoted, so it must serve no client. It needs compat.Retained.
+	Superseded bool
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version
@@ -97,6 +104,8 @@ type Collection struct {
 	ClusteringKey string `json:"ClusteringKey,omitempty"`
 	// DroppedPartitions has the IDs of those whose rows may not all have been purged.
 	DroppedPartitions []int64 `json:"DroppedPartitions,omitempty"`
+	// DropCauses has the audit.Cause of each of those drops, for whichever gateway purges its rows. It needs compat.Audited.
+	DropCauses map[int64]string `json:"DropCauses,omitempty"`
 	// Expired has the cutoff that each earlier TTL had reached, by its field, until its rows have been purged.
 	Expired map[string]int64 `json:"Expired,omitempty"`
 	// EndingTTL is the last TTL, until Expired has its final cutoff. Reads wait meanwhile. It needs compat.Fenced.
@@ -112,6 +121,8 @@ type Collection struct {
 	Notes map[string]string `json:"Notes,omitempty"`
 	// Origin is set if the collection was restored from a backup.
 	Origin *Origin `json:"Origin,omitempty"`
+	// Imports are the latest bulk imports, oldest first. A copy of the collection starts without them.
+	Imports []Import `json:"Imports,omitempty"`
 	// Copied is no longer used. Stored catalogs may have it.
 	Copied bool `json:"Copied,omitempty"`
 
@@ -234,6 +245,8 @@ type Shard struct {
 	Members []transport.Addr `json:"Members"`
 	// Forces is in the order of both their fields.
 	Forces []Force `json:"Forces,omitempty"`
+	// Promotion is set if the log has begun again, with new founders, on a standby.
+	Promotion Promotion `json:"Promotion,omitzero"`
 }
 
 // ShardID identifies one shard of one collection.

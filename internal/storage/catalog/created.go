@@ -13,29 +13,12 @@ const (
 	NoteCreated  = "created"
 	noteImported = "imported"
 	noteDropped  = "dropped"
-	// noteLogTime is the time in the other collections' logs at the creation, if that is earlier than NoteCreated. It is copied along with that.
-	noteLogTime = "created_by_logs"
 )
 
 // Created returns when c was created or imported, or 0 if that is not known. A restored collection has the time of its source.
 func (c *Collection) Created() hlc.Timestamp {
 	at, _ := strconv.ParseUint(cmp.Or(c.Notes[noteImported], c.Notes[NoteCreated]), 10, 64)
 	return hlc.Timestamp(at)
-}
-
-// NoteLogTime takes the time in the cluster's logs, or zero, for a collection that is about to be created.
-// The clock that gave NoteCreated may be ahead of those, and would then hide the takedowns that follow the creation.
-func (c *Collection) NoteLogTime(at hlc.Timestamp) {
-	hasSource := c.Origin != nil || c.Notes[noteImported] != ""
-	if !hasSource && at != 0 && at < c.Created() {
-		c.setNote(noteLogTime, strconv.FormatUint(uint64(at), 10))
-	}
-}
-
-// logTimeAtCreation returns what NoteLogTime has kept, or hlc.Max.
-func (c *Collection) logTimeAtCreation() hlc.Timestamp {
-	at, _ := strconv.ParseUint(c.Notes[noteLogTime], 10, 64)
-	return cmp.Or(hlc.Timestamp(at), hlc.Max)
 }
 
 // ImportedAt returns the definition of a collection that is made from an export of c at that time.

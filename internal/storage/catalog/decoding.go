@@ -1,9 +1,6 @@
 package catalog
 
-import (
-	"reflect"
-	"slices"
-)
+import "reflect"
 
 // DecodesLike reports whether every write means the same under two definitions of one collection.
 // It lists what cannot matter, so a field that is added to Collection counts until it is listed.
@@ -11,7 +8,7 @@ func (c *Collection) DecodesLike(other *Collection) bool {
 	if c.Epoch == other.Epoch {
 		return true
 	}
-	if !slices.EqualFunc(c.Shards, other.Shards, sameForces) { // Its rows must say that they were listed after the force.
+	if !c.HasForcesOf(other) { // Its rows must say that they were listed after the force.
 		return false
 	}
 	like := *c

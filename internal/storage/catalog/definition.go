@@ -21,6 +21,9 @@ type Properties struct {
 	// DeletesAreBans makes every delete a ban.
 	DeletesAreBans bool `json:"DeletesAreBans,omitempty"`
 	TTL            TTL  `json:"TTL,omitzero"`
+	// ChangeRetentionSeconds, unless zero, turns the change feed on. It needs compat.Retained.
+	ChangeRetentionSeconds int64 `json:"ChangeRetentionSeconds,omitempty"`
+	Quota                  Quota `json:"Quota,omitzero"`
 }
 
 // Removal is a kind of call that takes something from a collection, and that a late retry must neither repeat nor undo.

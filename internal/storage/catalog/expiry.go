@@ -146,12 +146,12 @@ func (c *Collection) undropped() *filter.Expr {
 	if len(c.DroppedPartitions) == 0 {
 		return nil
 	}
-	return c.InDroppedPartitions().Not()
+	return c.InPartitionIDs(c.DroppedPartitions).Not()
 }
 
-// InDroppedPartitions returns a filter for the rows of c's DroppedPartitions, which must not be empty.
-func (c *Collection) InDroppedPartitions() *filter.Expr {
-	return filter.AttrIn(&c.Schema, c.Schema.Attr(schema.PartitionField), c.DroppedPartitions)
+// InPartitionIDs returns a filter for the rows of some partitions, in a collection that has created one.
+func (c *Collection) InPartitionIDs(ids []int64) *filter.Expr {
+	return filter.AttrIn(&c.Schema, c.Schema.Attr(schema.PartitionField), ids)
 }
 
 // ForgetPurged is called once no row is left that an earlier definition of c hid. Reads then need not filter for those.
@@ -159,6 +159,8 @@ func (c *Collection) ForgetPurged(earlier *Collection) {
 	c.DroppedPartitions = slices.DeleteFunc(slices.Clone(c.DroppedPartitions), func(id int64) bool {
 		return slices.Contains(earlier.DroppedPartitions, id)
 	})
+	c.DropCauses = maps.Clone(c.DropCauses)
+	maps.DeleteFunc(c.DropCauses, func(id int64, _ string) bool { return !slices.Contains(c.DroppedPartitions, id) })
 	c.Expired = maps.Clone(c.Expired)
 	maps.DeleteFunc(c.Expired, func(field string, through int64) bool { return through <= earlier.Expired[field] })
 }

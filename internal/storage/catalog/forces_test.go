@@ -45,3 +45,25 @@ func TestNoWriteFromBeforeAForceIsSentAgainAsItIs(t *testing.T) {
 		t.Error("the collection or its successor has no stamps")
 	}
 }
+
+func TestRowsHaveListingTimesOnlyWhereAReturningReplicaNeedsThem(t *testing.T) {
+	c, def := forcible()
+	c.AddForce(def, 0, 100)
+	if def.HasListingTimes() || def.Shards[0].Forces[0].Timed {
+		t.Error("a force added listing times before the cluster was raised")
+	}
+	c.ClusterVersion = compat.Audited
+	later := &Collection{ID: 3}
+	c.AddStampsToPair(def, later)
+	if later.HasListingTimes() || !PairHasStamps(def, later) {
+		t.Error("a change of model needs listing times, although no force has them")
+	}
+	c.AddForce(def, 1, 100)
+	if !def.Shards[1].Forces[0].Timed || !def.HasListingTimes() || !c.Get(2).HasListingTimes() || PairHasStamps(def, later) {
+		t.Error("the collection or its successor needs no listing times after a force")
+	}
+	c.AddStampsToPair(def, later)
+	if !later.HasListingTimes() {
+		t.Error("a later successor has no listing times")
+	}
+}

@@ -124,9 +124,9 @@ func (h *History) add(version uint64, c *Catalog) {
 // outline returns the part of a definition that History keeps.
 func (c *Collection) outline() *Collection {
 	naming := Naming{Records: c.Naming.Records, FormerNames: c.Naming.FormerNames, Predecessors: c.Naming.Predecessors, AllAliases: c.Naming.AllAliases}
-	naming.Aliases, naming.Successor = c.Naming.Aliases, c.Naming.Successor
+	naming.Aliases, naming.Successor, naming.VersionedDeletes = c.Naming.Aliases, c.Naming.Successor, c.Naming.VersionedDeletes
 	return &Collection{
 		ID: c.ID, Name: c.Name, Naming: naming, Shards: c.Shards, Origin: c.Origin, Notes: c.historyNotes(),
-		ChangedIn: c.ChangedIn, Properties: c.Properties, Expired: c.Expired,
+		ChangedIn: c.ChangedIn, Properties: c.Properties, Expired: c.Expired, Imports: c.importsOutline(),
 	}
 }

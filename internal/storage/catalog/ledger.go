@@ -39,19 +39,24 @@ type record struct {
 	NextAutoID  int64            `json:"NextAutoID,omitempty"`
 	Horizon     time.Duration    `json:"Horizon,omitempty"`
 
-	ForgottenDrops uint64       `json:"ForgottenDrops,omitempty"`
-	HorizonRaise   HorizonRaise `json:"HorizonRaise,omitzero"`
+	ForgottenDrops uint64        `json:"ForgottenDrops,omitempty"`
+	HorizonRaise   HorizonRaise  `json:"HorizonRaise,omitzero"`
+	AuditRetention time.Duration `json:"AuditRetention,omitempty"`
+	AuditFloor     time.Time     `json:"AuditFloor,omitzero"`
+	Access         Access        `json:"Access,omitzero"`
+	Superseded     bool          `json:"Superseded,omitempty"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
 type Ledger struct {
 	store              blob.Store
 	records, summaries *blob.Ledger
+	follower           sharingDecoder
 }
 
 // NewLedger returns the ledger in store.
 func NewLedger(store blob.Store) *Ledger {
-	return &Ledger{store, blob.NewLedger(store, "catalog/"), blob.NewLedger(store, summaryFolder)}
+	return &Ledger{store: store, records: blob.NewLedger(store, "catalog/"), summaries: blob.NewLedger(store, summaryFolder)}
 }
 
 // Latest returns the newest catalog, in memory that is the caller's own.
@@ -83,6 +88,15 @@ func (l *Ledger) Nonce(ctx context.Context, version uint64) (nonce uint64, err e
 }
 
 func decode(version uint64, data []byte) (*Catalog, error) {
+	return decodeWith(version, data, decodeDefinition)
+}
+
+func decodeDefinition(text json.RawMessage) (*Collection, error) {
+	def := new(Collection)
+	return def, def.UnmarshalJSON(text)
+}
+
+func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*Collection, error)) (*Catalog, error) {
 	// A newer release's record may not fit this one's types at all, so its versions are read first.
 	var head envelope
 	err := json.Unmarshal(data, &head)
@@ -105,12 +119,20 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 			return nil, fmt.Errorf("catalog %d: %w", version, err)
 		}
 	}
-	var r record
+	var r struct {
+		record
+		Definitions []json.RawMessage `json:"Collections"`
+	}
 	unread, err := unmarshal(data, &r)
 	if err != nil {
 		return nil, fmt.Errorf("catalog %d: %w", version, err)
 	}
-	for _, def := range r.Collections {
+	for _, text := range r.Definitions {
+		def, err := definition(text)
+		if err != nil {
+			return nil, fmt.Errorf("catalog %d: %w", version, err)
+		}
+		r.Collections = append(r.Collections, def)
 		unread = cmp.Or(unread, def.unread)
 	}
 	if head.Format == unversionedFormat {
@@ -119,6 +141,7 @@ func decode(version uint64, data []byte) (*Catalog, error) {
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
+		AuditRetentionSetting: r.AuditRetention, AuditFloor: r.AuditFloor, Access: r.Access, Superseded: r.Superseded,
 		Moves: r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
@@ -128,6 +151,7 @@ func (c *Catalog) encode() ([]byte, error) {
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
+		AuditRetention: c.AuditRetentionSetting, AuditFloor: c.AuditFloor, Access: c.Access, Superseded: c.Superseded,
 	})
 	if err != nil || len(data) < compressFrom || !c.Allows(compat.Attributed) {
 		return data, err
@@ -156,6 +180,9 @@ func (l *Ledger) Update(ctx context.Context, edit func(*Catalog) error) (*Catalo
 			return nil, err
 		}
 		next.ClusterVersion = max(cmp.Or(next.ClusterVersion, compat.Newest), compat.Extensible)
+		if err := next.checkFeatures(); err != nil {
+			return nil, err
+		}
 		next.nonce = rand.Uint64()
 		data, err := next.encode()
 		if err != nil {

@@ -48,8 +48,16 @@ type Naming struct {
 	SwitchOwed bool `json:"SwitchOwed,omitempty"`
 	// VersionField is the field by which the rows that are copied here are compared with their originals, once a copy has named one.
 	VersionField string `json:"VersionField,omitempty"`
+	// VersionedDeletes says that its record of deletes may have versions, which then follow its rows and its names. It needs compat.Retained.
+	VersionedDeletes bool `json:"VersionedDeletes,omitempty"`
 	// PausedIn, unless zero, is the version of the catalog in which a switch to the successor paused the writing of rows here.
 	PausedIn uint64 `json:"PausedIn,omitempty"`
+	// OriginalDropped, unless zero, is a time in this collection's logs at which the one that it had
+	// succeeded under an alias was dropped. Copies from that may still arrive. It needs compat.Audited.
+	OriginalDropped hlc.Timestamp `json:"OriginalDropped,omitempty"`
+	// Settled, unless zero, is a time in its logs by which it had the rows, deletes and bans that its names and its restore rely on.
+	// The coordinator seals up to it, and a standby waits for that. It needs compat.Retained.
+	Settled hlc.Timestamp `json:"Settled,omitempty"`
 	// BanHeirs get just the bans. One of the aliases is about to be switched to each.
 	BanHeirs []ID `json:"BanHeirs,omitempty"`
 	// Takers stand in for BanHeirs that are not the successor. They need compat.Stamped.
@@ -237,7 +245,7 @@ func (c *Catalog) Rename(def *Collection, name string, d Departure) error {
 	c.depart(def, def.Name, d)
 	def.Naming.FormerNames = appendBounded(def.Naming.FormerNames, def.Name)
 	def.Naming.Records, def.Naming.NamedIn = def.RecordName(), c.Version
-	def.Name = name
+	def.Name, def.Naming.OriginalDropped = name, 0 // A late copy has the old name.
 	c.Inherit(def, name)
 	return nil
 }

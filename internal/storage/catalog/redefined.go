@@ -73,6 +73,9 @@ func (c *Collection) UndroppedAt(snapshot hlc.Timestamp) *filter.Expr {
 	return filter.AttrIn(&c.Schema, attr, slices.Collect(maps.Keys(drops))).Not()
 }
 
+// noteOldestData is no longer written. Imports added it at cluster version 36.
+const noteOldestData = "oldest_data"
+
 // sameIdentity compares those of two definitions' notes that tell collections apart.
 func sameIdentity(a, b map[string]string) bool {
 	identity := func(notes map[string]string) map[string]string {

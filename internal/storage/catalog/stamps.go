@@ -27,6 +27,45 @@ func (c *Catalog) AddStamps(def *Collection) {
 	c.Reroute(def)
 }
 
+// HasListingTimes reports whether c's rows have schema.ListedAtField.
+func (c *Collection) HasListingTimes() bool { return c.Schema.Attr(schema.ListedAtField) >= 0 }
+
+// addListingTimes follows AddStamps, and does the same for schema.ListedAtField.
+func (c *Catalog) addListingTimes(def *Collection) {
+	if def.HasListingTimes() || !def.HasStamps() || def.Dropping() || !c.Allows(compat.Audited) {
+		return
+	}
+	def.Schema.AddHidden(schema.ListedAtField, schema.Int64, 0)
+	c.Reroute(def)
+}
+
+// AddStampsToPair gives stamps to a collection and its successor. The latter gets listing times too if a returning replica may need them.
+func (c *Catalog) AddStampsToPair(old, next *Collection) {
+	c.AddStamps(old)
+	c.AddStamps(next)
+	c.addSuccessorTimes(old)
+	if old.hasTimedForce() {
+		c.addListingTimes(next)
+	}
+}
+
+// PairHasStamps reports whether AddStampsToPair has nothing to add, but for schema.SuccessorTimeField.
+func PairHasStamps(old, next *Collection) bool {
+	return old.HasStamps() && next.HasStamps() && (next.HasListingTimes() || !old.hasTimedForce())
+}
+
+// HasSuccessorTimes reports whether c's rows have schema.SuccessorTimeField.
+func (c *Collection) HasSuccessorTimes() bool { return c.Schema.Attr(schema.SuccessorTimeField) >= 0 }
+
+// addSuccessorTimes follows AddStamps for a collection that has a successor, and does the same for schema.SuccessorTimeField.
+func (c *Catalog) addSuccessorTimes(def *Collection) {
+	if def.HasSuccessorTimes() || !def.HasStamps() || def.Dropping() || !c.Allows(compat.Audited) {
+		return
+	}
+	def.Schema.AddHidden(schema.SuccessorTimeField, schema.Int64, 0)
+	c.Reroute(def)
+}
+
 // ListedIn returns the ChangedIn of the definition under which a row was last listed, or 0 if it had no stamps.
 func (c *Collection) ListedIn(attrs []byte) uint64 {
 	attr := c.Schema.Attr(schema.ListedField)

@@ -54,12 +54,24 @@ func (c *Collection) GaveNameTo(next *Collection) bool {
 
 // SwitchedAliasTo reports whether c's successor next has taken over one of its aliases, and has not been
 // renamed to a name of c's. The application then has no need of next's own name, except to send copies.
+// If next has no alias left, that holds for as long as c has one.
 func (c *Collection) SwitchedAliasTo(next *Collection) bool {
 	if c.Naming.Successor != next.ID || c.Dropping() || c.AwaitsSwitchTo(next) {
 		return false
 	}
+	if len(next.Naming.Aliases) == 0 {
+		return len(c.Naming.Aliases) > 0 && !c.hasHad(next.Name) && slices.ContainsFunc(next.Naming.AllAliases, c.hasHad)
+	}
 	renamed := c.hasHad(next.Name) && len(next.Naming.FormerNames) > 0
 	return !renamed && slices.ContainsFunc(next.Naming.Aliases, c.hasHad)
+}
+
+// SwitchedSuccessor returns the successor to which def has SwitchedAliasTo, or nil.
+func (c *Catalog) SwitchedSuccessor(def *Collection) *Collection {
+	if next := c.Get(def.Naming.Successor); next != nil && !next.Dropping() && def.SwitchedAliasTo(next) {
+		return next
+	}
+	return nil
 }
 
 // SettingSuccessor returns the edit that gives a collection a successor, or none if id is zero.

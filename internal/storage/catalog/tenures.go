@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -17,11 +16,13 @@ type Tenure struct {
 	Holder *Collection
 	// The deletes in (After, Through] count as the name's. Through is hlc.Max unless the holder has outlived the tenure.
 	After, Through hlc.Timestamp
-	// No delete before Since concerns the rows of the name's next holder. It is in that one's
-	// logs if IsCopy, which is its IsRestoredCopyOf this holder, and otherwise by a gateway's clock.
-	Since  hlc.Timestamp
+	// IsCopy says that the name's next holder IsRestoredCopyOf this one.
 	IsCopy bool
-	Opened hlc.Timestamp // when that copy was
+	// Opened is when that copy opened, in its own logs.
+	Opened hlc.Timestamp
+	// Settled is Opened if the copy's restore has settled this holder's earlier deletes, and is otherwise zero.
+	// Those deletes count only against the rows that clients have written there since.
+	Settled hlc.Timestamp
 }
 
 // Taker is a collection to which an alias is about to be switched, with no forwarding. Until then, each takedown in the
@@ -42,14 +43,6 @@ func (n *Naming) RemoveTaker(taker Taker) bool {
 	return had
 }
 
-// rowsSince returns the time before which none of c's rows can have been read from anywhere.
-// A collection that was restored or imported has that of its source, or of its oldest data.
-func (c *Collection) rowsSince() hlc.Timestamp {
-	at, _ := strconv.ParseUint(c.Notes[NoteCreated], 10, 64)
-	read, _ := c.oldestData()
-	return min(hlc.Timestamp(at), read)
-}
-
 // IsRestoredCopyOf reports whether c's restore left out the rows that another collection had deleted by then.
 func (c *Collection) IsRestoredCopyOf(other *Collection, cluster string) bool {
 	if c.Origin == nil {
@@ -63,37 +56,34 @@ func (c *Collection) IsRestoredCopyOf(other *Collection, cluster string) bool {
 	return c.Origin.Root == other.Root(cluster)
 }
 
-// NeedsHistory reports whether a dropped collection may have a tenure that matters if a name passes to another.
-func (c *Catalog) NeedsHistory(name string, to *Collection) bool {
-	hasOlderRows := to.Origin != nil || to.rowsSince() != to.Created()
-	mayBeDrop := func(d Drop) bool {
-		// One that only records a move counts too, since it replaces the name's earlier entry. See RecordDrop.
-		heldName := d.Key != "" || d.Name == ""
-		return heldName && (hasOlderRows || d.Version > uint64(to.ID))
-	}
-	return slices.ContainsFunc(c.DropsOf(name), mayBeDrop)
+// NeedsHistory reports whether a dropped collection may have had a name.
+func (c *Catalog) NeedsHistory(name string) bool {
+	// An entry that only records a move counts too, since it replaces the name's earlier one. See RecordDrop.
+	return slices.ContainsFunc(c.DropsOf(name), func(d Drop) bool { return d.Key != "" || d.Name == "" })
 }
 
-// TenuresBefore returns a name's tenures since a collection last had it, oldest first.
+// TenuresBefore returns the tenures of a name that is to pass to a collection, oldest first. There are none if that was its last holder.
 // The history is History's, and may be nil unless NeedsHistory.
-func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collection, cluster string) (tenures []Tenure) {
-	for _, t := range c.tenuresOf(name, history) {
-		if t.Holder.ID == to.ID {
-			tenures = nil
+func (c *Catalog) TenuresBefore(name string, to *Collection, history []*Collection, cluster string) []Tenure {
+	tenures := c.tenuresOf(name, history)
+	if len(tenures) > 0 && tenures[len(tenures)-1].Holder.ID == to.ID {
+		return nil
+	}
+	// A restore keeps a row that another collection deleted before the backup. That is right
+	// only for the name's earlier holders, against which the backed-up one was checked.
+	settled := false
+	for i := range slices.Backward(tenures) {
+		t := &tenures[i]
+		t.After = t.Holder.ClientsAfter(max(t.After, c.clientsLeft(t.Holder, name, to)))
+		t.IsCopy = to.IsRestoredCopyOf(t.Holder, cluster)
+		if !t.IsCopy {
 			continue
 		}
-		t.After = max(t.After, c.clientsLeft(t.Holder, name, to))
-		if t.Holder.Origin != nil { // Its earlier deletes were a restore's.
-			t.After = max(t.After, t.Holder.Origin.Opened)
+		t.Opened = to.Origin.Opened
+		settled = settled || to.Origin.Parent == t.Holder.ID.In(cluster)
+		if settled {
+			t.Settled = t.Opened
 		}
-		t.Since, t.IsCopy = min(to.rowsSince(), to.logTimeAtCreation()), to.IsRestoredCopyOf(t.Holder, cluster)
-		if t.IsCopy {
-			t.Since, t.Opened = to.copiedSince(), to.Origin.Opened
-			if to.Origin.Parent != t.Holder.ID.In(cluster) { // A restore keeps a row that another collection deleted before the backup.
-				t.Since = min(t.Since, to.rowsSince())
-			}
-		}
-		tenures = append(tenures, t)
 	}
 	return tenures
 }

@@ -22,7 +22,7 @@ func TestWhoseTakedownsANameHas(t *testing.T) {
 	}{
 		"the first holder":  {nil, nil, fresh, "3:0-"},
 		"a chain":           {[]Move{{From: 1, At: 10, Left: 12, Taken: 9}, {From: 2, At: 20, Taken: 19}}, nil, fresh, "1:0-12 2:9-20 3:19-"},
-		"a switch back":     {[]Move{{From: 1, At: 10, Taken: 9}, {From: 2, At: 20, Taken: 19}}, nil, first, "2:9-20 3:19-"},
+		"a switch back":     {[]Move{{From: 1, At: 10, Taken: 9}, {From: 2, At: 20, Taken: 19}}, nil, first, "1:0-10 2:9-20 3:19-"},
 		"not fenced yet":    {[]Move{{From: 1, At: 10, Taken: 9, Unfenced: true}}, nil, fresh, "1:0- 3:9-"},
 		"dropped meanwhile": {[]Move{{From: 1, At: 10, Version: 3}, {At: 30, Taken: 29, Version: 6}}, []*Collection{dropped}, fresh, "1:0-10 4:0- 3:29-"},
 	} {

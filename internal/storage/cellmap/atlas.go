@@ -6,6 +6,9 @@
 package cellmap
 
 import (
+	"math"
+	"slices"
+
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/ivf"
@@ -23,9 +26,10 @@ type Atlas struct {
 	// Damaged has the base files of the strays whose cells cannot be read, sorted.
 	Damaged []string
 
-	metric  vector.Metric
-	entries []*entry // by position in the table
-	places  places   // every growing row is looked up here, at each view
+	metric      vector.Metric
+	usualLength float32  // of a row under IP, or zero if it is unknown
+	entries     []*entry // by position in the table
+	places      places   // every growing row is looked up here, at each view
 }
 
 // Tag names the cell that a probe of the table found.
@@ -55,6 +59,33 @@ func Middle(centres []float32, dim int) []float32 {
 	}
 	return mean
 }
+
+// LongLength returns the length above which a row may beat a query's neighbours from any cell.
+// It is infinite unless the metric is IP and the regions have their view.Lengths.
+func (a *Atlas) LongLength() float32 {
+	if a.usualLength == 0 {
+		return float32(math.Inf(1))
+	}
+	return view.LongRatio * a.usualLength
+}
+
+// usualLength returns the median of the usual lengths that are known, or zero.
+func usualLength(regions []view.Region) float32 {
+	var lengths []float32
+	for i := range regions {
+		if l := regions[i].Lengths; l.Known() {
+			lengths = append(lengths, l.Usual)
+		}
+	}
+	if len(lengths) == 0 {
+		return 0
+	}
+	slices.Sort(lengths)
+	return lengths[len(lengths)/2]
+}
+
+// MiddleOf returns the Middle of the region at a position in the table.
+func (a *Atlas) MiddleOf(position int) []float32 { return a.entries[position].middle }
 
 // nearerLimit is several times as many regions as any caller of Nearer cares about, which makes up
 // for the table ranking them only roughly.

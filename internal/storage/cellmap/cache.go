@@ -102,6 +102,9 @@ func (c *Cache) OpenFrom(ctx context.Context, store blob.Store, regions []view.R
 	}
 	a.Table.SetLineages(func(i int) (uint32, *ivf.Lineage) { return uint32(a.Regions[i]), &a.entries[i].lineage })
 	a.places = newPlaces(a.Regions, a.entries)
+	if metric == vector.IP {
+		a.usualLength = usualLength(regions)
+	}
 	c.finish(folder, a, base.without(previous))
 	return a, nil
 }

@@ -82,21 +82,35 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 // tableLogs are folders that say which of a table's files are current. The others hold rows that have been deleted.
 var tableLogs = map[string]string{"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
 
-// findParts lists the files in and below a folder, with part-2 before part-10. As Spark and Arrow
-// do, it passes over names that begin with a point or an underscore, such as _SUCCESS.
+func refuseTableLog(folder, name string) error {
+	if kind := tableLogs[name]; kind != "" {
+		return fmt.Errorf("%s is a %s table, whose files include deleted rows; write its current rows as plain Parquet", folder, kind)
+	}
+	return nil
+}
+
+// passedOver reports whether a name in a folder is one that Spark and Arrow ignore, such as _SUCCESS.
+func passedOver(name string) bool {
+	return name == "" || name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") && formatOf(name) != formatNPY
+}
+
+// partOrder puts part-2 before part-10.
+func partOrder() *collate.Collator { return collate.New(language.Und, collate.Numeric) }
+
+// findParts lists the files in and below a folder.
 func findParts(folder string, chosen format, partition record.Record) (parts []file, err error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}
-	order := collate.New(language.Und, collate.Numeric)
+	order := partOrder()
 	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return order.CompareString(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		name, path := entry.Name(), filepath.Join(folder, entry.Name())
-		if kind := tableLogs[name]; kind != "" {
-			return nil, fmt.Errorf("%s is a %s table, whose files include deleted rows; write its current rows as plain Parquet", folder, kind)
+		if err := refuseTableLog(folder, name); err != nil {
+			return nil, err
 		}
-		if name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") && formatOf(name) != formatNPY {
+		if passedOver(name) {
 			continue
 		}
 		info, err := os.Stat(path)

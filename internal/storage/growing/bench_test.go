@@ -1,12 +1,14 @@
 package growing
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
 type trusting struct{}
@@ -37,7 +39,8 @@ func BenchmarkNearest(b *testing.B) {
 				}
 				s.Append(c)
 			}
-			indexes[i] = NewCells(s, 0, trusting{}).Next(0, trusting{})
+			indexes[i] = NewCells(0, trusting{}, s)
+			indexes[i].File()
 		}
 		queries := make([][]schema.Tag, 1009)
 		for i := range queries {
@@ -83,4 +86,33 @@ func BenchmarkHistory(b *testing.B) {
 	for ; b.Loop(); i++ {
 		step(i)
 	}
+}
+
+// BenchmarkEveryRow compares the two ways to rank a long backlog, for each row.
+func BenchmarkEveryRow(b *testing.B) {
+	const dim, newest, rowsPerChange = 128, 100_000, 3
+	rng, s := rand.New(rand.NewPCG(1, 1)), New(0)
+	for now := range hlc.Timestamp(newest) {
+		c := &Change{Time: now + 1}
+		for range rowsPerChange {
+			c.Rows.Append(schema.Row{Key: schema.Key{Int: rng.Int64()}, Vector: normalVector(rng, dim, 0, 1)})
+			c.Tags = append(c.Tags, schema.Tag{Region: rng.Uint32N(40), Cell: rng.Uint32N(170)})
+		}
+		s.Append(c)
+	}
+	cells, q := NewCells(0, trusting{}, s), read.Nearest(vector.L2, normalVector(rng, dim, 0, 1), 13)
+	cells.File()
+	s.IndexKeys()
+	run := func(name string, search func() (read.Result, error)) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := search(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*newest*rowsPerChange), "ns/row")
+		})
+	}
+	run("scan", func() (read.Result, error) { return s.Read(0, newest, &q) })
+	run("codes", func() (read.Result, error) { return cells.Nearest(newest, nil, math.MaxFloat32, &q) })
 }

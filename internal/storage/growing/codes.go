@@ -31,6 +31,11 @@ func (c *code) integers(width int) []int8 {
 	return unsafe.Slice((*int8)(unsafe.Add(unsafe.Pointer(c), unsafe.Sizeof(*c))), width)
 }
 
+// after returns the code that lies n places after c, given the bytes that each takes.
+func (c *code) after(n, codeBytes int) *code {
+	return (*code)(unsafe.Add(unsafe.Pointer(c), n*codeBytes))
+}
+
 // set encodes a vector, whose length has been padded with zeros to its codeWidth.
 func (c *code) set(padded []float32) {
 	rounded := kernel.Encode(c.integers(len(padded)), padded, kernel.BytePeak)
@@ -72,15 +77,27 @@ func newCodeQuery(q *read.Request) codeQuery {
 
 // lowerBound returns no more than the query's distance to the vector of a code, or NaN.
 func (q *codeQuery) lowerBound(c *code) float32 {
+	var least [1]float32
+	q.lowerBounds(least[:], c)
+	return least[0]
+}
+
+// lowerBounds fills out with the lowerBound of each of some codes that lie end to end.
+func (q *codeQuery) lowerBounds(out []float32, first *code) {
 	// This covers the rounding of float32 sums over thousands of dimensions.
 	const rounding = 1e-4
-	product := c.step * (kernel.CodeDot(q.padded, c.integers(len(q.padded))) + q.errorPerStep)
-	squares := q.square + c.square
-	switch q.metric {
-	case vector.L2:
-		return squares*(1-rounding) - 2*product
-	case vector.IP:
-		return -product - squares*rounding
+	size := codeBytes(len(q.padded))
+	kernel.CodeDots(out, q.padded, first.integers((len(out)-1)*size+len(q.padded)), size)
+	for i, dot := range out {
+		c := first.after(i, size)
+		product, squares := c.step*(dot+q.errorPerStep), q.square+c.square
+		switch q.metric {
+		case vector.L2:
+			out[i] = squares*(1-rounding) - 2*product
+		case vector.IP:
+			out[i] = -product - squares*rounding
+		default:
+			out[i] = 1 - rounding - product/float32(math.Sqrt(float64(q.square)*float64(c.square)))
+		}
 	}
-	return 1 - rounding - product/float32(math.Sqrt(float64(q.square)*float64(c.square)))
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/parcelbright/tidewater/internal/data/read"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
@@ -13,7 +12,7 @@ func boundAndDistance(metric vector.Metric, query, row []float32) (bound, distan
 	padded := make([]float32, codeWidth(len(row)))
 	copy(padded, row)
 	var a extentAllocator
-	id := a.allocate(schema.Tag{}, 0, 1, codeBytes(len(padded)))
+	id := a.allocate(0, 1, codeBytes(len(padded)))
 	c := a.chunks.extent(id).code(0, codeBytes(len(padded)))
 	c.set(padded)
 	q := newCodeQuery(&read.Request{Source: read.Source{Metric: metric, Vector: query}})

@@ -1,19 +1,18 @@
 package growing
 
 import (
+	"iter"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 // The codes of a cell's rows lie side by side in a few extents, so that a search pays for a
-// cache and TLB miss for each extent instead of each row. Most cells have one or two growing rows,
-// and a popular one has hundreds, so each of a cell's extents is twice the size of the last.
+// cache and TLB miss for each extent instead of each row. The first has room for as many rows as the
+// average cell had in the last view. A popular cell has far more, so each further extent is twice the size of the last.
 
 const (
 	// maxExtentRows bounds the room that a cell's newest extent leaves unused.
-	maxExtentRows = 16
+	maxExtentRows = 32
 	// Extents are cut from chunks of chunkUnits units. A chunk holds a row of the greatest dimension.
 	unitBytes, chunkUnits = 16, 1 << 14
 )
@@ -23,8 +22,7 @@ type extentID uint32
 
 // extent is the header of some codes, which follow it in memory.
 type extent struct {
-	cell schema.Tag
-	prev extentID // the next older extent in the same hash chain
+	prev extentID // the next older extent of the same cell
 	// sizes holds the capacity in its high half and the count in its low half. The writer raises
 	// the count after it has stored a code, so a reader needs no lock.
 	sizes atomic.Uint32
@@ -44,8 +42,9 @@ func (e *extent) code(i, codeBytes int) *code {
 // the slice stays valid for the extents that existed when it was made.
 type chunks []*[chunkUnits][unitBytes / 8]uint64
 
+// extent does not index the chunk, since the check for nil would wait for its first cache line.
 func (c chunks) extent(id extentID) *extent {
-	return (*extent)(unsafe.Pointer(&c[id/chunkUnits][id%chunkUnits]))
+	return (*extent)(unsafe.Add(unsafe.Pointer(c[id/chunkUnits]), id%chunkUnits*unitBytes))
 }
 
 // extentAllocator hands out extents, which are freed only all together.
@@ -55,7 +54,7 @@ type extentAllocator struct {
 }
 
 // allocate returns an empty extent for about the given number of codes, and at least one.
-func (a *extentAllocator) allocate(cell schema.Tag, prev extentID, capacity, codeBytes int) extentID {
+func (a *extentAllocator) allocate(prev extentID, capacity, codeBytes int) extentID {
 	codeUnits := codeBytes / unitBytes
 	capacity = min(capacity, maxExtentRows, (chunkUnits-2)/codeUnits)
 	units := extentID(1 + capacity*codeUnits)
@@ -67,7 +66,29 @@ func (a *extentAllocator) allocate(cell schema.Tag, prev extentID, capacity, cod
 	id := a.next
 	a.next += units
 	e := a.chunks.extent(id)
-	e.cell, e.prev = cell, prev
-	e.sizes.Store(uint32(capacity) << 16)
+	e.prev = prev
+	*unshared(&e.sizes) = uint32(capacity) << 16
 	return id
+}
+
+// unshared is for a value that no reader can have reached yet. An atomic store would wait for every cache miss before it.
+func unshared(value *atomic.Uint32) *uint32 { return (*uint32)(unsafe.Pointer(value)) }
+
+// all yields the extents that have been allocated so far.
+func (a extentAllocator) all(codeBytes int) iter.Seq[*extent] {
+	return func(yield func(*extent) bool) {
+		for chunk := range extentID(len(a.chunks)) {
+			for id, end := chunk*chunkUnits+1, min((chunk+1)*chunkUnits, a.next); id < end; {
+				e := a.chunks.extent(id)
+				_, capacity := e.size()
+				if capacity == 0 { // The rest of the chunk was too small.
+					break
+				}
+				if !yield(e) {
+					return
+				}
+				id += extentID(1 + capacity*codeBytes/unitBytes)
+			}
+		}
+	}
 }

@@ -2,15 +2,18 @@ package growing
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 )
 
 const testKeys = 30
@@ -126,7 +129,7 @@ func TestCellsHoldTheLiveRowsFiledThere(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
 	const frontier = 20
 	s := New(0)
-	cells := NewCells(s, frontier, halves{})
+	cells := NewCells(frontier, halves{}, s)
 	var log []*Change
 	for now := hlc.Timestamp(1); now < 300; now++ {
 		log = append(log, randomChange(rng, now))
@@ -167,7 +170,7 @@ func TestARowIsRoutedOncePerRewriteOfItsRegion(t *testing.T) {
 	routed := 0
 	for _, region := range []uint32{7, 7, 7, 8, 8} { // five views, and two rewrites
 		q := &read.Request{Source: read.Source{Vector: []float32{0}}, Collector: read.Collector{Limit: testKeys}}
-		if got, err := NewCells(s, 0, oneRegion{region, &routed}).Nearest(newest, []schema.Tag{{Region: region}}, 1, q); err != nil || len(got.Hits) == 0 {
+		if got, err := NewCells(0, oneRegion{region, &routed}, s).Nearest(newest, []schema.Tag{{Region: region}}, 1, q); err != nil || len(got.Hits) == 0 {
 			t.Fatalf("got %v, %v", got, err)
 		}
 	}
@@ -185,7 +188,7 @@ func TestTheNextViewsRowsAreFiledBeforeAnySearch(t *testing.T) {
 		}
 	}
 	routed := 0
-	if NewCells(s, 0, oneRegion{7, &routed}).Next(10, oneRegion{8, &routed}); routed != rows {
+	if NewCells(0, oneRegion{7, &routed}, s).Next(10, oneRegion{8, &routed}).File(); routed != rows {
 		t.Errorf("%d of the %d rows above the frontier were filed", routed, rows)
 	}
 }
@@ -212,7 +215,7 @@ func TestAFilterThatFewRowsPassFindsThemInEveryCell(t *testing.T) {
 		c.Rows.Append(schema.Row{Key: schema.Key{Int: int64(n)}, Vector: []float32{float32(n) / rows}})
 	}
 	s.Append(c)
-	cells, def := NewCells(s, 0, halves{}), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: 1}
+	cells, def := NewCells(0, halves{}, s), &schema.Schema{Key: schema.Field{Name: "id", Type: schema.Int64}, Dim: 1}
 	for _, search := range []struct {
 		where string
 		cells []schema.Tag
@@ -231,4 +234,102 @@ func TestAFilterThatFewRowsPassFindsThemInEveryCell(t *testing.T) {
 			t.Errorf("%+v: got %d rows, %v", search, len(got.Hits), err)
 		}
 	}
+}
+
+func TestCellsOfSeveralShardsJudgeEachRowByItsOwn(t *testing.T) {
+	shards := []*Segment{New(0), New(0), New(0)}
+	cells := NewCells(0, halves{}, shards...)
+	for i, s := range shards {
+		key, c := schema.Key{Int: int64(i)}, &Change{Time: 1}
+		c.Rows.Append(schema.Row{Key: key, Vector: []float32{0.5}})
+		s.Append(c)
+		s.Append(&Change{Time: hlc.Timestamp(2 + i), Write: schema.Write{Deletes: []schema.Key{key}}})
+		s.Advance(3)
+	}
+	search := func(snapshot hlc.Timestamp, deletedThrough ...hlc.Timestamp) (keys []int64, err error) {
+		found, err := cells.Nearest(snapshot, []schema.Tag{{Cell: 1}}, 1, new(read.Nearest(vector.L2, []float32{0}, 10)), deletedThrough...)
+		for _, hit := range found.Hits {
+			keys = append(keys, hit.Key.Int)
+		}
+		return keys, err
+	}
+	if keys, err := search(2); err != nil || !slices.Equal(keys, []int64{1, 2}) {
+		t.Errorf("after the first delete: %v, %v", keys, err)
+	}
+	if keys, err := search(1, 1, 3, 3); err != nil || !slices.Equal(keys, []int64{0, 2}) {
+		t.Errorf("with the second shard's later delete: %v, %v", keys, err)
+	}
+	if _, err := search(4); err == nil {
+		t.Error("a snapshot that only one shard has reached was read")
+	}
+	shards[1].Trim(1)
+	if _, err := search(2); err == nil {
+		t.Error("a shard that was trimmed past the frontier was read")
+	}
+}
+
+func TestASearchOfEveryCellAgreesWithAScan(t *testing.T) {
+	const dim, newest = 100, 400 // several chunks
+	rng, s := rand.New(rand.NewPCG(5, 5)), New(0)
+	for now := hlc.Timestamp(1); now <= newest; now++ {
+		c := &Change{Time: now}
+		for i := range 20 {
+			c.Rows.Append(schema.Row{Key: schema.Key{Int: int64(20*rng.IntN(200) + i)}, Vector: normalVector(rng, dim, 0, 1)})
+			c.Tags = append(c.Tags, schema.Tag{Region: 1, Cell: rng.Uint32N(300)})
+		}
+		s.Append(c)
+	}
+	cells := NewCells(10, trusting{}, s)
+	for _, metric := range []vector.Metric{vector.L2, vector.IP, vector.Cosine} {
+		for _, limit := range []int{10, 5000} {
+			q := read.Nearest(metric, normalVector(rng, dim, 0, 1), limit)
+			want, _ := s.Read(10, newest-10, &q)
+			got, err := cells.Nearest(newest-10, nil, float32(math.Inf(1)), &q)
+			if err != nil || len(got.Hits) < 10 || !slices.EqualFunc(got.Hits, want.Hits, sameHit) {
+				t.Errorf("%v: %d rows differ from a scan's %d: %v", metric, len(got.Hits), len(want.Hits), err)
+			}
+		}
+	}
+}
+
+// growingWhileFiled adds a row to a segment for each that is filed, as a replication stream does while a starved node files slowly.
+type growingWhileFiled struct {
+	*Segment
+	resume <-chan struct{}
+}
+
+func (g growingWhileFiled) Retag(hint schema.Tag, _ []float32) schema.Tag {
+	<-g.resume
+	g.grow()
+	return hint
+}
+
+func (g growingWhileFiled) grow() {
+	_, newest := g.Bounds()
+	c := &Change{Time: newest + 1}
+	c.Rows.Append(schema.Row{Key: schema.Key{Int: int64(newest)}, Vector: []float32{1}})
+	g.Append(c)
+}
+
+// Searches that queued for the write lock would hang this test, since synctest does not count that as waiting.
+func TestSearchesThatFindRowsUnfiledShareOneFiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resume := make(chan struct{})
+		s := growingWhileFiled{New(0), resume}
+		s.grow()
+		cells := NewCells(0, s, s.Segment)
+		for range 100 {
+			go func() {
+				if found, err := cells.Nearest(1, nil, 1, new(read.Nearest(vector.L2, []float32{1}, 10))); err != nil || len(found.Hits) != 1 {
+					t.Errorf("got %v, %v", found.Hits, err)
+				}
+			}()
+		}
+		synctest.Wait()
+		close(resume)
+		synctest.Wait()
+		if len(cells.rows) != 1 {
+			t.Errorf("%d rows were filed for searches that needed one", len(cells.rows))
+		}
+	})
 }

@@ -1,12 +1,14 @@
 package growing
 
 import (
-	"math/bits"
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 )
 
 // history lists what happened to each key of a segment. Readers bring it up to
@@ -14,17 +16,26 @@ import (
 //
 // It is a hash table whose entries are kept in the order of the log, each linked to the one
 // before it in its bucket. Entries are numbered from 1 for as long as the segment lives. A trim
-// drops the oldest without touching the buckets, because a link to a dropped number ends its
+// can drop the oldest without touching the buckets, because a link to a dropped number ends its
 // chain. The entries hold no pointers, so the garbage collector does not scan them.
 type history struct {
-	indexing sharedWork
+	catchingUp sharedWork
+	rebuilding sync.Mutex // makes the calls of rebuild take turns; locked before mu
 
-	mu      sync.RWMutex // guards the fields below
-	through hlc.Timestamp
-	buckets []uint64 // the number of each bucket's newest entry; the length is a power of two
-	entries []entry  // entries[i] has the number droppedEntries + 1 + i
+	// A look-up takes no lock. Searches make ten each, and would queue behind every update.
+	published atomic.Pointer[keyTable]
+	through   atomic.Uint64 // the time of the newest change whose keys are in their buckets
+
+	mu sync.RWMutex // guards the fields below, and the writing of those above
+	keyTable
+	live []uint64 // a bitmap of the entries that are rows, and the newest of their keys; see bit
+}
+
+// keyTable is a history's hash table. A copy stays valid, but its buckets may come to name entries that only a later copy has.
+type keyTable struct {
+	buckets []atomic.Uint64 // the number of each bucket's newest entry; the length is a power of two
+	entries []entry         // entries[i] has the number droppedEntries + 1 + i
 	changes []*Change
-	live    []uint64 // a bitmap of the entries that are rows, and the newest of their keys; see bit
 
 	droppedEntries uint64
 	droppedChanges uint32 // may wrap round, as entry.change does
@@ -45,35 +56,28 @@ type version struct {
 	row    int // in change.Rows, or negative for a delete
 }
 
-// bucketsPerEntry is the least ratio that the table keeps. Most lookups are for keys that it does not
-// hold, and an empty bucket answers those with one cache miss.
-const bucketsPerEntry = 2
-
-// history returns the segment's history, complete up to the present, locked for
-// reading. The caller unlocks it.
-func (s *Segment) history() *history {
+// IndexKeys brings the history up to the present.
+func (s *Segment) IndexKeys() {
 	h := &s.keys
-	h.mu.RLock()
-	missing := s.Since(h.through)
-	if len(missing) == 0 {
-		return h
+	changes := s.Since(h.indexedThrough())
+	if len(changes) == 0 {
+		return
 	}
-	// A trim may take the missing changes away before they are indexed.
-	for wanted := missing[len(missing)-1].Time; h.through < wanted && len(s.Since(h.through)) > 0; {
-		h.mu.RUnlock()
-		h.indexing.join(func() { h.catchUp(s) })
-		h.mu.RLock()
+	for present := changes[len(changes)-1].Time; h.indexedThrough() < present && len(s.Since(h.indexedThrough())) > 0; {
+		h.catchingUp.join(context.Background(), func() { h.catchUp(s) })
 	}
-	return h
+	h.growIfCrowded()
 }
 
-// IndexKeys brings the history up to date, so that the next read need not.
-func (s *Segment) IndexKeys() { s.history().mu.RUnlock() }
+func (h *history) indexedThrough() hlc.Timestamp { return hlc.Timestamp(h.through.Load()) }
 
 func (h *history) catchUp(s *Segment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	first, changes, keys := len(h.entries), s.Since(h.through), 0
+	first, changes, keys := len(h.entries), s.Since(h.indexedThrough()), 0
+	if len(changes) == 0 {
+		return
+	}
 	for _, c := range changes {
 		keys += len(c.Deletes) + c.Rows.Len()
 	}
@@ -86,97 +90,141 @@ func (h *history) catchUp(s *Segment) {
 		for i, key := range c.Rows.Keys {
 			h.entries = append(h.entries, entry{hash: key.SeededHash(), change: change, place: int32(i)})
 		}
-		h.changes, h.through = append(h.changes, c), c.Time
+		h.changes = append(h.changes, c)
 	}
-	if len(h.entries)*bucketsPerEntry > len(h.buckets) {
-		h.rehash()
+	if keys > len(h.buckets) { // Moving the older entries then adds little to the wait.
+		h.keyTable, _ = h.resized(2 * len(h.entries))
+		h.published.Store(new(h.keyTable))
 	} else {
+		h.published.Store(new(h.keyTable)) // before any bucket names a new entry
 		h.link(first)
 	}
+	h.through.Store(uint64(changes[len(changes)-1].Time))
 	h.markLive(first)
 }
 
 // link puts the entries from an index onward into their buckets.
-func (h *history) link(first int) {
+func (h *keyTable) link(first int) {
+	const ahead = 16 // An atomic store waits for its cache line.
+	for i := first; i < min(first+ahead, len(h.entries)); i++ {
+		kernel.PrefetchValue(h.bucket(h.entries[i].hash))
+	}
 	for i := first; i < len(h.entries); i++ {
+		if i+ahead < len(h.entries) {
+			kernel.PrefetchValue(h.bucket(h.entries[i+ahead].hash))
+		}
 		e := &h.entries[i]
 		bucket := h.bucket(e.hash)
 		number := h.droppedEntries + 1 + uint64(i)
 		e.prev = 0
-		if *bucket > h.droppedEntries {
-			e.prev = uint32(number - *bucket)
+		if older := bucket.Load(); older > h.droppedEntries {
+			e.prev = uint32(number - older)
 		}
-		*bucket = number
+		bucket.Store(number)
 	}
 }
 
 // newest returns the index of the newest entry in a hash's bucket. It is negative if there is none.
-func (h *history) newest(hash uint64) int { return int(*h.bucket(hash)) - int(h.droppedEntries) - 1 }
+func (h *keyTable) newest(hash uint64) int {
+	return int(h.bucket(hash).Load()) - int(h.droppedEntries) - 1
+}
 
 // older returns the index of the entry that precedes another in its bucket. It is negative if there is none.
-func (h *history) older(i int) int {
+func (h *keyTable) older(i int) int {
 	if prev := h.entries[i].prev; prev != 0 {
 		return i - int(prev)
 	}
 	return -1
 }
 
-func (h *history) version(e *entry) version {
+func (h *keyTable) version(e *entry) version {
 	return version{h.changes[h.changeIndex(e)], int(e.place)}
 }
 
-func (h *history) bucket(hash uint64) *uint64 { return &h.buckets[hash&uint64(len(h.buckets)-1)] }
-
-// rehash sizes the buckets for the present entries.
-func (h *history) rehash() {
-	h.buckets = make([]uint64, 1<<bits.Len(uint(len(h.entries)*bucketsPerEntry)))
-	h.link(0)
+func (h *keyTable) bucket(hash uint64) *atomic.Uint64 {
+	return &h.buckets[hash&uint64(len(h.buckets)-1)]
 }
 
-// shrinkRatio is well beyond what the backlog varies by from one seal to the next.
-const shrinkRatio = 16
+func (h *keyTable) changeIndex(e *entry) int { return int(e.change - h.droppedChanges) }
 
-// trim forgets the changes at or below floor.
-func (h *history) trim(floor hlc.Timestamp) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	changes, entries := h.countThrough(floor)
-	words, _ := h.bit(entries)
-	h.live = h.live[words:]
-	clear(h.changes[:changes])
-	h.changes, h.droppedChanges = h.changes[changes:], h.droppedChanges+uint32(changes)
-	h.entries, h.droppedEntries = h.entries[entries:], h.droppedEntries+uint64(entries)
-	if len(h.entries)*bucketsPerEntry*shrinkRatio < len(h.buckets) {
-		// Give back the memory that a bulk load took.
-		h.changes, h.entries, h.live = slices.Clone(h.changes), slices.Clone(h.entries), slices.Clone(h.live)
-		h.rehash()
-	}
-}
-
-func (h *history) changeIndex(e *entry) int { return int(e.change - h.droppedChanges) }
-
-// at returns the version of key in force at t, if the segment has one, and the time of
-// key's first delete after t, or 0.
-func (h *history) at(key schema.Key, t hlc.Timestamp) (v version, takedown hlc.Timestamp) {
-	if len(h.entries) == 0 {
-		return version{}, 0
-	}
-	hash := key.SeededHash()
-	for i := h.newest(hash); i >= 0; i = h.older(i) {
-		e := &h.entries[i]
-		if e.hash != hash {
-			continue
+// chain returns a table, and the index there of the newest entry in a hash's bucket. That is negative if there is none.
+func (h *history) chain(hash uint64) (table *keyTable, newest int) {
+	for {
+		table = h.published.Load()
+		if table == nil || len(table.entries) == 0 {
+			return table, -1
 		}
-		v := h.version(e)
+		newest = table.newest(hash)
+		if newest < len(table.entries) {
+			return table, newest
+		}
+	}
+}
+
+// versionAt returns the version of key in force at t, if the segment has one, and the time of
+// key's first delete after t, or 0.
+func (s *Segment) versionAt(key schema.Key, t hlc.Timestamp) (v version, takedown hlc.Timestamp) {
+	// inForce is given versions newest first.
+	inForce := func(v version) bool {
 		switch {
 		case v.key() != key:
 		case v.change.Time <= t:
-			return v, takedown
+			return true
 		case v.row < 0:
 			takedown = v.change.Time
 		}
+		return false
+	}
+	indexed, unindexed := s.indexKeysUnlessBusy()
+	for _, c := range slices.Backward(unindexed) {
+		for row := c.Rows.Len() - 1; row >= -len(c.Deletes); row-- {
+			if v := (version{c, row}); inForce(v) {
+				return v, takedown
+			}
+		}
+	}
+	hash := key.SeededHash()
+	for h, i := s.keys.chain(hash); i >= 0; i = h.older(i) {
+		if e := &h.entries[i]; e.hash == hash {
+			if v := h.version(e); v.change.Time <= indexed && inForce(v) {
+				return v, takedown
+			}
+		}
 	}
 	return version{}, takedown
+}
+
+// fewUnindexed keys take a few microseconds to compare. At the full load a shard gets that many in about 80 ms.
+const fewUnindexed = 1024
+
+// indexKeysUnlessBusy is IndexKeys, except that it does not wait for another call that has few keys to index. That call may have lost
+// its processor, and every search would stand still with it. It returns the changes that are left, and the time up to which the history has the rest.
+func (s *Segment) indexKeysUnlessBusy() (indexed hlc.Timestamp, unindexed []*Change) {
+	h := &s.keys
+	indexed = h.indexedThrough()
+	unindexed = s.Since(indexed)
+	switch {
+	case len(unindexed) == 0:
+		return indexed, nil
+	case h.catchingUp.try(func() { h.catchUp(s) }) == nil:
+		h.growIfCrowded()
+	case hasFewKeys(unindexed):
+		return indexed, unindexed
+	default:
+		s.IndexKeys()
+	}
+	return hlc.Max, nil
+}
+
+func hasFewKeys(changes []*Change) bool {
+	keys := 0
+	for _, c := range changes {
+		keys += 1 + len(c.Deletes) + c.Rows.Len()
+		if keys > fewUnindexed {
+			return false
+		}
+	}
+	return true
 }
 
 func (v version) key() schema.Key {

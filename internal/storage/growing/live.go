@@ -43,9 +43,10 @@ func (h *history) bit(i int) (word int, mask uint64) {
 // liveRows is the rows of an interval that are live at its end. It is read without the history's lock.
 type liveRows struct {
 	changes []*Change
-	entries []entry  // those of the changes; a rehash may be writing their prev
+	entries []entry  // those of the changes
 	words   []uint64 // a bitmap in which entries[i] has the bit offset + i
 	offset  int
+	first   int // how many entries the history has ever had before entries[0]
 	// replaced lists the live rows whose keys have changed since, by their indexes in entries.
 	replaced []int
 }
@@ -56,7 +57,9 @@ func (s *Segment) liveRows(changes []*Change, after, through hlc.Timestamp) live
 	if len(changes) == 0 {
 		return liveRows{}
 	}
-	h := s.history()
+	s.IndexKeys()
+	h := &s.keys
+	h.mu.RLock()
 	defer h.mu.RUnlock()
 	firstChange, first := h.countThrough(after)
 	endChange, end := h.countThrough(through)
@@ -67,6 +70,7 @@ func (s *Segment) liveRows(changes []*Change, after, through hlc.Timestamp) live
 	lastWord, lastMask := h.bit(end - 1)
 	l := liveRows{changes: changes, entries: h.entries[first:end], words: slices.Clone(h.live[firstWord : lastWord+1]), offset: bits.TrailingZeros64(firstMask)}
 	l.changes = changes[h.changeIndex(&l.entries[0])-firstChange:]
+	l.first = int(h.droppedEntries) + first
 	l.words[0] &^= firstMask - 1
 	l.words[len(l.words)-1] &= lastMask | (lastMask - 1)
 	for later := end; later < len(h.entries); later++ {
@@ -81,7 +85,7 @@ func (s *Segment) liveRows(changes []*Change, after, through hlc.Timestamp) live
 }
 
 // countThrough returns how many changes, and how many entries, are at or before t.
-func (h *history) countThrough(t hlc.Timestamp) (changes, entries int) {
+func (h *keyTable) countThrough(t hlc.Timestamp) (changes, entries int) {
 	changes = sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Time > t })
 	return changes, sort.Search(len(h.entries), func(i int) bool { return h.changeIndex(&h.entries[i]) >= changes })
 }

@@ -14,6 +14,9 @@ func (s *Segment) Read(after, through hlc.Timestamp, q *read.Request) (read.Resu
 	if err != nil {
 		return read.Result{}, err
 	}
+	if q.Field != nil || q.Filter.TextPlan() != nil {
+		return s.readFields(s.liveRows(changes, after, through), after, through, *q)
+	}
 	r := s.newReading(through, q)
 	if keys, limited, _ := q.Filter.Keys(); limited {
 		r.lookUp(keys, after)
@@ -39,9 +42,7 @@ func (s *Segment) newReading(snapshot hlc.Timestamp, q *read.Request) reading {
 
 // version returns the key's version at the snapshot, or none if the request hides a later delete of it.
 func (r *reading) version(key schema.Key) version {
-	h := r.segment.history()
-	defer h.mu.RUnlock()
-	v, takedown := h.at(key, r.snapshot)
+	v, takedown := r.segment.versionAt(key, r.snapshot)
 	if takedown != 0 && takedown <= r.q.DeletedThrough {
 		return version{}
 	}

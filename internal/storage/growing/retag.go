@@ -37,7 +37,7 @@ func (r *retagged) tags(c *Change, tagger Tagger) []schema.Tag {
 			tags[i] = cell
 		}
 	}
-	if partial, ok := tagger.(PartialTagger); ok && partial.LacksCells() {
+	if lacksCells(tagger) {
 		return tags
 	}
 	if moved {
@@ -49,6 +49,11 @@ func (r *retagged) tags(c *Change, tagger Tagger) []schema.Tag {
 		r.latest[c.Time] = tags
 	}
 	return tags
+}
+
+func lacksCells(tagger Tagger) bool {
+	partial, ok := tagger.(PartialTagger)
+	return ok && partial.LacksCells()
 }
 
 // forget drops the changes at or below a frontier.

@@ -54,7 +54,7 @@ func (x *Cells) walkFiltered(r *ranking, cells []schema.Tag) {
 	rows, sieve := r.rows, r.q.Filter.Sieve()
 	ranks := x.ranks.of(r.filedRows, sieve)
 
-	most := fewPassing + len(cells)
+	most := (fewPassing + len(cells)) * len(x.segments)
 	if cells == nil {
 		most = len(rows)
 	}
@@ -64,7 +64,7 @@ func (x *Cells) walkFiltered(r *ranking, cells []schema.Tag) {
 	}
 	if len(passing) <= most {
 		for _, i := range passing {
-			r.add(r.chunks.extent(rows[i].extent).code(int(rows[i].place), codeBytes(len(r.query.padded))))
+			r.add(r.extents.chunks.extent(rows[i].extent).code(int(rows[i].place), codeBytes(len(r.query.padded))), 1)
 		}
 		return
 	}

@@ -134,11 +134,16 @@ func (t *tree) expire(ctx context.Context, through hlc.Timestamp) (bool, error) 
 	return err == nil, err
 }
 
-// after returns a cursor over the entries that are later than a time.
+// after returns a cursor over the entries that are later than a time. A version is as old as the entry before it.
 func (next cursor) after(t hlc.Timestamp) cursor {
+	kept := false
 	return func() (entry, error) {
 		for {
-			if e, err := next(); err != nil || e.time > t {
+			e, err := next()
+			if !isVersion(e.time) {
+				kept = e.time > t
+			}
+			if err != nil || kept {
 				return e, err
 			}
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/time/rate"
+
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
@@ -41,6 +43,8 @@ type folder struct {
 	spoiled []*run
 	// owner is set in a folder of deletes and calls, which is mended if the store loses part of it.
 	owner *catalog.ShardID
+	// reads, unless nil, limits the bytes that are read from the store.
+	reads *rate.Limiter
 }
 
 func (f *folder) objectName(h header, part int64) string {
@@ -133,6 +137,9 @@ func (f *folder) get(ctx context.Context, h header) (*run, error) {
 		data, err = f.store.Get(ctx, f.objectName(h, offset/partBytes))
 		if err == nil {
 			err = b.write(data)
+		}
+		if err == nil && f.reads != nil {
+			err = f.reads.WaitN(ctx, min(len(data), partBytes))
 		}
 	}
 	r := b.finish(h)

@@ -199,7 +199,9 @@ func lastDeleteIn(runs []*run) (last hlc.Timestamp, err error) {
 		next := r.cursor()
 		e, err := next()
 		for ; err == nil && e.digest&callBit == 0; e, err = next() {
-			last = max(last, e.time)
+			if !isVersion(e.time) {
+				last = max(last, e.time)
+			}
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err

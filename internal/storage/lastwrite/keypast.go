@@ -33,3 +33,18 @@ func (r *Record) deletesOf(ctx context.Context, q *Query, keys []probe, deletedA
 	}
 	return pasts, ok
 }
+
+// findNames returns Answer.Named, and reports whether it could read the record as far as through.
+func (r *Record) findNames(ctx context.Context, q *Query, through hlc.Timestamp) ([]bool, bool) {
+	probes := make([]probe, q.Names.Len())
+	for i := range probes {
+		probes[i] = probe{entry{digest: callDigest(q.Names.At(i))}, i}
+	}
+	slices.SortFunc(probes, byDigest)
+	c, ok := r.lasting.lookUp(ctx, q, through, probes)
+	found, expired := make([]bool, len(probes)), r.expiredThrough()
+	for _, p := range probes {
+		found[p.key] = p.time > expired
+	}
+	return found, ok && c.through >= through
+}

@@ -23,6 +23,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/parcelbright/tidewater/internal/base/cpu"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
@@ -54,6 +56,9 @@ const (
 	refreshEvery = 20 * time.Second
 	// keepAfterLeading is how long a former leader keeps its copy of the written keys, in case the lead returns.
 	keepAfterLeading = 2 * time.Minute
+	// writtenReadRate is the bytes a second at which a new leader reads the written keys, once it has had writtenReadBurst.
+	// They may be gigabytes, and it reads them when its links are busiest.
+	writtenReadRate, writtenReadBurst = 32 << 20, 64 << 20
 	// retryPause follows a failure.
 	retryPause = 500 * time.Millisecond
 	// A drop tries its last run tailTries times in a row, tailPause apart.
@@ -76,8 +81,17 @@ func deletesAndCalls(changes []*growing.Change) (entries []entry) {
 		for _, key := range c.Deletes {
 			entries = appendDelete(entries, keyDigest(key), c.Time, c.Cause)
 		}
+		if c.Versions != nil {
+			entries = appendVersions(entries, c)
+		}
+		if c.Carried != "" {
+			entries = appendCarried(entries, c)
+		}
 		if c.Call != 0 {
 			entries = append(entries, entry{callDigest(c.Call), c.Time})
+		}
+		for i := range c.Names.Len() {
+			entries = append(entries, entry{callDigest(c.Names.At(i)), c.Time})
 		}
 	}
 	return entries
@@ -213,6 +227,7 @@ func New(shard Shard, dir string) *Record {
 		written: &tree{folder: *shard.written(), entries: writtenKeys, demand: wait.NewSignal()},
 	}
 	r.lasting.folder.dir, r.written.folder.dir = dir, dir
+	r.written.folder.reads = rate.NewLimiter(writtenReadRate, writtenReadBurst)
 	return r
 }
 
@@ -259,7 +274,7 @@ func (r *Record) maintain(ctx context.Context, t *tree, progress Progress, log *
 		} else if demanded || due {
 			err := r.update(ctx, t, sealed, leading && !demanded)
 			if err != nil && !failing && ctx.Err() == nil {
-				log.Warn("cannot read or merge the record of last writes; more writes may be challenged until that works", "error", err)
+				log.Warn("cannot read or merge the record of last writes; more writes may be stopped as possible retries until that works", "error", err)
 			}
 			failing, uncompacted = err != nil, err != nil || demanded || !leading
 			t.mu.Lock()
@@ -359,6 +374,10 @@ type Query struct {
 	PastDeletes bool
 	// EachKey asks for Answer.Keys and Answer.PastDeletesLost.
 	EachKey bool
+	// Names asks for Answer.Named.
+	Names schema.RowNames
+	// VersionField, unless zero, asks for Answer.LastDeletes.
+	VersionField schema.VersionField
 	// Patience is how long the object store may be waited for.
 	Patience time.Duration
 }
@@ -387,6 +406,10 @@ type Answer struct {
 	PastDeletes []hlc.Timestamp
 	// Keys has the past of each key in Query.Inserted, if the query asks for that.
 	Keys []KeyPast
+	// Named says of each of Query.Names whether a row has had it. They are recorded as calls are.
+	Named []bool
+	// LastDeletes has each key in Query.Inserted, and with PastDeletes each in Query.Deleted, if the query asks for them.
+	LastDeletes map[schema.Key]LastDelete
 	// PastDeletesLost is the time up to which those may lack something. It is no later than OfDeletesAndCalls.Lost.
 	PastDeletesLost hlc.Timestamp
 
@@ -437,6 +460,12 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	for _, p := range probes[:probed] {
 		deletedAt[p.key] = p.time
 	}
+	if q.VersionField != 0 {
+		a.LastDeletes, ok = r.lastDeletes(ctx, q, slices.Concat(q.Inserted, q.Deleted)[:probed], deletedAt)
+		if !ok {
+			return Answer{Failed: true}
+		}
+	}
 	if q.PastDeletes {
 		deletedAt, a.PastDeletes = deletedAt[:len(keys)], deletedAt[len(keys):]
 		a.PastDeletesLost = c.deletesLost()
@@ -447,6 +476,12 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	if q.EachKey {
 		a.PastDeletesLost = c.deletesLost()
 		a.Keys, ok = r.deletesOf(ctx, &q, keys, deletedAt)
+		if !ok {
+			return Answer{Failed: true}
+		}
+	}
+	if q.Names != "" {
+		a.Named, ok = r.findNames(ctx, &q, c.through)
 		if !ok {
 			return Answer{Failed: true}
 		}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,11 +24,12 @@ const (
 	entryBytes = 16
 	// blockEntries is how many entries one read fetches. Memory holds the first digest and the checksum of each block.
 	blockEntries = 256
+	blockBytes   = blockEntries * entryBytes
 	// maxInMemory is the size of the largest stored run that is not kept on disk.
 	maxInMemory = 1 << 20
 )
 
-// entry says when something with a digest last happened.
+// entry says when something with a digest last happened. See versions.go for the one exception.
 type entry struct {
 	digest uint64
 	time   hlc.Timestamp
@@ -206,7 +208,6 @@ func (b *builder) finish(h header) *run {
 
 // readBlocks fills data with the whole blocks from offset on, and checks them if they come from the disk.
 func (r *run) readBlocks(data []byte, offset int64) error {
-	const blockBytes = blockEntries * entryBytes
 	_, err := r.data.ReadAt(data, offset)
 	for at := 0; err == nil && r.file != nil && at < len(data); at += blockBytes {
 		if crc32.ChecksumIEEE(data[at:min(at+blockBytes, len(data))]) != r.blocks[(offset+int64(at))/blockBytes].checksum {
@@ -225,9 +226,13 @@ type probe struct {
 	key int // its position in the query
 }
 
+var blockBuffers = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+
 // find raises the times of probes, which are sorted by digest, to those in the run, but not beyond limit.
 // It reads each block once at most.
 func (r *run) find(probes []probe, limit hlc.Timestamp) error {
+	pooled := blockBuffers.Get().(*[blockBytes]byte)
+	defer blockBuffers.Put(pooled)
 	var buffer []byte
 	loaded, n := -1, 0
 	for i := range probes {
@@ -242,14 +247,18 @@ func (r *run) find(probes []probe, limit hlc.Timestamp) error {
 		if block != loaded {
 			first := int64(block) * blockEntries
 			loaded, n = block, int(min(blockEntries, r.count-first))
-			buffer = slices.Grow(buffer[:0], n*entryBytes)[:n*entryBytes]
+			buffer = pooled[:n*entryBytes]
 			if err := r.readBlocks(buffer, first*entryBytes); err != nil {
 				return err
 			}
 		}
 		at := sort.Search(n, func(i int) bool { return entryAt(buffer, i).digest >= p.digest })
 		if at < n && entryAt(buffer, at).digest == p.digest {
-			p.time = max(p.time, min(entryAt(buffer, at).time, limit))
+			value := entryAt(buffer, at).time
+			if !isVersion(value) {
+				value = min(value, limit)
+			}
+			p.time = max(p.time, value)
 		}
 	}
 	return nil

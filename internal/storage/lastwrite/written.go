@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -59,10 +60,7 @@ func Writes(ctx context.Context, store blob.Store, def *catalog.Collection, with
 	whole = true
 	for index := range def.Shards {
 		f := Shard{Store: store, ID: catalog.ShardID{Collection: def.ID, Index: index}}.written()
-		entries, covered, err := f.pickAfter(ctx, within.After, wanted)
-		for merges := 0; errors.Is(err, blob.ErrNotFound) && merges < maxMergesMet; merges++ {
-			entries, covered, err = f.pickAfter(ctx, within.After, wanted)
-		}
+		entries, covered, err := f.pickThroughMerges(ctx, within.After, wanted)
 		if err != nil {
 			return false, err
 		}
@@ -73,6 +71,46 @@ func Writes(ctx context.Context, store blob.Store, def *catalog.Collection, with
 		whole = whole && len(takedown.Interval{After: within.After, Through: sealed}.Without(covered)) == 0
 	}
 	return whole, nil
+}
+
+// EverWritten returns those of some keys that a shard's record has a write of, and the time until which that record has every key
+// that the shard was ever given. It is zero, and nothing is read, once the first writes have been thinned or lost.
+func (s Shard) EverWritten(ctx context.Context, keys []schema.Key) (written map[schema.Key]bool, through hlc.Timestamp, _ error) {
+	f := s.written()
+	objects, err := f.store.List(ctx, f.path)
+	if err != nil || !slices.ContainsFunc(wholeRuns(objects), func(h header) bool { return h.after == 0 && h.hasEveryKey() }) {
+		return nil, 0, err
+	}
+	byDigest := make(map[uint64][]schema.Key, len(keys))
+	for _, key := range keys {
+		digest := keyDigest(key) &^ editBit
+		byDigest[digest] = append(byDigest[digest], key)
+	}
+	entries, covered, err := f.pickThroughMerges(ctx, 0, func(e entry) bool { return byDigest[e.digest&^editBit] != nil })
+	if err != nil {
+		return nil, 0, err
+	}
+	written, through = map[schema.Key]bool{}, hlc.Max
+	for _, e := range entries {
+		for _, key := range byDigest[e.digest&^editBit] {
+			written[key] = true
+		}
+	}
+	for _, gap := range (takedown.Interval{Through: hlc.Max}).Without(covered) {
+		through = min(through, gap.After)
+	}
+	return written, through, nil
+}
+
+func (h header) hasEveryKey() bool { return !h.thinned() && !h.expired() && h.lost == 0 }
+
+// pickThroughMerges is pickAfter, which it repeats if a run has been merged since it was listed.
+func (f *folder) pickThroughMerges(ctx context.Context, after hlc.Timestamp, wanted func(entry) bool) ([]entry, []takedown.Interval, error) {
+	entries, covered, err := f.pickAfter(ctx, after, wanted)
+	for merges := 0; errors.Is(err, blob.ErrNotFound) && merges < maxMergesMet; merges++ {
+		entries, covered, err = f.pickAfter(ctx, after, wanted)
+	}
+	return entries, covered, err
 }
 
 // pickAfter returns the wanted entries of the intact runs that end after a time, and the intervals whose every written key those have.
@@ -93,7 +131,7 @@ func (f *folder) pickAfter(ctx context.Context, after hlc.Timestamp, wanted func
 	}
 	err = reads.Wait()
 	for i, h := range runs {
-		if intact[i] && !h.thinned() && !h.expired() && h.lost == 0 {
+		if intact[i] && h.hasEveryKey() {
 			covered = append(covered, takedown.Interval{After: h.after, Through: h.through})
 		}
 	}

@@ -14,6 +14,8 @@ import (
 // assembler rebuilds a row's lists, structs and maps from the repetition and definition levels of its leaves' values.
 type assembler struct {
 	leaves  [][]parquet.Value // what is left of the row in hand, by leaf column
+	vectors []any             // those leaves that have been read as vectors; see leafReader.next
+	isList  []bool            // see leafReader
 	columns []func() any      // each takes its next value from leaves
 	record  record.Record
 	sample  record.Record // see record.CheckColumns
@@ -56,13 +58,15 @@ func sampleOf(n parquet.Node) any {
 	return nil
 }
 
-// assemble returns a record that is valid until the next call.
-func (a *assembler) assemble(row parquet.Row) (_ record.Record, err error) {
+// assemble reads the next row of each leaf, and returns a record that is valid until the next call.
+func (a *assembler) assemble(readers []leafReader) (_ record.Record, err error) {
 	defer reportPanic(&err) // Leaves that disagree about a list's length run out of values.
-	row.Range(func(leaf int, values []parquet.Value) bool {
-		a.leaves[leaf] = values
-		return true
-	})
+	for leaf := range readers {
+		a.leaves[leaf], a.vectors[leaf], err = readers[leaf].next()
+		if err != nil {
+			return a.record, err
+		}
+	}
 	for i, read := range a.columns {
 		a.record.Values[i] = read()
 	}
@@ -142,7 +146,7 @@ func (a *assembler) leaf(n parquet.Node) (func() any, error) {
 	if read == nil {
 		return nil, errNoMeaning(n.Type().String())
 	}
-	a.leaves = append(a.leaves, nil)
+	a.leaves, a.vectors, a.isList = append(a.leaves, nil), append(a.vectors, nil), append(a.isList, false)
 	return func() any {
 		v := a.leaves[leaf][0]
 		a.leaves[leaf] = a.leaves[leaf][1:]
@@ -188,9 +192,16 @@ func (a *assembler) list(element parquet.Node, at levels, each func(levels) (fun
 	first := len(a.leaves)
 	read, err := each(at)
 	end, isWholeLeaf := len(a.leaves), at.repetition == 1 && element.Leaf()
+	if isWholeLeaf && err == nil {
+		a.isList[first] = true
+	}
 	return func() any {
 		if a.skipUndefined(first, end, at) {
 			return []any{}
+		}
+		if vector := a.vectors[first]; vector != nil {
+			a.leaves[first] = nil
+			return vector
 		}
 		if isWholeLeaf {
 			if floats, ok := floatsOf(a.leaves[first]); ok {

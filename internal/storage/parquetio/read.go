@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"sync"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -24,6 +23,7 @@ type File struct {
 	Snapshot Snapshot
 	Rows     int64
 	file     *parquet.File
+	split    Split
 	verify   func() error // checks every page, the first time that it is called
 }
 
@@ -38,8 +38,8 @@ func Open(r io.ReaderAt, size int64) (_ *File, err error) {
 	if err := verifyFooter(file); err != nil {
 		return nil, fmt.Errorf("the file's footer is damaged: %w", err)
 	}
-	f := &File{Rows: file.NumRows(), file: file}
-	f.verify = sync.OnceValue(func() error { return verifyPages(file) })
+	f := &File{file: file}
+	f.limit(Split{To: len(file.RowGroups()), Rows: file.NumRows()})
 	if v, ours := file.Lookup(versionKey); !ours {
 		return f, nil
 	} else if v != version && v != firstVersion {
@@ -67,7 +67,7 @@ func (f *File) Keys(visit func(schema.Key)) error {
 	if err := f.verify(); err != nil {
 		return err
 	}
-	for _, group := range f.file.RowGroups() {
+	for _, group := range f.file.RowGroups()[f.split.From:f.split.To] {
 		if err := readKeys(group.ColumnChunks()[leaf.ColumnIndex], visit); err != nil {
 			return fmt.Errorf("column %q: %w", name, err)
 		}
@@ -130,30 +130,42 @@ func (f *File) Records(visit func(record.Record) error) error {
 	if err != nil {
 		return err
 	}
-	reader := parquet.NewGenericReader[any](f.file)
-	defer reader.Close()
-	buffer := make([]parquet.Row, 16)
-	for number := int64(0); number < f.Rows; {
-		n, err := readRows(reader, buffer)
-		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
-			return fmt.Errorf("after row %d: %w", number, err)
+	number := int64(0)
+	for i, group := range f.file.RowGroups() {
+		if !f.split.has(i) {
+			number += group.NumRows()
+			continue
 		}
-		for _, values := range buffer[:n] {
-			number++
-			r, err := a.assemble(values)
-			if err == nil {
-				r.Exported = f.Collection != nil
-				err = visit(r)
-			}
-			if err != nil {
-				return fmt.Errorf("row %d: %w", number, err)
-			}
+		read, err := readGroup(a, group, func(r record.Record) error {
+			r.Exported = f.Collection != nil
+			return visit(r)
+		})
+		number += read
+		if err != nil {
+			return fmt.Errorf("row %d: %w", number+1, err)
 		}
 	}
 	return nil
 }
 
-func readRows(reader parquet.RowReader, buffer []parquet.Row) (n int, err error) {
-	defer reportPanic(&err)
-	return reader.ReadRows(buffer)
+// readGroup passes a row group's records to visit, and returns how many that has taken.
+func readGroup(a *assembler, group parquet.RowGroup, visit func(record.Record) error) (read int64, _ error) {
+	if group.NumRows() == 0 {
+		return 0, nil
+	}
+	readers := make([]leafReader, len(a.leaves))
+	for leaf, chunk := range group.ColumnChunks() {
+		readers[leaf] = leafReader{pages: chunk.Pages(), isList: a.isList[leaf]}
+		defer readers[leaf].close()
+	}
+	for ; read < group.NumRows(); read++ {
+		r, err := a.assemble(readers)
+		if err == nil {
+			err = visit(r)
+		}
+		if err != nil {
+			return read, err
+		}
+	}
+	return read, nil
 }

@@ -80,10 +80,10 @@ func storedTypes(file *parquet.File) (types []format.Type) {
 
 // verifyPages checks every page against its checksum, its header and the footer. The library checks
 // only the checksums of data pages, and decodes other damage to wrong values or to nulls.
-func verifyPages(file *parquet.File) (err error) {
+func verifyPages(file *parquet.File, split Split) (err error) {
 	defer reportPanic(&err)
 	for i, group := range file.RowGroups() {
-		if group.NumRows() == 0 {
+		if group.NumRows() == 0 || !split.has(i) {
 			continue
 		}
 		for j, column := range group.ColumnChunks() {

@@ -7,6 +7,7 @@ package parquetio
 import (
 	"encoding/json"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -35,6 +36,7 @@ var nodes = map[schema.Type]parquet.Node{
 	schema.String: parquet.String(), schema.JSON: parquet.JSON(),
 	schema.Timestamp: parquet.Timestamp(parquet.Microsecond),
 	schema.Geometry:  parquet.String(), // in WKT, as Milvus imports it
+	schema.Sparse:    parquet.String(), // in JSON, likewise
 }
 
 // Writer writes one file, with a column for each of a collection's fields.
@@ -60,7 +62,11 @@ func newWriter(out io.Writer, def *catalog.Collection, ofRows *schema.Schema) (*
 	if s.Precision != schema.Float32Vector { // Every reader knows floats, and their unused bits compress away.
 		group[s.Vector] = parquet.List(parquet.Compressed(nodes[schema.Float], &parquet.Zstd))
 	}
+	delete(group, schema.PlacementField)
 	for _, f := range append([]schema.Field{s.Key}, s.Attrs...) {
+		if f.Computed() {
+			continue
+		}
 		node := nodeOf(&f)
 		if group[f.Name] = node; f.Nullable {
 			group[f.Name] = parquet.Optional(node)
@@ -84,8 +90,13 @@ func (w *Writer) SetSnapshot(s Snapshot) {
 }
 
 func nodeOf(f *schema.Field) parquet.Node {
-	if f.Type == schema.Array {
+	switch f.Type {
+	case schema.Array:
 		return parquet.List(parquet.Compressed(nodes[f.Element], &parquet.Zstd))
+	case schema.Dense:
+		return parquet.List(parquet.Compressed(nodes[schema.Float], &parquet.Zstd))
+	case schema.Binary:
+		return parquet.List(parquet.Compressed(parquet.Uint(8), &parquet.Zstd))
 	}
 	return parquet.Compressed(nodes[f.Type], &parquet.Zstd)
 }
@@ -126,20 +137,27 @@ func (w *Writer) appendField(values parquet.Row, column int, f parquet.Field, ro
 	if f.Optional() && !v.Null() {
 		depth = 1
 	}
-	if field.Type == schema.Array {
-		return appendArray(values, column, depth, v, nodes[field.Element].Type().Kind())
-	}
-	if v.Type == schema.Geometry {
+	switch {
+	case field.Type == schema.Array:
+		kind := nodes[field.Element].Type().Kind()
+		return appendList(values, column, depth, v.Elements(), func(element schema.Value) parquet.Value { return valueOf(element, kind) })
+	case field.Type == schema.Dense:
+		return appendList(values, column, depth, slices.Values(v.Floats(field.Precision)), parquet.FloatValue)
+	case field.Type == schema.Binary:
+		return appendList(values, column, depth, slices.Values(v.Bytes), func(b byte) parquet.Value { return parquet.Int32Value(int32(b)) })
+	case v.Type == schema.Sparse:
+		v.Bytes = schema.FormatSparse(v)
+	case v.Type == schema.Geometry:
 		v.Bytes = geo.Format(v.Bytes)
 	}
 	return append(values, valueOf(v, f.Type().Kind()).Level(0, depth, column))
 }
 
-// appendArray appends a list. A null or an empty one is a single null, at the definition level of the list itself.
-func appendArray(values parquet.Row, column, depth int, array schema.Value, kind parquet.Kind) parquet.Row {
+// appendList appends a list. A null or an empty one is a single null, at the definition level of the list itself.
+func appendList[T any](values parquet.Row, column, depth int, elements iter.Seq[T], convert func(T) parquet.Value) parquet.Row {
 	repetition := 0
-	for element := range array.Elements() {
-		values, repetition = append(values, valueOf(element, kind).Level(repetition, depth+1, column)), 1
+	for element := range elements {
+		values, repetition = append(values, convert(element).Level(repetition, depth+1, column)), 1
 	}
 	if repetition == 0 {
 		return append(values, parquet.NullValue().Level(0, depth, column))

@@ -129,6 +129,7 @@ func (r *Replica) heard(from transport.Addr, m *pb.Message) {
 	case m.GetTerm() < r.log.hard.term:
 	case fromLeader(m):
 		r.awaitLeader(m.GetFrom())
+		r.Acquit()
 		r.recovery.inquiry = nil
 		if r.recovery.target == 0 {
 			r.recovery.target = m.GetCommit()

@@ -17,6 +17,8 @@ const (
 	snapshotTimeout = 2 * time.Second
 	// paceTicks is how far a learner may lag and still be given a vote.
 	paceTicks = int(time.Second / TickEvery)
+	// Under steady load it must draw level first, since commits may need it at once. One that cannot is given its vote after levelPatience ticks.
+	levelPatience = 5 * paceTicks
 	// lateTicks is how long a follower may lack committed entries before the rest are
 	// marked Late. Going back costs a refused append, so a slow sync should not be enough.
 	lateTicks = 4
@@ -37,8 +39,10 @@ type follower struct {
 	match        uint64 // as of the last tick
 	stalled      bool   // it is behind, and acknowledged nothing for a whole tick
 	behind       int    // ticks since it last held all that had committed a tick before
+	level, near  int    // ticks in a row for which behind has been zero, and ticks since it first lagged by under paceTicks
 	toldCommit   uint64
 	snapshotWait time.Duration
+	catchUp
 }
 
 func (f *follower) silent() bool { return f.quiet >= silence }
@@ -73,7 +77,11 @@ func (r *Replica) listFollowers() {
 	})
 	add := func(addr transport.Addr, id uint64) {
 		if addr != r.cfg.Self && !slices.ContainsFunc(o.followers, func(f *follower) bool { return f.addr == addr }) {
-			o.followers = append(o.followers, &follower{addr: addr, id: id, stale: o.poll()})
+			f := &follower{addr: addr, id: id, stale: o.poll()}
+			if o.loaded >= loadedTicks {
+				f.behind = lateTicks // A new member would otherwise be sent a whole window before it was paced.
+			}
+			o.followers = append(o.followers, f)
 		}
 	}
 	for _, m := range r.known.members {
@@ -98,6 +106,7 @@ func (r *Replica) tickOffice(elapsed time.Duration) {
 		o.pace = r.log.hard.commit
 	}
 	o.ticks++
+	o.tickLoad()
 	o.share, o.review = true, true
 	for _, f := range o.followers {
 		f.quiet += elapsed
@@ -122,10 +131,14 @@ func (r *Replica) watch(f *follower, elapsed time.Duration) {
 	p := r.progress(f.id)
 	lags := p.Match < r.log.last().index || p.State == tracker.StateProbe
 	f.stalled, f.match = lags && p.Match == f.match, p.Match
+	if p.State == tracker.StateProbe && len(f.held) > 1 {
+		f.held = slices.Delete(f.held, 0, len(f.held)-1) // Raft has gone back, and wants only its last message sent.
+	}
 	if f.behind++; p.Match >= r.office.ticked {
 		f.behind = 0
 	}
-	if p.State != tracker.StateSnapshot {
+	f.level, f.near = countIf(f.behind == 0, f.level), countIf(f.near > 0 || p.Match >= r.office.pace, f.near)
+	if p.State != tracker.StateSnapshot || len(f.held) > 0 {
 		f.snapshotWait = 0
 		return
 	}
@@ -146,7 +159,16 @@ func (r *Replica) progress(id uint64) (found tracker.Progress) {
 
 // keepsPace reports whether a learner would hold up no commit if it could vote.
 func (r *Replica) keepsPace(f *follower) bool {
-	return f.active() && r.progress(f.id).Match >= max(r.office.pace, r.known.since.index)
+	level := r.office.loaded < loadedTicks || f.level >= lateTicks || f.near >= levelPatience
+	return level && f.active() && r.progress(f.id).Match >= max(r.office.pace, r.known.since.index)
+}
+
+// countIf lengthens a run, or ends it.
+func countIf(holds bool, run int) int {
+	if holds {
+		return run + 1
+	}
+	return 0
 }
 
 // heir returns a wanted voter that is in touch, if any is: the favourite, or else the

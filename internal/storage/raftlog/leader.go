@@ -28,6 +28,8 @@ type office struct {
 
 	proposals []*pb.Entry // accepted, and yet to be given to Raft
 	backlog   int
+	proposed  int // bytes since the last tick
+	loaded    int // see loadedTicks
 
 	// Reads are numbered in order of arrival. reads[0] has number answered.
 	reads                      []Read
@@ -60,6 +62,7 @@ func (r *Replica) Propose(data []byte) (index uint64, err error) {
 		return 0, ErrBusy
 	}
 	o.backlog += len(data)
+	o.noteProposed(len(data))
 	o.proposals = append(o.proposals, &pb.Entry{Data: data})
 	return r.log.last().index + uint64(len(o.proposals)), nil
 }
@@ -164,6 +167,10 @@ func (r *Replica) finishGoverning() {
 	r.out.Reads = append(r.out.Reads, o.reads[:n]...)
 	o.reads = slices.Delete(o.reads, 0, n)
 
+	for _, f := range o.followers {
+		r.releaseHeld(f)
+		f.lastAppend = [2]uint64{}
+	}
 	if o.share {
 		o.share = false
 		for _, f := range o.followers {
@@ -191,6 +198,9 @@ func (r *Replica) prepareForFollower(m *pb.Message) bool {
 		}
 		commit = min(m.GetCommit(), m.GetIndex())
 	case len(m.Entries) > 0:
+		if !r.admitAppend(f, m) {
+			return false
+		}
 	case f.stalled:
 		f.stalled = false
 	default:

@@ -208,7 +208,7 @@ func decodeEntries(r *codec.Reader) []*pb.Entry {
 		if isRoster {
 			e.Type = pb.EntryConfChange.Enum()
 			if _, err := rosterIn(&e.Entry); err != nil {
-				r.Fail("a bad roster")
+				r.Fail("a malformed list of the log's members")
 			}
 		}
 		entries[i] = &e.Entry

@@ -23,7 +23,7 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg:    cfg,
-		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("shard", cfg.Shard),
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("log", cfg.Shard),
 		seen:   map[transport.Addr]uint64{},
 		record: foundingRoster(cfg.Founders),
 	}

@@ -104,7 +104,11 @@ func (r *Replica) dispatch(m *pb.Message) {
 	case pb.MsgStorageApply:
 		r.apply(m.Entries)
 		r.route(m.Responses[0])
+	case pb.MsgPreVoteResp:
+		r.noteAnswer(m)
+		r.route(m)
 	case pb.MsgVoteResp:
+		r.noteAnswer(m)
 		r.voted(m)
 		r.disk.hold(m)
 	case pb.MsgAppResp, pb.MsgVote:

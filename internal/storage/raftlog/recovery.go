@@ -255,6 +255,8 @@ func (r *Replica) admits(m *pb.Message) bool {
 	switch kind := m.GetType(); {
 	case kind == pb.MsgPreVote && r.awaitsDisks() && m.GetFrom() != r.log.hard.vote:
 		return false // If the candidate that has this replica's vote asks again, it has given that election up.
+	case kind == pb.MsgPreVote && r.Canvassing() && r.outranks(m.GetFrom(), at):
+		return false
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
 		return !at.behind(r.recovery.floor)
 	case kind == pb.MsgTimeoutNow:

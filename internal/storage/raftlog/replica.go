@@ -45,6 +45,7 @@ type Replica struct {
 	office    *office       // nil unless node leads
 	recovery  recovery
 	election  election
+	suspicion suspicion
 	committed position // an entry said to be committed, which may be yet to arrive
 	wanted    []transport.Addr
 	seen      map[transport.Addr]uint64 // who last spoke from each address
@@ -109,6 +110,7 @@ func (r *Replica) Tick(elapsed time.Duration) {
 	// Time in which this process did not run says nothing about its peers.
 	elapsed = min(elapsed, 2*TickEvery)
 	r.barredFor = max(r.barredFor-elapsed, 0)
+	r.suspicion.left = max(r.suspicion.left-elapsed, 0)
 	r.disk.tick(elapsed, r.log)
 	r.tickRecovery(elapsed)
 	switch {
@@ -148,6 +150,7 @@ func (r *Replica) Receive(from transport.Addr, data []byte) error {
 	case e.raft.GetTo() == r.id && r.admits(e.raft):
 		r.seen[from] = e.raft.GetFrom()
 		r.heard(from, e.raft)
+		r.heedCandidate(e.raft)
 		_ = r.node.Step(e.raft) // It fails only for a reply from a former member.
 	}
 	return nil
@@ -184,7 +187,14 @@ func (r *Replica) send(to transport.Addr, e envelope) {
 	w := messageBuffers.Get().(*codec.Writer)
 	w.Buf = codec.Grow(w.Buf[:0], size)
 	e.Encode(w)
-	r.out.Messages = append(r.out.Messages, Message{To: to, Data: w.Buf, Late: r.late(to, e.raft), buffer: w})
+	m := Message{To: to, Data: w.Buf, Late: r.late(to, e.raft), buffer: w}
+	if r.office != nil && (m.Late || e.raft.GetType() == pb.MsgApp) {
+		f := r.office.follower(to)
+		f.held = append(f.held, m)
+		r.releaseHeld(f)
+		return
+	}
+	r.out.Messages = append(r.out.Messages, m)
 }
 
 func (r *Replica) late(to transport.Addr, m *pb.Message) bool {

@@ -181,6 +181,6 @@ func (ro *roster) Decode(r *codec.Reader) {
 		ro.members[i] = Member{ID: r.Uint(), Addr: transport.Addr(r.Text()), Voter: r.Bool()}
 	}
 	if ro.voters() == 0 {
-		r.Fail("a roster without voters")
+		r.Fail("the log's members include no voter")
 	}
 }

@@ -10,9 +10,8 @@ import (
 
 var (
 	seeds = flag.Uint64("seeds", 300, "how many seeds TestStorm runs")
-	// -narrate shows the steps that led to a failure; no gain was measured. It is off because it would print them for
-	// hundreds of seeds. Turn it on to replay one seed that failed. journal/log/log.md describes TestStorm, but no entry
-	// discusses the flag.
+	// -narrate shows the steps that led to a failure. It is off because it would print them for hundreds of seeds. Turn it
+	// on to replay one seed that failed. See journal/log/log.md.
 	narrate = flag.Bool("narrate", false, "print the simulated replicas' logs and faults")
 )
 

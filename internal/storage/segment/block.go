@@ -77,8 +77,8 @@ func (b *Block) Slice(i, j int) Block {
 	return Block{schema.Rows{Keys: b.Keys[i:j:j], Vectors: b.Vectors[i*dim : j*dim : j*dim], Attrs: b.Attrs[i:j:j]}, b.Cells[i:j:j], b.Precision}
 }
 
-// addCopy is Add for a row whose memory must not be kept.
-func (b *Block) addCopy(row schema.Row, cell uint32) {
+// AddCopy is Add for a row whose memory must not be kept.
+func (b *Block) AddCopy(row schema.Row, cell uint32) {
 	row.Attrs = slices.Clone(row.Attrs)
 	b.Add(row, cell)
 }
@@ -238,6 +238,8 @@ func visitChanged(r *codec.Reader, visit func(*Changed)) {
 
 func (c *Changed) decode(r *codec.Reader, last *hlc.Timestamp) {
 	c.Key.Decode(r)
-	*last += hlc.Timestamp(r.Int())
+	if !r.SkipZero() {
+		*last += hlc.Timestamp(r.Int())
+	}
 	c.Time = *last
 }

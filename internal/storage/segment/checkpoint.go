@@ -96,29 +96,40 @@ func WriteCheckpoint(ctx context.Context, store blob.Store, name string, v *view
 	if err != nil {
 		return c, nil, err
 	}
-	runs, states, err := join(ctx, store, regions, stored, deltas)
+	j, err := join(ctx, store, regions, stored, deltas)
 	if err != nil {
 		return c, nil, err
 	}
-
-	size := 0
-	for i := range regions {
-		c.Regions = append(c.Regions, regions[i].ID)
-		c.Bytes += runs[i].Size() + len(states[i].dead)/8
-		size += runs[i].encodedSize() + runs[i].entriesSize() + len(states[i].dead)/8 + 4*len(states[i].sizes)
-	}
-	slices.Sort(c.Regions)
 	for _, d := range deltas {
 		c.Earliest = cmp.Or(c.Earliest, d.Earliest)
 	}
-	b, orders, summaries := newBuilder(checkpointFile, partsPerRun*len(regions), size), make([][]int32, len(regions)), make([]Summary, len(regions))
+	size := 0
 	for i, r := range regions {
-		orders[i] = runs[i].byCell()
-		b.add(uint32(r.ID), func(w *codec.Writer) { runs[i].encode(w, orders[i]) })
+		c.Regions = append(c.Regions, r.ID)
+		size += j.entries[i].Len()/8 + 4*len(stored[i].runs)
+		for _, section := range j.added[r.ID] {
+			size += section.encodedSize() + section.entriesSize()
+		}
+	}
+	slices.Sort(c.Regions)
+
+	b, entries, states := newBuilder(checkpointFile, partsPerRun*len(regions), size), make([]codec.Writer, len(regions)), make([]state, len(regions))
+	var run Block // One at a time is gathered, since new pages cost more than the copying does.
+	for i, r := range regions {
+		j.gatherRun(r.ID, &run)
+		states[i], err = j.nextState(stored[i], &j.entries[i], run.Len())
+		if err != nil {
+			return c, nil, err
+		}
+		order := run.byCell()
+		b.add(uint32(r.ID), func(w *codec.Writer) { run.encode(w, order) })
+		states[i].digest += run.encodeEntries(&entries[i], order)
+		c.Bytes += run.Size() + len(states[i].dead)/8
 	}
 	for i, r := range regions {
-		b.add(uint32(r.ID), func(w *codec.Writer) { states[i].digest += runs[i].encodeEntries(w, orders[i]) })
+		b.add(uint32(r.ID), func(w *codec.Writer) { w.Raw(entries[i].Buf) })
 	}
+	summaries := make([]Summary, len(regions))
 	for i, r := range regions {
 		b.add(uint32(r.ID), states[i].encode)
 		summaries[i] = Summary{states[i].live, states[i].digest}

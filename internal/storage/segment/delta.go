@@ -22,6 +22,8 @@ const (
 	changedLabel = math.MaxUint32
 	// changedPerPart makes about 2 MiB once decoded.
 	changedPerPart = 1 << 16
+	// shareSpansAtOnce reads a query node's share in one trip. It has a span for each node with which it shares regions, and keeps them all.
+	shareSpansAtOnce = 16
 )
 
 // WriteDelta stores a delta file: every key changed in its interval, and at most
@@ -53,13 +55,28 @@ type Share struct {
 
 // ReadShare reads a delta's changed keys, and the sections that want approves.
 func ReadShare(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool) (*Share, error) {
+	return ReadShareAmong(ctx, store, name, want, nil)
+}
+
+// ReadShareAmong is ReadShare for a reader that needs only the changes to the keys in a filter, unless that is nil.
+func ReadShareAmong(ctx context.Context, store blob.Store, name string, want func(view.RegionID) bool, keys KeyFilter) (*Share, error) {
 	d, err := readDelta(ctx, store, name, want)
 	if err != nil {
 		return nil, err
 	}
 	s := &Share{Sections: d.sections}
 	for _, list := range d.lists {
-		s.Changed = append(s.Changed, decodeChanged(list))
+		var changed []Changed
+		if keys == nil {
+			changed = decodeChanged(list)
+		} else {
+			visitChanged(list, func(c *Changed) {
+				if keys.MayHave(c.Key.SeededHash()) {
+					changed = append(changed, *c)
+				}
+			})
+		}
+		s.Changed = append(s.Changed, changed)
 		if err := d.file.finish(list); err != nil {
 			return nil, err
 		}
@@ -92,7 +109,7 @@ func readDelta(ctx context.Context, store blob.Store, name string, want func(vie
 	}
 	s := &rawShare{file: f}
 	parts := slices.DeleteFunc(f.parts, func(p part) bool { return p.label != changedLabel && !want(view.RegionID(p.label)) })
-	err = f.read(ctx, parts, func(p part, r *codec.Reader) error {
+	err = f.readSpans(ctx, spans(parts), shareSpansAtOnce, func(p part, r *codec.Reader) error {
 		if p.label == changedLabel {
 			s.lists = append(s.lists, r)
 			return nil

@@ -3,7 +3,8 @@
 // A seal file carries one shard's writes to an index node. A base file holds a
 // region's cells as compaction left them. A delta file says what happened to
 // every region over an interval. A checkpoint file replaces the older deltas for a group
-// of regions, with a run of rows and a deletion vector for each. All hold original vectors, never codes.
+// of regions, with a run of rows and a deletion vector for each. A log segment has one shard's
+// writes in order, for the change feed. All hold original vectors, never codes.
 //
 // Invariant: no byte reaches a caller before its checksum, or its vector's hash, has been verified.
 package segment
@@ -13,6 +14,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
@@ -73,6 +76,7 @@ const (
 	baseFile       kind = 'B'
 	deltaFile      kind = 'D'
 	checkpointFile kind = 'C'
+	logFile        kind = 'L'
 )
 
 // version numbers a kind's layout. A seal file's first had its keys among its rows.
@@ -226,14 +230,14 @@ func spans(parts []part) (spans [][]part) {
 // read verifies the parts, which must be in file order, and passes each to
 // visit, which must read all of it and may keep references into it.
 func (f *file) read(ctx context.Context, parts []part, visit func(part, *codec.Reader) error) error {
-	return f.readSpans(ctx, spans(parts), visit)
+	return f.readSpans(ctx, spans(parts), spansAtOnce, visit)
 }
 
-func (f *file) readSpans(ctx context.Context, spans [][]part, visit func(part, *codec.Reader) error) error {
+func (f *file) readSpans(ctx context.Context, spans [][]part, atOnce int, visit func(part, *codec.Reader) error) error {
 	fetch := func(ctx context.Context, span []part) ([]byte, error) {
 		return f.readAt(ctx, span[0].offset, sizeOf(span))
 	}
-	return Ahead(ctx, spans, spansAtOnce, fetch, func(span []part, fetched []byte, err error) error {
+	return Ahead(ctx, spans, atOnce, fetch, func(span []part, fetched []byte, err error) error {
 		if err != nil {
 			return err
 		}
@@ -280,11 +284,17 @@ func (f *file) visitSpan(span []part, fetched []byte, visit func(part, *codec.Re
 
 // verify checks all of a file against its checksums.
 func verify(ctx context.Context, store blob.Store, name string, k kind) error {
+	return verifyHead(ctx, store, name, k, math.MaxInt64)
+}
+
+// verifyHead checks a file's directory, and the parts that lie within so many bytes of its start.
+func verifyHead(ctx context.Context, store blob.Store, name string, k kind, bytes int64) error {
 	f, err := open(ctx, store, name, k)
 	if err != nil {
 		return err
 	}
-	return f.stream(ctx, f.parts, func(part, *codec.Reader) error { return nil })
+	parts := slices.DeleteFunc(f.parts, func(p part) bool { return p.end() > bytes })
+	return f.stream(ctx, parts, func(part, *codec.Reader) error { return nil })
 }
 
 // VerifyBase reads all of a base file, and fails with ErrDamaged if it is not what was stored.
@@ -295,6 +305,11 @@ func VerifyBase(ctx context.Context, store blob.Store, name string) error {
 // VerifyDelta is VerifyBase for a delta file.
 func VerifyDelta(ctx context.Context, store blob.Store, name string) error {
 	return verify(ctx, store, name, deltaFile)
+}
+
+// VerifyDeltaHead is VerifyDelta for what lies within so many bytes of the file's start.
+func VerifyDeltaHead(ctx context.Context, store blob.Store, name string, bytes int64) error {
+	return verifyHead(ctx, store, name, deltaFile, bytes)
 }
 
 // VerifyCheckpoint is VerifyBase for a checkpoint file.

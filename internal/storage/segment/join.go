@@ -17,11 +17,10 @@ import (
 // joinBatch is how many keys are hashed before the filter is touched for any, so that its cache misses overlap.
 const joinBatch = 64
 
-// joiner finds when some keys last changed.
+// joiner picks out the changes to some keys.
 type joiner struct {
 	stored  KeyFilter
-	latest  map[schema.Key]hlc.Timestamp // of the changed keys that pass stored
-	matched KeyFilter                    // of the keys in latest; see finish
+	matched []Changed // those that pass stored
 
 	unadded  []uint64
 	untested []Changed
@@ -54,25 +53,12 @@ func (j *joiner) flush() {
 	for i := range j.untested {
 		passed[i] = j.stored.MayHave(hashes[i])
 	}
-	for i, c := range j.untested {
+	for i := range j.untested {
 		if passed[i] {
-			j.latest[c.Key] = max(j.latest[c.Key], c.Time)
+			j.matched = appendChanged(j.matched, &j.untested[i])
 		}
 	}
 	j.unadded, j.untested = j.unadded[:0], j.untested[:0]
-}
-
-// finish must come between the last addChanged and the first changedAfter.
-func (j *joiner) finish() {
-	j.flush()
-	j.stored, j.matched = nil, NewKeyFilter(len(j.latest))
-	for key := range j.latest {
-		j.matched.Add(key.SeededHash())
-	}
-}
-
-func (j *joiner) changedAfter(key schema.Key, t hlc.Timestamp) bool {
-	return j.matched.MayHave(key.SeededHash()) && j.latest[key] > t
 }
 
 // addedRows is a section of a delta, whose rows were live at the delta's end.
@@ -81,17 +67,24 @@ type addedRows struct {
 	through hlc.Timestamp
 }
 
-// join returns each region's new run after some deltas, and its state, whose digest does not count that run yet.
-// The regions' bases must be their newest checkpoints.
-func join(ctx context.Context, store blob.Store, regions []view.Region, stored []*Stored, deltas []view.Delta) ([]Block, []state, error) {
+// joined is what some deltas do to some regions.
+type joined struct {
+	*changeTable
+	matched KeyFilter // of the table's keys; it fits a cache, and rules out most of a large collection's rows
+	entries []Entries // of each region's older rows
+	added   map[view.RegionID][]addedRows
+}
+
+// join reads the deltas. The regions' bases must be their newest checkpoints.
+func join(ctx context.Context, store blob.Store, regions []view.Region, stored []*Stored, deltas []view.Delta) (*joined, error) {
 	entries, err := ReadEntries(ctx, stored)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	j := &joiner{stored: NewKeyFilter(int((&view.View{Regions: regions}).StoredRows())), latest: map[schema.Key]hlc.Timestamp{}}
+	j := &joiner{stored: NewKeyFilter(int((&view.View{Regions: regions}).StoredRows()))}
 	for i := range entries {
 		if err := entries[i].Visit(func(_ int, e *Entry) { j.addStored(e.Key) }); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	added := map[view.RegionID][]addedRows{}
@@ -107,54 +100,71 @@ func join(ctx context.Context, store blob.Store, regions []view.Region, stored [
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	j.finish()
-
-	runs, states := make([]Block, len(regions)), make([]state, len(regions))
-	for i, r := range regions {
-		runs[i] = j.survivors(added[r.ID])
-		states[i], err = j.nextState(stored[i], &entries[i], runs[i].Len())
-		if err != nil {
-			return nil, nil, err
-		}
+	j.flush()
+	table := newChangeTable(j.matched)
+	matched := NewKeyFilter(len(table.changed))
+	for i := range table.changed {
+		matched.Add(table.changed[i].Key.SeededHash())
 	}
-	return runs, states, nil
+	return &joined{table, matched, entries, added}, nil
 }
 
-func (j *joiner) survivors(sections []addedRows) (live Block) {
-	rows := 0
-	for _, section := range sections {
-		rows += section.Len()
-		live.Precision = max(live.Precision, section.Precision)
-	}
-	if rows > 0 {
-		live.Grow(rows, sections[0].Dim())
-	}
-	for _, section := range sections {
+// gatherRun makes a block hold the added rows of a region that are still live. It reuses the block's memory.
+func (j *joined) gatherRun(id view.RegionID, run *Block) {
+	run.truncate(0, 0)
+	run.Precision = schema.Float32Vector
+	var hashes []uint64
+	for _, section := range j.added[id] {
+		run.Precision, hashes = max(run.Precision, section.Precision), hashes[:0]
+		for _, key := range section.Keys {
+			hashes = append(hashes, j.expect(key))
+		}
 		for i, key := range section.Keys {
-			if !j.changedAfter(key, section.through) {
-				live.Add(section.Row(i), section.Cells[i])
+			if !j.changedAfter(key, hashes[i], section.through) {
+				run.Add(section.Row(i), section.Cells[i])
 			}
 		}
 	}
-	return live
 }
 
-// nextState returns a region's state once it has gained a run of so many rows.
-func (j *joiner) nextState(old *Stored, entries *Entries, run int) (state, error) {
+// nextState returns a region's state once it has gained a run of so many rows. Its digest does not count those yet.
+func (j *joined) nextState(old *Stored, entries *Entries, run int) (state, error) {
 	s := state{sizes: []int{entries.Len(), run}, dead: make([]bool, entries.Len()+run), live: run}
 	if len(old.runs) > 0 {
 		s.sizes = append(slices.Clone(old.state.sizes), run)
 	}
 	copy(s.dead, old.Dead())
+	type suspect struct {
+		Entry
+		position int
+		keyHash  uint64
+	}
+	suspects := make([]suspect, 0, joinBatch) // counted as live while their slots are fetched
+	settle := func() {
+		for _, x := range suspects {
+			if j.changedAfter(x.Key, x.keyHash, old.Through) {
+				s.dead[x.position] = true
+				s.live--
+				s.digest -= uint32(x.Hash)
+			}
+		}
+		suspects = suspects[:0]
+	}
 	err := entries.Visit(func(position int, e *Entry) {
-		if s.dead[position] || j.changedAfter(e.Key, old.Through) {
-			s.dead[position] = true
+		if s.dead[position] {
 			return
 		}
 		s.live++
 		s.digest += uint32(e.Hash)
+		if j.matched.MayHave(e.Key.SeededHash()) {
+			suspects = append(suspects, suspect{*e, position, j.expect(e.Key)})
+		}
+		if len(suspects) == joinBatch {
+			settle()
+		}
 	})
+	settle()
 	return s, err
 }

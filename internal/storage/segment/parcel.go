@@ -25,7 +25,7 @@ func ReadParcels(ctx context.Context, store blob.Store, name string) (*Parcels, 
 	}
 	var keys []schema.Key
 	parcels := &Parcels{sections: make(map[view.RegionID][]byte, len(f.parts))}
-	err = f.readSpans(ctx, [][]part{f.parts}, func(p part, r *codec.Reader) error {
+	err = f.readSpans(ctx, [][]part{f.parts}, 1, func(p part, r *codec.Reader) error {
 		if p.label != changedLabel {
 			parcels.sections[view.RegionID(p.label)] = r.Take(r.Len())
 			return nil

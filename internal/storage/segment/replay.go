@@ -3,7 +3,6 @@ package segment
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -87,7 +86,7 @@ func (s *Stored) readLive(ctx context.Context, room int) (live Block, err error)
 			live.Grow(max(room, 0), b.Dim())
 		}
 		for i := range b.Len() {
-			live.addCopy(b.Row(i), b.Cells[i])
+			live.AddCopy(b.Row(i), b.Cells[i])
 		}
 		if len(s.runs) > 0 {
 			digest += b.Digest()
@@ -105,12 +104,7 @@ func (s *Stored) readLive(ctx context.Context, room int) (live Block, err error)
 // in the order of the regions.
 func MergeDeltas(ctx context.Context, store blob.Store, regions []view.Region, deltas []view.Delta) ([]Changed, []Section, error) {
 	var changed []Changed
-	note := func(c *Changed) {
-		if len(changed) == cap(changed) {
-			changed = slices.Grow(changed, len(changed)) // append would grow it by only a quarter
-		}
-		changed = append(changed, *c)
-	}
+	note := func(c *Changed) { changed = appendChanged(changed, c) }
 	p := newReplay(regions)
 	if err := p.apply(ctx, store, deltas, note); err != nil {
 		return nil, nil, err
@@ -120,25 +114,5 @@ func MergeDeltas(ctx context.Context, store blob.Store, regions []view.Region, d
 		sections[i].Region = region.ID
 		sections[i].Block, _ = p.tracks[i].survivors()
 	}
-	return latest(changed), sections, nil
-}
-
-// latest leaves, in place, one entry for each key: where it first appears, with its latest time.
-func latest(changed []Changed) []Changed {
-	// This is a hash table with linear probing, of positions in kept counted from 1.
-	slots, kept := make([]int32, 2<<bits.Len(uint(len(changed)))), changed[:0]
-	mask := uint64(len(slots) - 1)
-	for _, c := range changed {
-		at := c.Key.SeededHash() & mask
-		for slots[at] != 0 && kept[slots[at]-1].Key != c.Key {
-			at = (at + 1) & mask
-		}
-		if slots[at] == 0 {
-			kept = append(kept, c)
-			slots[at] = int32(len(kept))
-		}
-		first := &kept[slots[at]-1]
-		first.Time = max(first.Time, c.Time)
-	}
-	return kept
+	return newChangeTable(changed).changed, sections, nil
 }

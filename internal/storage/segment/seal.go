@@ -44,16 +44,10 @@ func netEffect(changes []*growing.Change) (changed []Changed, rows []schema.Row,
 	for _, c := range changes {
 		written, deleted = written+c.Rows.Len(), deleted+len(c.Deletes)
 	}
-	changed, rows, tags = make([]Changed, 0, written+deleted), make([]schema.Row, 0, written), make([]schema.Tag, 0, written)
-	seen := make(map[schema.Key]struct{}, written+deleted)
+	rows, tags = make([]schema.Row, 0, written), make([]schema.Tag, 0, written)
+	seen := emptyChangeTable(make([]Changed, 0, written+deleted), written+deleted)
 	for _, c := range slices.Backward(changes) {
-		isLast := func(key schema.Key) bool {
-			if seen[key] = struct{}{}; len(seen) == len(changed) {
-				return false
-			}
-			changed = append(changed, Changed{key, c.Time})
-			return true
-		}
+		isLast := func(key schema.Key) bool { return seen.add(Changed{key, c.Time}, key.SeededHash()) }
 		for i, key := range slices.Backward(c.Rows.Keys) {
 			if !isLast(key) {
 				continue
@@ -67,6 +61,7 @@ func netEffect(changes []*growing.Change) (changed []Changed, rows []schema.Row,
 			isLast(key)
 		}
 	}
+	changed = seen.changed
 	slices.Reverse(changed)
 	slices.Reverse(rows)
 	slices.Reverse(tags)

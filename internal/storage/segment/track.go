@@ -142,7 +142,7 @@ func (t *track) survivors() (live Block, dropped int) {
 		}
 		for i := range b.Len() {
 			if !t.dead[n+i] {
-				live.addCopy(b.Row(i), b.Cells[i])
+				live.AddCopy(b.Row(i), b.Cells[i])
 			}
 		}
 		n += b.Len()

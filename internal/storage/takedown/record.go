@@ -162,6 +162,15 @@ func (r Record) ShardsWithDeletes(ctx context.Context) (shards int, err error) {
 	return shards, err
 }
 
+// Newest returns the end of the latest interval that a seal has stored, whether or not it was published.
+func (r Record) Newest(ctx context.Context) (newest hlc.Timestamp, err error) {
+	files, err := r.list(ctx, Interval{Through: hlc.Max})
+	for _, f := range files {
+		newest = max(newest, f.Through)
+	}
+	return newest, err
+}
+
 // list returns the files that may hold deletes in an interval.
 func (r Record) list(ctx context.Context, wanted Interval) (files []file, err error) {
 	folders := []string{r.folder}

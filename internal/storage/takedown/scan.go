@@ -14,9 +14,34 @@ import (
 // The interval must end at the frontier of a published view or, for a dropped collection,
 // at hlc.Max.
 func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
+	return r.scan(ctx, wanted, wanted, shards, func(entries []Entry, _ error) error { // A file that cannot be read is a gap.
+		if len(entries) == 0 {
+			return nil
+		}
+		return visit(entries)
+	})
+}
+
+// ScanWithin is Scan for just the deletes in an interval, which may end at any time that has been sealed.
+// It fails if the store does, so its gaps have expired, or are lost or damaged.
+func (r Record) ScanWithin(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
+	if shards == 0 { // Its collection's definition is lost, so nothing can show that the record is complete.
+		return []Interval{wanted}, nil
+	}
+	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
+	return r.scan(ctx, wanted, Interval{wanted.After, hlc.Max}, shards, func(entries []Entry, failed error) error {
+		if failed != nil {
+			return failed
+		}
+		return visit(slices.DeleteFunc(entries, func(e Entry) bool { return e.Time > wanted.Through }))
+	})
+}
+
+// scan reads the files of the listed interval, and returns the gaps in the wanted one. It passes to visit any error of the store too.
+func (r Record) scan(ctx context.Context, wanted, listed Interval, shards int, visit func([]Entry, error) error) (gaps []Interval, err error) {
 	covered := make([][]Interval, shards)
 	read := func(files []file) error {
-		return r.readInBatches(ctx, files, func(intact []file, entries []Entry, _ error) error { // A file that cannot be read is a gap.
+		return r.readInBatches(ctx, files, func(intact []file, entries []Entry, failed error) error {
 			for _, f := range intact {
 				if f.tail {
 					f.Through = hlc.Max
@@ -25,14 +50,10 @@ func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit fun
 					covered[f.shard] = append(covered[f.shard], f.Interval)
 				}
 			}
-			entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Time <= wanted.After })
-			if len(entries) == 0 {
-				return nil
-			}
-			return visit(entries)
+			return visit(slices.DeleteFunc(entries, func(e Entry) bool { return e.Time <= wanted.After }), failed)
 		})
 	}
-	return r.readDespiteMerges(ctx, wanted, read, func() (gaps []Interval) {
+	return r.readDespiteMerges(ctx, listed, read, func() (gaps []Interval) {
 		for _, intervals := range covered {
 			gaps = append(gaps, wanted.Without(intervals)...)
 		}

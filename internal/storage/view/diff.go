@@ -20,7 +20,7 @@ import (
 // a flag. Each view is made from the last, so one with an unknown extension or flag is not read at all.
 type Diff []byte
 
-const tagCheckpoints = codec.Required | 1
+const tagCheckpoints, tagArchive = codec.Required | 1, codec.Required | 2
 
 // Since returns the Diff from old to v. They may be any two views, or drafts.
 func (v *View) Since(old *View) Diff {
@@ -36,6 +36,9 @@ func (v *View) Since(old *View) Diff {
 	w.Uint(uint64(v.Reverted))
 	if len(v.Checkpoints) > 0 {
 		w.Extension(tagCheckpoints, func() { writeList(&w, old.Checkpoints, v.Checkpoints) })
+	}
+	if !v.Archive.IsZero() {
+		w.Extension(tagArchive, func() { v.Archive.encodeSince(&w, old.Archive) })
 	}
 	return w.Buf
 }
@@ -56,10 +59,15 @@ func (d Diff) Apply(old *View) (*View, error) {
 		v.Reverted = Number(r.Uint())
 	}
 	extension := func(tag codec.Tag) bool {
-		if tag == tagCheckpoints {
+		switch tag {
+		case tagCheckpoints:
 			v.Checkpoints = readList(r, old.Checkpoints)
+		case tagArchive:
+			v.Archive = decodeArchive(r, old.Archive)
+		default:
+			return false
 		}
-		return tag == tagCheckpoints
+		return true
 	}
 	if r.TrailingExtensions(extension) {
 		r.FailTooNew("the view has an unknown extension")
@@ -164,13 +172,14 @@ func (r *Region) grewFrom(o *Region) (growth, bool) {
 	rows := r.Added - o.Added
 	g := growth{rows, r.AddedBytes - o.AddedBytes - rows*r.usualWidth()}
 	return g, rows >= 0 && r.ID == o.ID && r.File == o.File && r.Base == o.Base && r.Rows == o.Rows && r.Bytes == o.Bytes &&
-		r.flags() == o.flags() && bytes.Equal(r.Sketch, o.Sketch) && slices.Equal(r.Owners, o.Owners)
+		r.flags() == o.flags() && r.Lengths == o.Lengths && bytes.Equal(r.Sketch, o.Sketch) && slices.Equal(r.Owners, o.Owners)
 }
 
 // These are the bits of a region's flags.
 const (
 	normalizedFlag = 1 << iota
 	damagedFlag
+	lengthsFlag // The lengths follow the flags.
 	firstUnknownFlag
 )
 
@@ -180,6 +189,9 @@ func (r *Region) flags() (flags byte) {
 	}
 	if r.Damaged {
 		flags |= damagedFlag
+	}
+	if r.Lengths != (Lengths{}) {
+		flags |= lengthsFlag
 	}
 	return flags
 }
@@ -193,6 +205,10 @@ func (r *Region) encode(w *codec.Writer) {
 	w.Int(int64(r.Added))
 	w.Int(int64(r.AddedBytes))
 	w.Byte(r.flags())
+	if r.flags()&lengthsFlag != 0 {
+		w.Float32(r.Lengths.Usual)
+		w.Float32(r.Lengths.Longest)
+	}
 	w.Bytes(r.Sketch)
 	w.Count(len(r.Owners))
 	for _, owner := range r.Owners {
@@ -210,6 +226,9 @@ func (r *Region) decode(in *codec.Reader) {
 		in.FailTooNew("a region has an unknown flag")
 	}
 	r.Normalized, r.Damaged = flags&normalizedFlag != 0, flags&damagedFlag != 0
+	if flags&lengthsFlag != 0 {
+		r.Lengths = Lengths{Usual: in.Float32(), Longest: in.Float32()}
+	}
 	r.Sketch = append([]byte(nil), in.Bytes()...)
 	for range in.Count(1) {
 		r.Owners = append(r.Owners, transport.Addr(in.Text()))

@@ -100,6 +100,12 @@ func (l *Ledger) newestUpTo(n Number) *View {
 	return nil
 }
 
+// Object returns the name under which view n is stored. It has the whole view.
+func (l *Ledger) Object(n Number) string { return l.records.Object(uint64(n)) }
+
+// Learn takes a published view that was read elsewhere, so that later reads start from it.
+func (l *Ledger) Learn(v *View) { _, _ = l.remember(v, nil) }
+
 // remember passes on the result of a read.
 func (l *Ledger) remember(v *View, err error) (*View, error) {
 	if err != nil {
@@ -119,15 +125,23 @@ func (l *Ledger) remember(v *View, err error) (*View, error) {
 // Otherwise it fails with blob.ErrExists. After an error that is neither that
 // nor ErrInvalid the outcome is unknown, and the same call again settles it.
 func (l *Ledger) Publish(ctx context.Context, prev, next *View) error {
+	if err := l.Commit(ctx, prev, next, func() error { return nil }); err != nil {
+		return err
+	}
+	l.AddSpare(ctx, next.Number)
+	return nil
+}
+
+// Commit is the part of Publish after which the view stands. It stores nothing if a precondition fails.
+func (l *Ledger) Commit(ctx context.Context, prev, next *View, precondition func() error) error {
 	if err := next.Follows(prev); err != nil {
 		return err
 	}
-	if err := l.records.Publish(ctx, uint64(next.Number), encodeRecord(prev, next)); err != nil {
-		return err
-	}
-	_ = l.records.DuplicateNew(ctx, uint64(next.Number)) // The view stands without a spare, and Prune tries again.
-	return nil
+	return l.records.PublishIf(ctx, uint64(next.Number), encodeRecord(prev, next), precondition)
 }
+
+// AddSpare is the rest of Publish. If it fails, the view stands without a spare, and Prune tries again.
+func (l *Ledger) AddSpare(ctx context.Context, n Number) { _ = l.records.DuplicateNew(ctx, uint64(n)) }
 
 // Verify fails with blob.ErrRolledBack if the store no longer has the newest view known to be published: n, or a later one.
 func (l *Ledger) Verify(ctx context.Context, n Number) error { return l.records.Verify(ctx, uint64(n)) }

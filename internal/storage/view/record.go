@@ -40,16 +40,20 @@ func encodeRecord(prev, next *View) []byte {
 
 // readStep returns the view after prev, from the front of its record.
 func (l *Ledger) readStep(ctx context.Context, prev *View) (*View, error) {
-	n, head := uint64(prev.Number+1), make([]byte, headBytes)
-	if err := l.records.ReadAt(ctx, n, head, 0); err != nil {
-		return nil, err
-	}
-	length := binary.LittleEndian.Uint32(head[1:])
-	if !isBinaryVersion(int(head[0])) || length > maxStep {
-		return nil, prev.invalid("the next record has no step")
-	}
-	step := make(Diff, length)
-	if err := l.records.ReadAt(ctx, n, step, headBytes); err != nil {
+	head := make([]byte, headBytes)
+	var step Diff
+	err := l.records.ReadParts(ctx, uint64(prev.Number+1), func(readAt func([]byte, int64) error) error {
+		if err := readAt(head, 0); err != nil {
+			return err
+		}
+		length := binary.LittleEndian.Uint32(head[1:])
+		if !isBinaryVersion(int(head[0])) || length > maxStep {
+			return prev.invalid("the next record has no step")
+		}
+		step = make(Diff, length)
+		return readAt(step, headBytes)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if crc32.ChecksumIEEE(step) != binary.LittleEndian.Uint32(head[5:]) {

@@ -33,12 +33,12 @@ func Shares(regions []Region) map[transport.Addr][]Region {
 	return shares
 }
 
-// Recent returns v without its checkpoints, or the deltas that all its owners have applied, but for the
+// Recent returns v without its checkpoints, its archive, or the deltas that all its owners have applied, but for the
 // last of those, by which a node recognises where it stands.
 func (v *View) Recent() *View {
 	recent := *v
 	recent.Deltas = v.DeltasAfter(max(v.Floor, 1) - 1)
-	recent.Checkpoints = nil
+	recent.Checkpoints, recent.Archive = nil, Archive{}
 	return &recent
 }
 

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +40,7 @@ func (v *View) validateLists() error {
 		}
 		covered = d.After
 	}
-	if err := v.validateCheckpoints(); err != nil {
+	if err := cmp.Or(v.validateCheckpoints(), v.validateArchive()); err != nil {
 		return err
 	}
 	for i, checkpointed := range v.AllCheckpointed() {
@@ -80,7 +81,7 @@ func (v *View) Follows(prev *View) error {
 	case v.Reverted != prev.Reverted:
 		return v.invalid("it gives view %d as the last to revert, instead of %d", v.Reverted, prev.Reverted)
 	}
-	if err := v.validateLists(); err != nil {
+	if err := cmp.Or(v.validateLists(), v.checkAddedRuns(prev)); err != nil {
 		return err
 	}
 	var added []string

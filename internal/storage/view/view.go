@@ -50,6 +50,8 @@ type View struct {
 	Deltas  []Delta  // consecutive, up to Frontier, from no later than any region's newest checkpoint or base
 	// Checkpoints are in order of time. A region needs all those that cover it.
 	Checkpoints []Checkpoint `json:",omitempty"`
+	// Archive is complete only in a whole, published view. A draft has that of the view before.
+	Archive Archive `json:",omitzero"`
 }
 
 // Region is a neighbourhood of vector space: the unit of placement, replication
@@ -69,6 +71,7 @@ type Region struct {
 	// Damaged says that File, or the file that it was compacted from, was reported as damaged, so rows may have been placed in other regions
 	// without regard to its cells. Those must never be routed to again, even by a node that has them.
 	Damaged bool
+	Lengths Lengths `json:",omitzero"`
 	// Sketch is roughly where the region lies. Only placement reads it.
 	Sketch []byte
 	Owners []transport.Addr
@@ -91,7 +94,7 @@ func (v *View) Revert(prev *View, stamp uint64) *View {
 	next := *v
 	next.Number, next.Stamp = v.Number+1, stamp
 	next.Frontier, next.Regions, next.Deltas = prev.Frontier, prev.Regions, prev.Deltas
-	next.Checkpoints = prev.Checkpoints
+	next.Checkpoints, next.Archive = prev.Checkpoints, prev.Archive
 	next.Reverted, next.Oldest, next.Floor = next.Number, next.Number, next.Frontier
 	return &next
 }

@@ -15,9 +15,8 @@ import (
 	milvus "github.com/milvus-io/milvus/client/v2/milvusclient"
 )
 
-// -drive lets another test make calls through the real Go SDK; no gain was measured. It is off because the drivers
-// cannot run alone. ../retry_test.go and test/promises turn it on, so do not give it by hand. No journal entry
-// discusses it.
+// -drive lets another test make calls through the real Go SDK. It is off because the drivers cannot run alone.
+// ../retry_test.go and test/promises turn it on, so do not give it by hand. See journal/api/what-clients-send.md.
 var drive = flag.Bool("drive", false, "run TestRetryDriver")
 
 // TestRetryDriver makes the writes that ../retry_test.go asks for, one a line.

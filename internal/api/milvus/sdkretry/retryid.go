@@ -1,7 +1,6 @@
 package sdkretry
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"strconv"
@@ -33,11 +32,6 @@ func RetryIDOf(ctx context.Context) (retry shardclient.Retry, err error) {
 		}
 	}
 	return retry, failure.Invalid.Errorf("a retry ID must be 32 hex digits, and have an expiry in Unix milliseconds")
-}
-
-// RequestID returns the only metadata that pymilvus and the Java SDK let a call set. They spell it differently.
-func RequestID(ctx context.Context) string {
-	return cmp.Or(header(ctx, "client-request-id"), header(ctx, "client_request_id"))
 }
 
 // RequestIDPrefix begins a request ID of the form "tidewater-retry:ID:EXPIRY:MADE", whose last field is optional.

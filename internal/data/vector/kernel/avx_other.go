@@ -15,6 +15,7 @@ var (
 	quantizeAVX2, quantizeAVX512               func(dst []int8, v []float32, scale float32) (sum float32, squares float32)
 	encodeSumAVX2, encodeSumAVX512             func(dst []int8, a []float32, b []float32, scale float32, peak float32, smallest float32) (largest float32, sum float32, exact float32)
 	codeDotAVX2, codeDotAVX512                 func(v []float32, code []int8) float32
+	codeDotsAVX2, codeDotsAVX512               func(out []float32, v []float32, codes []int8, stride int)
 	codeL2AVX2, codeL2AVX512                   func(v []float32, centroid []float32, code []int8, step float32) float32
 	addCodeAVX2, addCodeAVX512                 func(v []float32, code []int8, step float32)
 	codesL2AVX2, codesL2AVX512                 func(out []float32, v []float32, list *byte, ahead *byte)

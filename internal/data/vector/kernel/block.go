@@ -53,6 +53,11 @@ func SetBlock(block []byte, lane int, v []float32, bias, norm float32) {
 	}
 }
 
+// BlockNorm returns the norm that SetBlock stored in a lane.
+func BlockNorm(block *byte, lane int) float32 {
+	return math.Float32frombits((*[Lanes]uint32)(unsafe.Pointer(block))[lane] << 16)
+}
+
 // RoundScale returns the norm that SetBlock would store.
 func RoundScale(norm float32) float32 {
 	return math.Float32frombits((math.Float32bits(norm) + 1<<15) &^ (1<<16 - 1))
@@ -208,4 +213,19 @@ func PrefetchValue[T any](p *T) { prefetch((*byte)(unsafe.Pointer(p)), int(unsaf
 // PrefetchEarly brings s no nearer than the second level, which can wait for more at once.
 func PrefetchEarly[T any](s []T) {
 	prefetchEarly((*byte)(unsafe.Pointer(&s[0])), len(s)*int(unsafe.Sizeof(s[0])))
+}
+
+// PrefetchEach is PrefetchEarly for the cache line at some offset from each pointer. Misses of the TLB
+// overlap only if they come within a few hundred instructions, and a call for each line takes about twenty.
+func PrefetchEach[T any](list []*T, offset int) {
+	prefetchEach(unsafe.Slice((**byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)), offset)
+}
+
+// PrefetchAll is PrefetchEach for every cache line of so many bytes from each pointer.
+func PrefetchAll[T any](list []*T, bytes int) {
+	const line = 64
+	for offset := 0; offset < bytes; offset += line {
+		PrefetchEach(list, offset)
+	}
+	PrefetchEach(list, bytes-1)
 }

@@ -85,6 +85,24 @@ func CodeDot(v []float32, code []int8) (sum float32) {
 	return sum
 }
 
+// CodeDots fills out with the CodeDot of v and each of some codes, which begin stride bytes apart.
+func CodeDots(out, v []float32, codes []int8, stride int) {
+	if len(out) == 0 {
+		return
+	}
+	codes = codes[:(len(out)-1)*stride+len(v)]
+	switch isa {
+	case avx512:
+		codeDotsAVX512(out, v, codes, stride)
+	case avx2:
+		codeDotsAVX2(out, v, codes, stride)
+	default:
+		for i := range out {
+			out[i] = CodeDot(v, codes[i*stride:][:len(v)])
+		}
+	}
+}
+
 // Int8Dot returns the inner product of two codes from Encode, whose length is a multiple of 32.
 func Int8Dot(a, b []int8) float32 {
 	b = b[:len(a)]

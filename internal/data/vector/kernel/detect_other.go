@@ -4,5 +4,6 @@ package kernel
 
 func detect() instructionSet { return plain }
 
-func prefetch(*byte, int)      {}
-func prefetchEarly(*byte, int) {}
+func prefetch(*byte, int)       {}
+func prefetchEarly(*byte, int)  {}
+func prefetchEach([]*byte, int) {}

@@ -36,6 +36,9 @@ func encodeSumAVX2(dst []int8, a []float32, b []float32, scale float32, peak flo
 func codeDotAVX2(v []float32, code []int8) float32
 
 //go:noescape
+func codeDotsAVX2(out []float32, v []float32, codes []int8, stride int)
+
+//go:noescape
 func codeL2AVX2(v []float32, centroid []float32, code []int8, step float32) float32
 
 //go:noescape
@@ -96,6 +99,9 @@ func encodeSumAVX512(dst []int8, a []float32, b []float32, scale float32, peak f
 func codeDotAVX512(v []float32, code []int8) float32
 
 //go:noescape
+func codeDotsAVX512(out []float32, v []float32, codes []int8, stride int)
+
+//go:noescape
 func codeL2AVX512(v []float32, centroid []float32, code []int8, step float32) float32
 
 //go:noescape
@@ -148,3 +154,6 @@ func prefetch(p *byte, n int)
 
 //go:noescape
 func prefetchEarly(p *byte, n int)
+
+//go:noescape
+func prefetchEach(list []*byte, offset int)

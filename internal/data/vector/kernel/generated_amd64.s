@@ -940,6 +940,65 @@ pair_test:
 	MOVSS        X0, ret+48(FP)
 	RET
 
+// func codeDotsAVX2(out []float32, v []float32, codes []int8, stride int)
+// Requires: AVX, AVX2, FMA3
+TEXT ·codeDotsAVX2(SB), NOSPLIT, $0-80
+	MOVQ out_base+0(FP), AX
+	MOVQ out_len+8(FP), CX
+	MOVQ v_base+24(FP), DX
+	MOVQ v_len+32(FP), BX
+	MOVQ codes_base+48(FP), SI
+	MOVQ stride+72(FP), DI
+	XORQ R8, R8
+	LEAQ -1(CX), CX
+	JMP  rows_test
+
+rows:
+	XORQ   R9, R9
+	VXORPS Y0, Y0, Y0
+	VXORPS Y1, Y1, Y1
+	VXORPS Y2, Y2, Y2
+	VXORPS Y3, Y3, Y3
+	LEAQ   -32(BX), R10
+	JMP    elements_test
+
+elements:
+	VPMOVSXBD   (SI)(R9*1), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS (DX)(R9*4), Y4, Y0
+	VPMOVSXBD   8(SI)(R9*1), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 32(DX)(R9*4), Y4, Y1
+	VPMOVSXBD   16(SI)(R9*1), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 64(DX)(R9*4), Y4, Y2
+	VPMOVSXBD   24(SI)(R9*1), Y4
+	VCVTDQ2PS   Y4, Y4
+	VFMADD231PS 96(DX)(R9*4), Y4, Y3
+	ADDQ        $0x00000020, R9
+
+elements_test:
+	CMPQ         R9, R10
+	JLE          elements
+	VADDPS       Y1, Y0, Y0
+	VADDPS       Y2, Y0, Y0
+	VADDPS       Y3, Y0, Y0
+	VEXTRACTF128 $0x01, Y0, X1
+	VADDPS       X1, X0, X0
+	VPERMILPS    $0x4e, X0, X1
+	VADDPS       X1, X0, X0
+	VPERMILPS    $0xb1, X0, X1
+	VADDPS       X1, X0, X0
+	VMOVSS       X0, (AX)(R8*4)
+	ADDQ         DI, SI
+	ADDQ         $0x00000001, R8
+
+rows_test:
+	CMPQ R8, CX
+	JLE  rows
+	VZEROUPPER
+	RET
+
 // func codeL2AVX2(v []float32, centroid []float32, code []int8, step float32) float32
 // Requires: AVX, AVX2, FMA3, SSE
 TEXT ·codeL2AVX2(SB), NOSPLIT, $0-84
@@ -2352,6 +2411,57 @@ pair_test:
 	MOVSS         X0, ret+48(FP)
 	RET
 
+// func codeDotsAVX512(out []float32, v []float32, codes []int8, stride int)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·codeDotsAVX512(SB), NOSPLIT, $0-80
+	MOVQ out_base+0(FP), AX
+	MOVQ out_len+8(FP), CX
+	MOVQ v_base+24(FP), DX
+	MOVQ v_len+32(FP), BX
+	MOVQ codes_base+48(FP), SI
+	MOVQ stride+72(FP), DI
+	XORQ R8, R8
+	LEAQ -1(CX), CX
+	JMP  rows_test
+
+rows:
+	XORQ   R9, R9
+	VXORPS Z0, Z0, Z0
+	VXORPS Z1, Z1, Z1
+	LEAQ   -32(BX), R10
+	JMP    elements_test
+
+elements:
+	VPMOVSXBD   (SI)(R9*1), Z2
+	VCVTDQ2PS   Z2, Z2
+	VFMADD231PS (DX)(R9*4), Z2, Z0
+	VPMOVSXBD   16(SI)(R9*1), Z2
+	VCVTDQ2PS   Z2, Z2
+	VFMADD231PS 64(DX)(R9*4), Z2, Z1
+	ADDQ        $0x00000020, R9
+
+elements_test:
+	CMPQ          R9, R10
+	JLE           elements
+	VADDPS        Z1, Z0, Z0
+	VEXTRACTF64X4 $0x01, Z0, Y1
+	VADDPS        Y1, Y0, Y0
+	VEXTRACTF128  $0x01, Y0, X1
+	VADDPS        X1, X0, X0
+	VPERMILPS     $0x4e, X0, X1
+	VADDPS        X1, X0, X0
+	VPERMILPS     $0xb1, X0, X1
+	VADDPS        X1, X0, X0
+	VMOVSS        X0, (AX)(R8*4)
+	ADDQ          DI, SI
+	ADDQ          $0x00000001, R8
+
+rows_test:
+	CMPQ R8, CX
+	JLE  rows
+	VZEROUPPER
+	RET
+
 // func codeL2AVX512(v []float32, centroid []float32, code []int8, step float32) float32
 // Requires: AVX, AVX512DQ, AVX512F, SSE
 TEXT ·codeL2AVX512(SB), NOSPLIT, $0-84
@@ -3316,4 +3426,24 @@ line:
 	ADDQ       $0x40, AX
 	CMPQ       AX, CX
 	JB         line
+	RET
+
+// func prefetchEach(list []*byte, offset int)
+// Requires: MMX+
+TEXT ·prefetchEach(SB), NOSPLIT, $0-32
+	MOVQ list_base+0(FP), AX
+	MOVQ list_len+8(FP), CX
+	XORQ DX, DX
+	MOVQ offset+24(FP), BX
+	LEAQ -1(CX), CX
+	JMP  each_test
+
+each:
+	MOVQ       (AX)(DX*8), SI
+	PREFETCHT1 (SI)(BX*1)
+	ADDQ       $0x00000001, DX
+
+each_test:
+	CMPQ DX, CX
+	JLE  each
 	RET

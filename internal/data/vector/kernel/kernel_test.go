@@ -213,6 +213,20 @@ func TestAddCode(t *testing.T) {
 	})
 }
 
+func TestCodeDots(t *testing.T) {
+	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
+		const gap = 16
+		v, codes := normals(r, n), []int8{}
+		for range 5 {
+			code, _ := extremes(r, n, BytePeak, false)
+			codes, want = slices.Concat(codes, code, make([]int8, gap)), append(want, CodeDot(v, code))
+		}
+		got = make([]float32, len(want))
+		CodeDots(got, v, codes, n+gap)
+		return got, want
+	})
+}
+
 func TestCodesL2(t *testing.T) {
 	agree(t, codeWidths, func(r *rand.Rand, n int) (got, want []float32) {
 		v, list := normals(r, n), make([]Coded, 5)

@@ -54,3 +54,6 @@ func prefetch(p *byte, n int)
 
 //go:noescape
 func prefetchEarly(p *byte, n int)
+
+//go:noescape
+func prefetchEach(list []*byte, offset int)

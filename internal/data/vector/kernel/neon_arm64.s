@@ -390,6 +390,22 @@ TEXT ·prefetchEarly(SB), NOSPLIT, $0-16
 	MOVD n+8(FP), R1
 	PREFETCH(PLDL2KEEP)
 
+TEXT ·prefetchEach(SB), NOSPLIT, $0-32
+	MOVD list_base+0(FP), R0
+	MOVD list_len+8(FP), R1
+	MOVD offset+24(FP), R2
+	CBZ  R1, done
+
+each:
+	MOVD.P 8(R0), R3
+	ADD    R2, R3
+	PRFM   (R3), PLDL2KEEP
+	SUB    $1, R1
+	CBNZ   R1, each
+
+done:
+	RET
+
 // HADAMARD transforms the four floats of a register. V16 and V17 hold the signs of the two stages.
 #define HADAMARD(x) \
 	VREV64 x.S4, V12.S4; \

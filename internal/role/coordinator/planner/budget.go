@@ -7,8 +7,8 @@ import (
 )
 
 // Compaction takes processor time from searches and from seals, on index nodes and on the query nodes that
-// load its outputs. So it yields to late seals, and while the collection is being searched it may rewrite only
-// a multiple of what is being written. If the debt grows all the same, the budget is lifted, and then inserts are slowed.
+// load its outputs. So it yields to seals that are late for want of processors, and while the collection is being searched
+// it may rewrite only a multiple of what is being written. If the debt grows all the same, the budget is lifted, and then inserts are slowed.
 // journal/handoff/compaction-budget.md has the measurements.
 const (
 	// The budget is usualRewrites bytes for each one written, which is just above what steady churn needs. It
@@ -83,8 +83,15 @@ func (c *compactor) budgeted(next candidate) bool {
 	return c.ingest.searched && !next.urgent && !next.repairs && c.pressure() < warningPressure
 }
 
-// yieldsToSeals reports whether compaction should leave the processors to seals that are late.
-// Splitting must keep up, so it does not in a bulk load, or when the debt will soon slow inserts.
+// yieldsToSeals reports whether compaction should leave the processors, or a starved store, to seals that are late.
+// Otherwise the seals are waiting for their requests in turn, and yielding would only add to the debt.
+// Splitting must keep up, so it does not yield in a bulk load, or when the debt will soon slow inserts.
 func (c *compactor) yieldsToSeals() bool {
-	return c.ingest.sealsLate() && !c.ingest.bulkLoad() && c.ingest.behindFor() < maxYield && c.pressure() < warningPressure
+	return c.ingest.sealsLate() && (c.processorsBusy() || c.calls.storeIsStarved()) &&
+		!c.ingest.bulkLoad() && c.ingest.behindFor() < maxYield && c.pressure() < warningPressure
+}
+
+// processorsBusy reports whether the nodes that compact, or those that load the outputs, are short of processors.
+func (c *compactor) processorsBusy() bool {
+	return c.nodes.processors.saturated(c.now, len(c.nodes.all)) || c.workers.processors.saturated(c.now, len(c.workers.active()))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -80,9 +81,15 @@ func TestAPauseSavesUpNoBudgetAndIsNoBulkLoad(t *testing.T) {
 	w.expect(w.rewrittenRows() <= most, "it rewrote %d rows in 4 s, over its budget of %d", w.rewrittenRows(), most)
 }
 
-func TestNoCompactionStartsWhileASealIsLate(t *testing.T) {
+// lateSeal returns a world in which a seal is late and a compaction has just come due. Some nodes have said that they are busy.
+func lateSeal(t *testing.T, busy ...transport.Addr) *world {
 	w := settledWorld(t)
 	sealed := w.clock
+	for _, addr := range busy {
+		w.node(addr).busy = true
+	}
+	w.insert(1, 2)
+	w.untilSealed(time.Minute)
 	w.delay(protocol.KindSealJob, "", 15*time.Second)
 	w.insert(0, 1)
 	w.until("the seal is late", 2*lateSealAfter, w.planner().ingest.sealsLate)
@@ -91,9 +98,37 @@ func TestNoCompactionStartsWhileASealIsLate(t *testing.T) {
 	w.planner().stats.of(w.view().Regions[0]).dead = 1000
 	w.planner().Upkeep(ask)
 	w.think(w.planner())
-	w.run(5 * time.Second)
-	w.expect(len(w.started(protocol.KindCompactJob)) == 0, "a compaction competed with the late seal")
-	w.until("it starts after the seal", 15*time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > 0 })
+	return w
+}
+
+func TestNoCompactionStartsWhileASealIsLateOnBusyProcessors(t *testing.T) {
+	for _, busy := range [][]transport.Addr{{"index-1", "index-2"}, {"query-1"}} {
+		w := lateSeal(t, busy...)
+		w.run(5 * time.Second)
+		w.expect(len(w.started(protocol.KindCompactJob)) == 0, "a compaction competed with the late seal for %v", busy)
+		w.until("it starts after the seal", 15*time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > 0 })
+	}
+}
+
+func TestCompactionStartsWhileASealIsLateOnIdleProcessors(t *testing.T) {
+	w := lateSeal(t)
+	w.until("it starts", time.Second, func() bool { return len(w.started(protocol.KindCompactJob)) > 0 })
+}
+
+func TestCompactionsAreCommittedWhileEverySealIsLate(t *testing.T) {
+	w := searchedWorld(t, 2000)
+	w.delay(protocol.KindSealJob, "", lateSealAfter+time.Second)
+	churn := func(seconds int64) {
+		for i := range 4 * seconds {
+			w.insert(10*i, 10*i+10)
+			w.run(time.Second / 4)
+		}
+	}
+	churn(10)
+	before := w.view().LastRegion
+	churn(15)
+	w.expect(w.planner().ingest.behindFor() > 10*time.Second, "the seals were not late throughout")
+	w.expect(w.view().LastRegion >= before+3, "only %d regions were committed", w.view().LastRegion-before)
 }
 
 func TestFewCompactionsAreInFlight(t *testing.T) {

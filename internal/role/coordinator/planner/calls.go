@@ -46,13 +46,16 @@ const timeoutInHedgeDelays = 10
 // dispatcher keeps track of the calls in progress, and hedges those that several nodes could serve.
 type dispatcher struct {
 	*env
-	succeeded func(transport.Addr, transport.Kind) // is told which node won each hedged call
+	succeeded func(node transport.Addr, reply any) // is told which node won each hedged call
+	slowly    func()                               // is told when a seal's file has been stored, but later than was allowed
 
 	last    CallID
 	open    map[CallID]openCall
 	hedged  []*hedgedCall
 	ejected map[transport.Addr]ejection
-	actions Actions // for the next Step to return
+	// slowness is how long a seal file took when the store was last seen to be starved, as a multiple of its hedge delay, or 0.
+	slowness float64
+	actions  Actions // for the next Step to return
 }
 
 // takeActions returns the calls that have been started or cancelled since it last ran.
@@ -97,6 +100,7 @@ type hedgedCall struct {
 	backups func() []transport.Addr
 
 	attempts     []CallID // unanswered, oldest first
+	offer        CallID   // see awaitOffer
 	next         time.Time
 	failed       []transport.Addr
 	refusedUntil time.Time // a backup was too busy, and none is asked before then
@@ -118,19 +122,21 @@ func (d *dispatcher) ejectedLast(nodes []transport.Addr) []transport.Addr {
 func (d *dispatcher) attempt(e *hedgedCall) {
 	d.attemptOn(e, e.nodes[0], false)
 	// Each further node waits longer, in case it is the work that is slow.
-	e.next = d.now.Add(e.hedgeDelay << (len(e.attempts) - 1))
+	e.next = d.now.Add(d.stretched(e, e.hedgeDelay) << (len(e.attempts) - 1))
 }
 
 // attemptOn asks one node. If the attempt is early, its failure leaves the hedged call as it was.
 func (d *dispatcher) attemptOn(e *hedgedCall, node transport.Addr, early bool) {
-	request, untried := e.request(), slices.Contains(e.nodes, node)
+	request, untried, began := e.request(), slices.Contains(e.nodes, node), d.now
 	var id CallID
-	id = d.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutInHedgeDelays * e.hedgeDelay}, func(reply any, err error) {
+	id = d.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutInHedgeDelays * d.stretched(e, e.hedgeDelay)}, func(reply any, err error) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
 		switch {
 		case err == nil:
+			d.succeeded(node, reply)
 			d.noteWinner(e, node, overtaken)
+			d.noteUpload(e, d.now.Sub(began))
 		case !errors.Is(err, failure.Overloaded):
 			d.eject(node, ejectionTime)
 			e.failed = append(e.failed, node)
@@ -155,7 +161,6 @@ func (d *dispatcher) attemptOn(e *hedgedCall, node transport.Addr, early bool) {
 
 // noteWinner learns from a success, which overtook so many of the hedged call's attempts.
 func (d *dispatcher) noteWinner(e *hedgedCall, node transport.Addr, overtaken int) {
-	d.succeeded(node, e.kind)
 	for _, slow := range e.attempts[:overtaken] {
 		d.ejectOvertaken(d.open[slow])
 	}
@@ -170,6 +175,7 @@ func (d *dispatcher) abandon(e *hedgedCall) {
 	for _, id := range e.attempts {
 		d.cancel(id)
 	}
+	d.cancel(e.offer)
 	d.hedged = slices.DeleteFunc(d.hedged, func(other *hedgedCall) bool { return other == e })
 }
 

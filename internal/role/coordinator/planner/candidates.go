@@ -3,8 +3,10 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -12,10 +14,11 @@ import (
 func (c *compactor) pickerInput() *pickerInput {
 	return &pickerInput{
 		regions: c.view.Regions, stats: c.stats.knownOfView(), metric: c.collection.Metric,
-		cellRows: c.policy.cellRows(), regionBytes: c.regionBytes(),
+		cellRows: c.cellRows(), regionBytes: c.regionBytes(),
 		oldestBase: c.oldestBase(), erasureBase: c.erasureBase(), repairBase: c.damage.repairBase(),
-		newestWrite: c.ingest.newest,
-		quietSeals:  float64(c.now.Sub(c.ingest.written)) / float64(c.policy.SealAge),
+		needsLengths: c.needsLengths(),
+		newestWrite:  c.ingest.newest,
+		quietSeals:   float64(c.now.Sub(c.ingest.written)) / float64(c.policy.SealAge),
 	}
 }
 
@@ -28,10 +31,10 @@ func (c *compactor) dueRegions() []candidate {
 			stats.due = false
 		}
 	}
-	due, next := pickCompactions(in, eligible)
+	due, next := pickCompactions(in, eligible, c.ownersAreReady())
 	// When writes have stopped there is no surge to prevent, and the index should come to rest.
 	writing := in.quietSeals <= quietSeals && !c.ingest.bulkLoad()
-	if len(due) == 0 && writing && next.region != nil && c.affordsEarly(*next.region, next.score) {
+	if len(due) == 0 && writing && next.region != nil && c.affordsEarly(*next.region) {
 		return []candidate{next}
 	}
 	for _, candidate := range due {
@@ -44,19 +47,36 @@ func (c *compactor) dueRegions() []candidate {
 	return due
 }
 
+// leastLoadShare of a collection must have come in a surge, for that to count as a load. The backlog
+// of an outage looks the same, if searches failed too, but a minute of it is about a hundredth of the full load's rows.
+const leastLoadShare = 0.05
+
+// surge follows a run of heavy writes that has not ended.
+type surge struct {
+	rate  float64   // the highest, in bytes a second, or 0 if there is none
+	bytes float64   // that it has written
+	seen  time.Time // when the writes were last looked at
+}
+
 // watchLoad notices when a load ends, and marks the regions that a pause in the writes would make due. A load leaves
 // cells of nearly twice their size, on purpose. If ordinary traffic followed at once, every search would go on paying for that.
 func (c *compactor) watchLoad() {
-	rate := c.ingest.writeRate()
-	if c.ingest.surging(c.currentDebt().stored) {
-		c.loadRate = max(c.loadRate, rate)
+	rate, stored := c.ingest.writeRate(), c.currentDebt().stored
+	written := rate * c.now.Sub(c.surge.seen).Seconds()
+	c.surge.seen = c.now
+	if c.ingest.surging(stored) {
+		c.surge.rate, c.surge.bytes = max(c.surge.rate, rate), c.surge.bytes+written
 		return
 	}
 	// A collection may merely have outgrown writes that go on as before.
-	if rate >= c.loadRate/2 {
+	if rate >= c.surge.rate/2 {
 		return
 	}
-	c.loadRate = 0
+	loaded := c.surge.bytes
+	c.surge = surge{seen: c.now}
+	if loaded < leastLoadShare*float64(stored) {
+		return
+	}
 	in := c.pickerInput()
 	for i, stats := range in.stats {
 		stats.filledByLoad = in.addedScore(&in.regions[i], addedWhenQuiet) >= 1
@@ -81,7 +101,7 @@ func (c *compactor) pendingRows() (pending, overdue int) {
 			pending += r.Rows + r.Added
 		}
 		due := now.assess(r, stats)
-		if due.score >= overdueScore || due.urgent || due.repairs || r.PredatesLineage() || r.Base < c.wanted {
+		if due.score >= overdueScore || due.urgent || due.repairs || r.PredatesLineage() || c.needsLengths() && !r.Lengths.Known() || r.Base < c.wanted {
 			overdue += r.Rows + r.Added
 		}
 	}
@@ -125,3 +145,6 @@ func (c *compactor) oldestBase() (oldest hlc.Timestamp) {
 	}
 	return oldest
 }
+
+// needsLengths is as in pickerInput.
+func (c *compactor) needsLengths() bool { return c.recordsLengths && c.collection.Metric == vector.IP }

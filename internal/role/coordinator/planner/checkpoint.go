@@ -21,6 +21,11 @@ const (
 	entryBytes = 16
 	// A job holds the new rows of its group about three times over, and reads every changed key of the tail.
 	checkpointBytes, checkpointRows = 256 << 20, 16 << 20
+	// The keys are about one part in keyShare of a delta of narrow rows. A job is allowed time to read them before it is hedged.
+	keyShare = 64
+	// A bulk load leaves a tail of tens of gigabytes, whose keys outweigh such a group several times. From longTailBytes,
+	// groups are longTailFactor times as large, and every worker may have one. See journal/performance/steady-full-load.md.
+	longTailBytes, longTailFactor = 64 * checkpointBytes, 3
 )
 
 // minTail seals must have passed too: 24 by default. Each checkpoint adds a run, which costs a load as many
@@ -91,7 +96,7 @@ func tailStart(deltas []view.Delta, seals, bytes int) (start hlc.Timestamp, foun
 func (c *checkpointer) checkpoint() {
 	// A bulk load rewrites every region soon, and its deltas go that way.
 	if c.fruitless == c.view || c.ingest.bulkLoad() || c.ingest.cannotWrite() || c.compactor.yieldsToSeals() ||
-		len(c.all) >= (len(c.workers.active())+1)/2 || !c.reachedOrWake(c.notBefore) {
+		len(c.all) >= c.maxJobs() || !c.reachedOrWake(c.notBefore) {
 		return
 	}
 	if c.workers.steady() {
@@ -105,6 +110,26 @@ func (c *checkpointer) checkpoint() {
 	case !waiting || c.draft != nil: // Owners report on the draft from now on.
 		c.fruitless = c.view
 	}
+}
+
+// hasLongTail reports whether the deltas are far more than routine checkpoints would have left.
+func (c *checkpointer) hasLongTail() bool {
+	_, found := tailStart(c.view.Deltas, 0, max(longTailBytes, 2*c.dueBytes()))
+	return found
+}
+
+func (c *checkpointer) maxJobs() int {
+	if c.hasLongTail() {
+		return len(c.workers.active())
+	}
+	return (len(c.workers.active()) + 1) / 2
+}
+
+func (c *checkpointer) maxGroupBytes() int {
+	if c.hasLongTail() {
+		return longTailFactor * checkpointBytes
+	}
+	return checkpointBytes
 }
 
 // pace spaces out the groups, which first come due all together, to twice the rate of writes. Where
@@ -154,12 +179,12 @@ func (c *checkpointer) nextGroup() (group []int, bytes int, waiting bool) {
 	})
 	// The group begins at the one that is furthest behind, and takes those before it last.
 	first := slices.Index(members, slices.MinFunc(members, func(a, b member) int { return cmp.Compare(starts[a.index], starts[b.index]) }))
-	rows := 0
+	rows, maxBytes := 0, c.maxGroupBytes()
 	for _, m := range slices.Concat(members[first:], members[:first]) {
 		r := &v.Regions[m.index]
 		gained := r.AddedBytes - stats[m.index].checkpointedBytes(r, starts[m.index], v.Frontier)
 		rows += r.Rows + r.Added
-		if len(group) > 0 && (bytes+gained > checkpointBytes || rows > checkpointRows) {
+		if len(group) > 0 && (bytes+gained > maxBytes || rows > checkpointRows) {
 			break
 		}
 		group, bytes = append(group, m.index), bytes+gained
@@ -197,6 +222,9 @@ func (c *checkpointer) begin(group []int, bytes int) {
 		ids, bytes = append(ids, r.ID), bytes+entryBytes*(r.Rows+r.Added)
 		task.reported = append(task.reported, protocol.RegionState{ID: r.ID, Live: known.live, Digest: known.digest})
 		known.checkpointedAt, known.addedThen = v.Frontier, r.AddedBytes
+	}
+	for _, d := range v.Deltas {
+		bytes += d.Bytes / keyShare
 	}
 	c.all = append(c.all, task)
 	c.calls.send(&hedgedCall{

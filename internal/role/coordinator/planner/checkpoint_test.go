@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -144,4 +146,20 @@ func TestQueryNodesLearnOfCheckpointsFromPatches(t *testing.T) {
 	stored, err := view.Latest(t.Context(), w.store, 1)
 	w.expect(err == nil, "reading the view: %v", err)
 	w.checkRows(stored)
+}
+
+func TestOnlyALoadsTailGetsLargerGroups(t *testing.T) {
+	const deltaBytes = 80 << 20
+	for name, test := range map[string]struct{ rows, deltas, want int }{
+		"three minutes of the full load": {300e6, 70, checkpointBytes},
+		"after a load of 300M rows":      {300e6, 750, longTailFactor * checkpointBytes},
+		"routine at 4 billion rows":      {4e9, 900, checkpointBytes},
+	} {
+		v := &view.View{Regions: []view.Region{{Rows: test.rows}}, Deltas: slices.Repeat([]view.Delta{{Bytes: deltaBytes}}, test.deltas)}
+		shared := &env{view: v, policy: DefaultPolicy, collection: &catalog.Collection{Schema: schema.Schema{Dim: 128}}}
+		c := checkpointer{env: shared, compactor: &compactor{env: shared, debt: debt{view: v, stored: 520 * test.rows}}}
+		if got := c.maxGroupBytes(); got != test.want {
+			t.Errorf("%s: a group may have %d bytes, want %d", name, got, test.want)
+		}
+	}
 }

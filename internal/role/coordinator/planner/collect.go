@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -31,6 +32,8 @@ type collector struct {
 	ingest  *ingest
 	damage  *damageReports
 	workers *workerPool
+
+	earliestArchived func() hlc.Timestamp
 
 	seen     []sighting  // from the rounds of the last grace, oldest first
 	kept     view.Number // the oldest view in use at the round before those
@@ -117,7 +120,7 @@ func (gc *collector) collect(oldestWork view.Number) {
 	}
 	gc.running = true
 	work := Collect{Collection: gc.collection.ID, Keep: gc.kept, Now: gc.now, Holds: &gc.holds, Idle: gc.kept == gc.view.Number && gc.oldestWork(gc.kept+1) > gc.kept}
-	work.Missing = new([]string)
+	work.Missing, work.EarliestArchived = new([]string), gc.earliestArchived()
 	gc.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		// Nobody reads a file that the query nodes have loaded, so its loss would otherwise show only when they restart.
 		gc.damage.report(*work.Missing)

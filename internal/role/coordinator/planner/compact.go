@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
@@ -28,9 +27,9 @@ const (
 	secondLoadWait = 3 * time.Second
 	// swampedAt is how many compactions' outputs a node may be loading before it is spared more.
 	swampedAt = 2
-	// scanEvery spaces out looks for due regions in a large cluster, where each takes 3 ms
-	// and a thousand answers a second would each bring one.
-	scanEvery = 250 * time.Millisecond
+	// scanEvery spaces out looks for due regions in a large cluster, or among manyRegions. Each
+	// takes 3 ms at 8,000 regions, and hundreds of answers a second would each bring one.
+	scanEvery, manyRegions = 250 * time.Millisecond, 2000
 )
 
 // compactor rewrites regions. It hands each finished compaction to the sealer, which commits it.
@@ -48,11 +47,14 @@ type compactor struct {
 	all                   []*compaction
 	wanted                hlc.Timestamp // by Upkeep: no region's base may be older
 	notBefore             time.Time
+	scanned               *view.View // at the last look for due regions
+	scannedAt             time.Time
 	backoff               backoff
-	loadRate              float64 // the highest rate of writes of a load that has not ended, or 0
-	debt                  debt    // see currentDebt
+	surge                 surge
+	debt                  debt // see currentDebt
 	budget, erasureBudget pacer
 	credit                float64                // bytes that may be rewritten early; see earnCredit
+	heldCredit            float64                // earned by compactions, and not yet released by writes
 	loads                 map[transport.Addr]int // of outputs, committed or not, that each owner has yet to finish
 	// frontiersAhead is oldest first. See oldFrontier.
 	frontiersAhead []frontierSeen
@@ -141,6 +143,11 @@ func (c *compactor) compact() {
 	if c.workers.steady() {
 		c.notBefore = c.now.Add(scanEvery)
 	}
+	// A new view is looked at at once, while the owners' last reports are still of that view and not of the next draft.
+	if c.ingest.searched && len(c.view.Regions) > manyRegions && c.scanned == c.view && !c.reachedOrWake(c.scannedAt.Add(scanEvery)) {
+		return
+	}
+	c.scanned, c.scannedAt = c.view, c.now
 	due := c.dueRegions()
 	free = c.beginErasures(due, free)
 	busy := c.inputs()
@@ -227,9 +234,8 @@ func (c *compactor) begin(input view.Region) {
 			agreed = &protocol.RegionState{ID: input.ID, Live: known.live, Digest: known.digest}
 		}
 	}
-	// Replaying the files is a check on the owners, which a checkpoint has already made. A folder costs no more to read than a peer.
-	remoteStore := c.store == disk.Unlimited
-	preferOwners := remoteStore && agreed != nil && !known.unlikeFiles && v.Checkpointed(&input) > input.Base
+	// Replaying the files is a check on the owners, which a checkpoint has already made.
+	preferOwners := c.remoteStore() && agreed != nil && !known.unlikeFiles && v.Checkpointed(&input) > input.Base
 	c.all = append(c.all, task)
 	c.spendCredit(input)
 	c.calls.send(&hedgedCall{
@@ -243,7 +249,7 @@ func (c *compactor) begin(input view.Region) {
 		},
 		request: func() any {
 			job := c.workers.job(task.createdIn)
-			job.OfferBriefly = remoteStore
+			job.OfferBriefly = c.remoteStore()
 			task.prefixes = append(task.prefixes, job.Prefix)
 			damaged := slices.AppendSeq(slices.Clone(task.untraced), maps.Keys(c.damage.byFile))
 			slices.Sort(damaged)
@@ -340,10 +346,14 @@ func (c *compactor) drop(task *compaction, err error) {
 // awaitsLender reports whether a region's compaction should wait until it has two owners
 // to borrow from. It would otherwise replay every delta, which takes far longer.
 func (c *compactor) awaitsLender(r view.Region) bool {
-	lenders := r.Owners[:min(len(r.Owners), copies)]
-	lendable := len(lenders) == copies && !slices.ContainsFunc(lenders, func(o transport.Addr) bool { return !c.nodes.byAddr[o].lends(r.ID) })
-	if lendable || c.stats.of(r).damaged || !c.view.WorthBorrowing(&r, c.collection.Schema.Dim) {
+	if c.lendable(&r) || c.stats.of(r).damaged || !c.view.WorthBorrowing(&r, c.collection.Schema.Dim) {
 		return false
 	}
 	return len(slices.DeleteFunc(c.nodes.healthy(), c.nodes.isImpaired)) >= copies
+}
+
+// lendable reports whether two owners could lend a region's rows.
+func (c *compactor) lendable(r *view.Region) bool {
+	lenders := r.Owners[:min(len(r.Owners), copies)]
+	return len(lenders) == copies && !slices.ContainsFunc(lenders, func(o transport.Addr) bool { return !c.nodes.byAddr[o].lends(r.ID) })
 }

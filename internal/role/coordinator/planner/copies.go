@@ -76,6 +76,9 @@ func (p *placer) placeOutputs(c *compaction, all []*compaction) {
 	for i := range c.outputs {
 		r := &c.outputs[i]
 		r.Owners = heirs
+		if inherited := p.stats.of(*input).popularity; inherited.readings > 0 {
+			p.stats.of(*r).popularity = inherited
+		}
 		r.Owners = p.completeOwners(layout.Place(p.placeable(*r, wanted)), heirs, wanted)
 		if len(heirs) == 1 && slices.ContainsFunc(r.Owners, p.nodes.lacksRoom) && slices.Contains(p.nodes.healthy(), heirs[0]) {
 			r.Owners = heirs // A region that is waiting for room does not gain its second copy this way either.

@@ -24,6 +24,8 @@ type env struct {
 	started, now time.Time
 	wake         time.Time // when Step must next be called
 
+	recordsLengths bool // see SetRecordsLengths
+
 	drained  []transport.Addr
 	zones    zone.Map   // of every node ever listed, since a rebuilt etcd forgets some for a while
 	machines int        // that the cluster's nodes are on
@@ -67,6 +69,10 @@ func (e *env) currentNumber() view.Number { return cmp.Or(e.final, e.view).Numbe
 func (e *env) filePrefix(createdIn view.Number) string {
 	return view.FilePrefix(e.collection.ID, createdIn, e.rand.Uint64())
 }
+
+// remoteStore reports whether a peer's memory is nearer than the store. A store that can
+// be measured is a folder, and the page cache already holds its new files.
+func (e *env) remoteStore() bool { return e.store == disk.Unlimited }
 
 func (e *env) sealBytes() int { return e.policy.sealBytes(e.collection.Schema.Dim) }
 

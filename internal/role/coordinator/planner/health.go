@@ -47,8 +47,12 @@ func (p *Planner) Health() Health {
 		return health
 	}
 	switch intervals := p.sealer.intervals; {
-	case p.final != nil:
+	case p.final != nil || p.publisher.unconfirmed != nil:
 		health.Stage = "the object store to take the next view"
+	case len(p.Uploading()) > 0:
+		health.Stage = "an index node to store the delta"
+	case p.sealer.awaitsUploads():
+		health.Stage = "the stream nodes to write seal files"
 	case p.draft != nil || len(p.nodes.healthy()) == 0:
 		health.Stage = "query nodes to load a copy of every region"
 		for _, h := range p.nodes.all {

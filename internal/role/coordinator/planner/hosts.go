@@ -36,6 +36,8 @@ type queryNodes struct {
 	stats  *regionStats
 	damage *damageReports
 
+	processors processorLoad
+
 	losses  losses
 	changed bool // some node has come, gone or changed state; see takeChanged
 	all     []*host
@@ -79,8 +81,9 @@ type host struct {
 	steps    uint64                 // of loading, as it last counted them
 	serves   *view.View             // the newest published view that it has whole
 
-	lowMemory bool            // as it last said
-	images    []view.RegionID // likewise; see noteImages
+	spareMemory int64           // as it last said
+	lowMemory   bool            // as it last said
+	images      []view.RegionID // likewise; see noteImages
 	lag
 
 	known     []*region         // of the regions in its last share

@@ -11,7 +11,8 @@ import (
 
 const (
 	// lateSealAfter is how long an interval may take to be published. With the 2 s for which
-	// writes gather by default, the backlog is then 5 s old.
+	// writes gather by default, the backlog is then 5 s old. A large one gets a second more for each
+	// 10 MB, since the full load's take 4 to 6 s through S3. See journal/performance/steady-full-load.md.
 	lateSealAfter = 3 * time.Second
 	// writeRateWindow is the time constant of the average rate of writes.
 	writeRateWindow = 4 * time.Second
@@ -30,19 +31,32 @@ type ingest struct {
 	flooded       time.Time     // when a batch last showed a bulk load
 	crowded       bool          // some shard's log is filling, as of the last poll
 	sealingBytes  int           // in the intervals that are being sealed
+	waitingBytes  int           // beyond them, as of the last poll
 	writeFailures int           // in a row, of seals and of their views
 	oldestSeal    time.Time     // when the first of the intervals was due, or zero if there is none
+	oldestBytes   int           // in that interval
 	sealedRate    float64       // bytes a second; see noteInterval
+	changeRate    float64       // likewise, in changes
 	catchUp       catchUp
 	searched      bool // see searchedAbove
 	searchesKnown bool // some query node has reported its searches to this planner
 }
 
-// catchUp follows a run of published batches, each of which has left the seals late.
+// catchUp follows a run of steps, each of which has left the seals late. A step is a published batch, or a slow upload.
 type catchUp struct {
-	first, last time.Time // when they were published
+	first, last time.Time // when they ended
 	backlog     int       // bytes, after the first
-	sealed      int       // bytes, in the others
+	sealed      int       // bytes published by the others
+	slowUploads int
+}
+
+// noteSlowUpload takes account of a seal's file that was stored, but late. On a starved store
+// the views come too far apart to show that the seals have not stopped altogether.
+func (in *ingest) noteSlowUpload() {
+	in.notePublished(0)
+	if in.sealsLate() {
+		in.catchUp.slowUploads++
+	}
 }
 
 // notePublished takes account of a batch of so many bytes.
@@ -51,12 +65,15 @@ func (in *ingest) notePublished(bytes int) {
 	case !in.sealsLate():
 		in.catchUp = catchUp{}
 	case in.catchUp.first.IsZero():
-		in.catchUp = catchUp{first: in.now, last: in.now, backlog: in.sealingBytes}
+		in.catchUp = catchUp{first: in.now, last: in.now, backlog: in.backlog()}
 	default:
 		in.catchUp.last = in.now
 		in.catchUp.sealed += bytes
 	}
 }
+
+// backlog returns how many bytes lie above the frontier.
+func (in *ingest) backlog() int { return in.sealingBytes + in.waitingBytes }
 
 // behindFor returns how long seals have been running without catching up. An outage does not count.
 func (in *ingest) behindFor() time.Duration { return in.catchUp.last.Sub(in.catchUp.first) }
@@ -67,6 +84,12 @@ func (in *ingest) noteInterval(c *interval) {
 	span := max(c.through.Time().Sub(c.after.Time()), time.Millisecond).Seconds()
 	kept := math.Exp(-span / writeRateWindow.Seconds())
 	in.sealedRate = kept*in.sealedRate + (1-kept)*float64(c.bytes)/span
+	in.changeRate = kept*in.changeRate + (1-kept)*float64(c.changes)/span
+}
+
+// heavy reports whether writes come fast enough to make large seals.
+func (in *ingest) heavy() bool {
+	return in.writeRate() > 0 && in.policy.heavy(int(in.changeRate*in.policy.SealAge.Seconds()))
 }
 
 // writeRate returns how many bytes a second are being written.
@@ -83,7 +106,7 @@ func (in *ingest) surging(stored int) bool {
 }
 
 func (in *ingest) sealsLate() bool {
-	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > lateSealAfter
+	return !in.oldestSeal.IsZero() && in.now.Sub(in.oldestSeal) > allow(lateSealAfter, 2*in.oldestBytes)
 }
 
 // bulkLoad reports whether the collection is in bulk-load mode: rows arrive as fast as they can be sealed, and

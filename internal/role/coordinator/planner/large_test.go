@@ -27,7 +27,7 @@ var (
 	largeDeltas  = flag.Int("large-deltas", 100_000, "deltas in BenchmarkLargeCluster; 12 hours of the full write rate make 100000")
 )
 
-// The cluster of docs/capacity.md, at the full write rate.
+// The cluster of journal/performance/capacity-from-earlier-builds.md, at the full write rate.
 const (
 	largeQueryNodes, largeIndexNodes, largeShards = 600, 21, 16
 	largeDim, largeRowBytes, largeRegionRows      = 768, 4*768 + 10, 46_500
@@ -289,7 +289,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 	})
 	prev, next := c.lastPublish.Prev, c.lastPublish.Next
 	// The same step, renumbered so that an empty ledger will take it.
-	step := Publish{new(*prev), new(*next)}
+	step := Publish{Prev: new(*prev), Next: new(*next)}
 	step.Prev.Number, step.Prev.Oldest, step.Prev.Cutoff = 0, 0, 0
 	step.Next.Number, step.Next.Oldest, step.Next.Cutoff = 1, 0, 0
 	publish := func(b *testing.B) blob.Store {

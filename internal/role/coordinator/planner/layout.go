@@ -30,7 +30,7 @@ func (w *Settle) Do(context.Context, blob.Store, *view.Ledger) error {
 }
 
 // review has the layout worked out again at once.
-func (p *placer) review() { p.stale, p.notBefore = true, time.Time{} }
+func (p *placer) review() { p.stale, p.nodesChanged, p.notBefore = true, true, time.Time{} }
 
 // settle decides anew which owners are wanted. It starts from those wanted so far, so
 // moves carry on meanwhile.
@@ -45,9 +45,11 @@ func (p *placer) settle() {
 	if !p.stale || p.settling || !p.nodes.settled || p.nodes.losses.mass || len(p.view.Regions) == 0 || !p.reachedOrWake(p.notBefore) {
 		return
 	}
+	p.readHeat()
 	regions := p.view.Regions
 	work := &Settle{nodes: p.sized(p.nodes.eligible(p.nodes.standing())), regions: p.placeables(regions)}
-	p.settling, p.stale, p.notBefore = true, p.ingest.bulkLoad(), p.now.Add(reviewEvery)
+	provisional := p.ingest.bulkLoad() || p.awaitsHeat()
+	p.settling, p.stale, p.notBefore = true, provisional, p.now.Add(reviewEvery)
 	p.hurry = p.nodes.large() && !p.ingest.searched
 	p.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		p.settling = false
@@ -61,6 +63,7 @@ func (p *placer) settle() {
 				p.wanted[r.ID], p.order = work.owners[i], append(p.order, r.ID)
 			}
 		}
+		p.nodesChanged = p.nodesChanged && (provisional || len(p.wanted) > len(p.nodes.all)/nodesPerMove || p.notBefore.IsZero())
 		p.preferImages()       // The layout may have been begun before they were known.
 		if len(p.wanted) > 0 { // Outputs are placed by where regions are going.
 			p.placing = placing{}
@@ -86,7 +89,7 @@ func (p *placer) sized(addrs []transport.Addr) []placement.Node {
 }
 
 func (p *placer) placeables(regions []view.Region) []placement.Region {
-	busy := p.compacting()
+	busy, frozen := p.compacting(), p.ingest.bulkLoad() || p.awaitsHeat()
 	placed := make([]placement.Region, len(regions))
 	for i, r := range regions {
 		placed[i] = p.placeable(r, p.copiesFor(r))
@@ -94,16 +97,24 @@ func (p *placer) placeables(regions []view.Region) []placement.Region {
 			placed[i].Owners = wanted
 		}
 		// A bulk load rewrites every region soon, and a move may first read all its deltas.
-		placed[i].Pinned = busy[r.ID] || p.ingest.bulkLoad() || p.stats.of(r).due && !p.borrows(&r)
+		placed[i].Pinned = busy[r.ID] || frozen || p.stats.of(r).due && !p.borrows(&r)
 	}
 	return placed
 }
 
-// placeable weighs a region by its bytes, expressed as a number of rows that have only a vector
-// and a key. Query nodes hold fields in memory, so wide rows must be spread as evenly as many narrow ones.
 func (p *placer) placeable(r view.Region, copies int) placement.Region {
+	weight := p.rowsOf(r)
+	if known := p.stats.byFile[r.File]; known != nil {
+		weight = p.weights.weigh(weight, copies, known.popularity)
+	}
+	return placement.Region{Rows: weight, Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+}
+
+// rowsOf weighs a region by its bytes, expressed as a number of rows that have only a vector
+// and a key. Query nodes hold fields in memory, so wide rows must be spread as evenly as many narrow ones.
+func (p *placer) rowsOf(r view.Region) int {
 	narrowest := schema.Row{}.Size() + 4*p.collection.Schema.Dim
-	return placement.Region{Rows: max(r.Rows+r.Added, r.Size()/narrowest), Sketch: r.Sketch, Copies: copies, Owners: r.Owners}
+	return max(r.Rows+r.Added, r.Size()/narrowest)
 }
 
 // findOwners drops owners that are down, and places the regions that then have
@@ -111,15 +122,22 @@ func (p *placer) placeable(r view.Region, copies int) placement.Region {
 // its owners here, since nodes may have come or gone since a compaction's outputs were placed.
 func (p *placer) findOwners(next *view.View) {
 	var homeless []*view.Region
+	lostBytes := 0
 	for i := range next.Regions {
 		r := &next.Regions[i]
-		r.Owners = p.nodes.survivors(r)
+		survivors := p.nodes.survivors(r)
+		lostBytes += (len(r.Owners) - len(survivors)) * r.Size()
+		r.Owners = survivors
 		if len(r.Owners) == 0 {
 			homeless = append(homeless, r)
 			delete(p.wanted, r.ID)
 		} else if r.ID > p.view.LastRegion {
 			r.Owners = p.completeOwners(r.Owners, nil, copies)
 		}
+	}
+	// A node that keeps going away must not put off the repair for ever.
+	if lostBytes > 0 && p.ingest.searched && p.now.Sub(p.graceEnds) > maxGrace {
+		p.graceEnds = p.now.Add(min(time.Duration(lostBytes/graceBytes)*time.Second, maxGrace))
 	}
 	if len(homeless) > 0 {
 		layout := p.layout(next.Regions)

@@ -22,6 +22,15 @@ const renewLoadedAfter = 30 * time.Second
 // and on one core would wait for their links in turn.
 const stagger = 100 * time.Millisecond
 
+// searchedLoans keeps a node that is being searched at the rate that it allows itself. More
+// would share that rate, and each would take longer and have more deltas to catch up on.
+const searchedLoans = 2
+
+// Copies that are lost under searches are not made again at once, since their node may be restarting and would get them back from its
+// disk. The wait is a second for each graceBytes, which is less than the copying would take, and at most maxGrace.
+// There is none for a region whose other owner has no processor time to spare.
+const graceBytes, maxGrace = 256 << 20, 15 * time.Second
+
 // placer decides which query nodes own each region, and moves the copies. A new owner loads its
 // copy before any view names it, so a move never holds up a seal, and never
 // costs a region a loaded copy.
@@ -34,14 +43,17 @@ type placer struct {
 	compacting func() map[view.RegionID]bool // the regions that are about to be replaced
 
 	placing placing
+	weights heatWeights
 	wanted  map[view.RegionID][]transport.Addr // the owners to work toward, a move at a time
 	order   []view.RegionID                    // the keys of wanted, rising, and some that it has since lost
 	batches []*moveBatch
 
-	hurry     bool // see loans
-	settling  bool
-	stale     bool // the layout has changed since it was reviewed
-	notBefore time.Time
+	hurry        bool // see loans
+	settling     bool
+	nodesChanged bool // and most of the moves that follow from that have yet to be made
+	stale        bool // the layout has changed since it was reviewed
+	notBefore    time.Time
+	graceEnds    time.Time // until when the only moves are those from images
 }
 
 // move gives to a copy of a region in place of the one on from. If from is empty the
@@ -97,8 +109,11 @@ func (t *traffic) count(m move, loaded bool) {
 // a core at either end. In a large cluster each also waits for a link to open, so
 // more overlap while no search needs the cores.
 func (p *placer) loans(h *host) int {
-	if p.hurry {
+	switch {
+	case p.hurry:
 		return 3 + h.cores/2
+	case p.ingest.searched:
+		return min(1+h.cores/2, searchedLoans)
 	}
 	return 1 + h.cores/2
 }
@@ -132,14 +147,22 @@ func (p *placer) move() {
 			t.count(move, b.loaded)
 		}
 	}
+	inGrace := !p.reachedOrWake(p.graceEnds)
 	started, compacting := map[transport.Addr][]move{}, p.compacting()
 	unsettled := p.unsettled()
 	for _, underReplicated := range []bool{true, false} { // regions that lack a copy come first
-		for _, r := range unsettled {
+		regions := unsettled
+		if underReplicated {
+			regions = p.loneByHeat(unsettled)
+		}
+		for _, r := range regions {
 			if underReplicated != (len(r.Owners) < copies) || p.wanted[r.ID] == nil || t.regions[r.ID] || compacting[r.ID] && !underReplicated {
 				continue
 			}
-			if move, ok := p.nextMove(r, t); ok {
+			if !underReplicated && !p.mayLevel(len(t.regions)) {
+				break
+			}
+			if move, ok := p.nextMove(r, t); ok && (move.restores || !inGrace || underReplicated && slices.ContainsFunc(r.Owners, p.nodes.isBusy)) {
 				t.count(move, move.to == "")
 				started[move.to] = append(started[move.to], move)
 				if p.hurry && move.to != "" && !move.restores {
@@ -151,6 +174,21 @@ func (p *placer) move() {
 	for _, to := range slices.Sorted(maps.Keys(started)) {
 		p.beginBatch(&moveBatch{to: to, moves: started[to]})
 	}
+}
+
+// loneByHeat returns the regions that lack a copy. Under searches the hottest come first, since each takes the most load off its
+// owner for the bytes copied. A large cluster has too many to sort at every step, and spreads a lost node's load thinly.
+func (p *placer) loneByHeat(regions []*view.Region) []*view.Region {
+	lone := slices.DeleteFunc(slices.Clone(regions), func(r *view.Region) bool { return len(r.Owners) >= copies })
+	if !p.ingest.searched || p.nodes.large() {
+		return lone
+	}
+	heat := make(map[*view.Region]float64, len(lone))
+	for _, r := range lone {
+		heat[r] = p.stats.heatOrZero(r) / float64(max(r.Size(), 1))
+	}
+	slices.SortStableFunc(lone, func(a, b *view.Region) int { return cmp.Compare(heat[b], heat[a]) })
+	return lone
 }
 
 // unsettled returns the regions of the view for which other owners are wanted, by rising ID.

@@ -21,6 +21,8 @@ type node struct {
 	paused      bool // calls hang
 	unlisted    bool // etcd has noticed
 	lowMemory   bool
+	busy        bool           // its processors are
+	sealer      transport.Addr // that it names
 	images      []view.RegionID
 	failure     string                   // unless empty, why it answers but loads nothing
 	loading     time.Time                // until when it makes progress, but serves nothing
@@ -58,9 +60,17 @@ func (w *world) serve(n *node, c Call) (any, error) {
 		return w.backlog(n, request), nil
 	case protocol.Seal:
 		w.clock = max(w.clock, request.Through) // a tick
-		return struct{}{}, segment.WriteSeal(ctx, w.store, request.File, w.changes(request.Shard.Index, request.After, request.Through))
+		changes := w.changes(request.Shard.Index, request.After, request.Through)
+		if request.Segment != "" && !w.noRoomForSegments {
+			if err := segment.WriteLog(ctx, w.store, request.Segment, changes); err != nil {
+				return nil, err
+			}
+		}
+		return protocol.SealStored{NoRoomForSegment: w.noRoomForSegments}, segment.WriteSeal(ctx, w.store, request.File, changes)
 	case protocol.SealJob:
-		return w.worker.Seal(ctx, request)
+		result, err := w.worker.Seal(ctx, request)
+		result.Busy = n.busy
+		return result, err
 	case protocol.CompactJob:
 		result, err := w.worker.Compact(ctx, request)
 		w.compacted = append(w.compacted, result)
@@ -89,7 +99,7 @@ func (w *world) serve(n *node, c Call) (any, error) {
 	}
 	mine := slices.DeleteFunc(slices.Clone(v.Regions), func(r view.Region) bool { return !slices.Contains(r.Owners, n.addr) })
 	holdings, err := w.replay(v, mine)
-	prepared := protocol.Prepared{LowMemory: n.lowMemory, Images: n.images}
+	prepared := protocol.Prepared{LowMemory: n.lowMemory, Images: n.images, Busy: n.busy}
 	for i, h := range holdings {
 		prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: mine[i].ID, Live: h.Len(), Dead: h.Dropped, Digest: h.Digest() + n.slips[mine[i].ID], Probes: w.probes(mine[i])})
 	}
@@ -105,7 +115,7 @@ func (w *world) changes(shard int, after, through hlc.Timestamp) []*growing.Chan
 }
 
 func (w *world) backlog(n *node, ask protocol.AskBacklog) protocol.Backlog {
-	b := protocol.Backlog{Leader: n.addr, Newest: w.clock, Crowded: w.crowded}
+	b := protocol.Backlog{Leader: n.addr, Newest: w.clock, Crowded: w.crowded, Sealer: n.sealer}
 	for _, c := range w.changes(ask.Shard.Index, ask.After, hlc.Max) {
 		b.Changes++
 		b.Add(c.Time, c.Size(), ask.Budget)

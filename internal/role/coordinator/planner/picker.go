@@ -45,6 +45,8 @@ type pickerInput struct {
 	regions []view.Region
 	stats   []*region // of each region
 	metric  vector.Metric
+	// needsLengths has the regions rewritten whose lengths are unknown, since every search must ask those for long rows.
+	needsLengths bool
 
 	cellRows, regionBytes int // the usual size of a cell, and the greatest of a region
 
@@ -79,8 +81,8 @@ func (c candidate) rank() int {
 }
 
 // pickCompactions scores the regions that are eligible. It returns those that are due, most pressing
-// first, and the best of the others, whose region is nil if there is none. It changes nothing.
-func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool) (due []candidate, next candidate) {
+// first, and the best of the others that could begin early, whose region is nil if there is none. It changes nothing.
+func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool, couldBeginEarly func(*view.Region) bool) (due []candidate, next candidate) {
 	for i, stats := range in.stats {
 		r := &in.regions[i]
 		if !eligible(r, stats) {
@@ -89,7 +91,7 @@ func pickCompactions(in *pickerInput, eligible func(*view.Region, *region) bool)
 		c := in.assess(r, stats)
 		if c.score >= 1 {
 			due = append(due, c)
-		} else if c.score > next.score {
+		} else if c.score > max(next.score, earlyScore) && couldBeginEarly(r) {
 			next = c
 		}
 	}
@@ -107,7 +109,7 @@ func (in *pickerInput) assess(r *view.Region, stats *region) candidate {
 		repairs: stats.damaged || r.Base < in.repairBase,
 		erases:  r.Base < in.erasureBase,
 	}
-	if c.urgent || c.repairs || c.erases || r.Base < in.oldestBase || r.PredatesLineage() {
+	if c.urgent || c.repairs || c.erases || r.Base < in.oldestBase || r.PredatesLineage() || in.needsLengths && !r.Lengths.Known() {
 		c.score = max(c.score, 1)
 	}
 	return c

@@ -6,8 +6,8 @@
 // calls to make, and Done brings their results, so that a simulator can run it
 // as the coordinator does.
 //
-// Each kind of work is a type that owns its state. The sealer, the merger, the checkpointer, the placer
-// and the garbage collector propose edits to one publisher, which drafts the next view
+// Each kind of work is a type that owns its state. The sealer, the merger, the checkpointer, the placer,
+// the archiver and the garbage collector propose edits to one publisher, which drafts the next view
 // from them. A compaction is committed by a seal, which finds regions for the rows
 // that it evicted. Which region to compact is a pure function: see pickCompactions.
 //
@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/disk"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -60,6 +61,9 @@ type Planner struct {
 	checkpointer *checkpointer
 	placer       *placer
 	gc           *collector
+	importer     *importer
+	archiver     *archiver
+	sweeper      *archiveSweeper
 
 	publisher *publisher
 }
@@ -86,23 +90,47 @@ func New(now time.Time, c Config) *Planner {
 	}
 	p.checkpointer = &checkpointer{env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, workers: p.workers, compactor: p.compactor, gc: p.gc}
 	p.merger = &merger{env: e, calls: p.calls, ingest: p.ingest, workers: p.workers, compactor: p.compactor, checkpointer: p.checkpointer}
+	p.sweeper = &archiveSweeper{env: e, calls: p.calls, gc: p.gc, runs: map[view.RunID]hlc.Timestamp{}}
+	p.archiver = &archiver{env: e, ingest: p.ingest, sweeper: p.sweeper}
 	p.sealer = &sealer{
 		env: e, calls: p.calls, ingest: p.ingest, stats: p.stats, damage: p.damage, workers: p.workers, compactor: p.compactor, gc: p.gc,
-		since: now, leaders: make([]transport.Addr, len(c.Collection.Shards)),
+		archiver: p.archiver, since: now, leaders: make([]transport.Addr, len(c.Collection.Shards)),
+		sealers: make([]transport.Addr, len(c.Collection.Shards)),
 	}
+	p.importer = &importer{env: e}
 	p.publisher = &publisher{
-		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer,
-		editors: []editor{p.placer, p.merger, p.checkpointer, p.sealer, p.gc}, changed: c.View.Number,
+		env: e, calls: p.calls, ingest: p.ingest, nodes: p.nodes, sealer: p.sealer, placer: p.placer, importer: p.importer,
+		archiver: p.archiver, editors: []editor{p.placer, p.merger, p.checkpointer, p.sealer, p.importer, p.archiver, p.gc}, changed: c.View.Number,
 	}
 
-	p.calls.succeeded = p.workers.noteSuccess
+	p.calls.succeeded, p.calls.slowly = p.workers.noteSuccess, p.ingest.noteSlowUpload
 	p.placer.compacting = p.compactor.inputs
 	p.workers.compactions = func() int { return len(p.compactor.all) }
+	p.workers.debtPressure = p.compactor.pressure
+	p.archiver.pending = func() []*interval { return p.sealer.intervals }
+	p.gc.earliestArchived = p.sweeper.earliest
+	p.archiver.editPublished()
+	p.sealer.want(c.Collection.Naming.Settled)
+	for _, r := range c.View.Archive.Runs {
+		p.sweeper.note(r.ID, r.After)
+	}
 	return p
 }
 
-// SetCollection gives the planner a newer definition of its collection.
-func (p *Planner) SetCollection(c *catalog.Collection) { p.collection = c }
+// SetCollection gives the planner a newer definition of its collection. After a forced recovery, the seals under way may
+// have writes that were given up. Those must not appear later, so all work begins again.
+func (p *Planner) SetCollection(c *catalog.Collection) {
+	if len(p.sealer.intervals) > 0 && !c.HasForcesOf(p.collection) {
+		p.publisher.deposed = true
+	}
+	if c.Naming.Settled > p.collection.Naming.Settled {
+		p.sealer.want(c.Naming.Settled)
+	}
+	p.collection = c
+}
+
+// Collection returns the newest definition that the planner has been given.
+func (p *Planner) Collection() *catalog.Collection { return p.collection }
 
 // SetMembers tells the planner which nodes there are, in a stable order.
 func (p *Planner) SetMembers(members []meta.Member) {
@@ -128,9 +156,10 @@ func (p *Planner) Upkeep(u protocol.Upkeep) protocol.UpkeepState {
 	p.compactor.want(u.Compact)
 	older := func(r view.Region) bool { return r.Base < u.Compact }
 	pending, overdue := p.compactor.pendingRows()
+	v := p.publisher.confirmed()
 	return protocol.UpkeepState{
-		Sealed:      p.view.Frontier >= u.Seal,
-		Compacted:   p.view.Frontier >= u.Compact && !slices.ContainsFunc(p.view.Regions, older),
+		Sealed:      v.Frontier >= u.Seal,
+		Compacted:   v.Frontier >= u.Compact && !slices.ContainsFunc(v.Regions, older),
 		PendingRows: pending, OverdueRows: overdue, SealsLate: p.ingest.sealsLate(),
 	}
 }
@@ -148,7 +177,9 @@ func (p *Planner) Step(now time.Time) Actions {
 		if p.compactor.promoteLoaded() {
 			p.sealer.pollNow()
 		}
-		p.compactor.compact()
+		if !p.collection.Importing() { // A new coordinator must be able to recognise the imported files.
+			p.compactor.compact()
+		}
 		p.sealer.poll()
 		p.checkpointer.checkpoint()
 		p.merger.merge()
@@ -156,10 +187,11 @@ func (p *Planner) Step(now time.Time) Actions {
 
 		p.publisher.propose()
 		p.sealer.index() // A draft lets the next batch begin.
-		p.nodes.prepare()
+		p.nodes.prepare(p.sealer.loadable())
 		p.publisher.publish()
 
 		p.gc.collect(p.publisher.oldestWork(p.view.Oldest + 1))
+		p.sweeper.sweep()
 		p.calls.hedge()
 	}
 	actions := p.calls.takeActions()
@@ -171,7 +203,7 @@ func (p *Planner) Step(now time.Time) Actions {
 // View returns the newest view that the planner knows to be published.
 func (p *Planner) View() *view.View { return p.view }
 
-// Deposed reports whether a rival has published. The planner then does no more.
+// Deposed reports whether a rival has published, or the planner's work is otherwise void. The planner then does no more.
 func (p *Planner) Deposed() bool { return p.publisher.deposed }
 
 // SetDrained tells the planner which nodes the operator wants emptied.
@@ -181,6 +213,9 @@ func (p *Planner) SetDrained(nodes []transport.Addr) {
 		p.placer.review()
 	}
 }
+
+// SetRecordsLengths says whether the cluster's version lets a view hold its regions' view.Lengths.
+func (p *Planner) SetRecordsLengths(allowed bool) { p.recordsLengths = allowed }
 
 // SetStoreSpace describes the disk under the object store, if that is a folder.
 func (p *Planner) SetStoreSpace(s disk.Space) { p.store = s }

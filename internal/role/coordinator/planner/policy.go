@@ -11,7 +11,7 @@ import (
 
 // Policy says how large seals and regions grow.
 type Policy struct {
-	// A seal begins once SealRows changes wait, or one has waited for SealAge.
+	// A seal begins once SealRows changes wait, or one has waited for SealAge, or at half of both.
 	SealRows int
 	SealAge  time.Duration
 	// EraseWithin is how long a deleted row may stay in a file. Zero means for ever.
@@ -43,6 +43,15 @@ func ParsePolicy(text string) (Policy, error) {
 	return Policy{SealRows: rows, SealAge: age, EraseWithin: defaultEraseWithin}, nil
 }
 
+// waitedEnough reports whether to seal so many changes, of which the oldest has waited so long. A large seal takes a
+// second or more to cross the links, so under heavy writes it begins sooner. See journal/handoff/trips-to-the-store.md.
+func (p Policy) waitedEnough(changes int, waited time.Duration) bool {
+	return changes > 0 && waited >= p.SealAge || p.heavy(changes) && 2*waited >= p.SealAge
+}
+
+// heavy reports whether a seal of so many changes is a large one.
+func (p Policy) heavy(changes int) bool { return 2*changes >= p.SealRows }
+
 // sealBytes bounds one seal, which an index node must hold in memory. It is above
 // the trigger, and by default too large for such deltas to be merged.
 func (p Policy) sealBytes(dim int) int { return min(4*p.SealRows*(4*dim+10), 80<<20) }
@@ -64,7 +73,7 @@ func (p Policy) regionBytes() int {
 }
 
 // cellRows shrinks only when regions would otherwise have too few cells.
-func (p Policy) cellRows() int { return min(max(4, p.regionRows()/8), ivf.RowsPerCell) }
+func (p Policy) cellRows() int { return min(max(4, p.regionRows()/minCellsPerRegion), ivf.RowsPerCell) }
 
 const (
 	// copies is how many query nodes hold each region, unless it is hot.

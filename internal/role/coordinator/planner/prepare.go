@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,10 +11,9 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
-// prepare brings each node to the newest view, proposed or published. A node
+// prepare brings each node to a view, proposed or published. A node
 // has one Prepare at a time, so a slow one skips views and builds no queue.
-func (q *queryNodes) prepare() {
-	v := cmp.Or(q.draft, q.view)
+func (q *queryNodes) prepare(v *view.View) {
 	for _, h := range q.all {
 		if v.Number == 0 || h.call != 0 || h.has(v) && !h.suspect && !q.wantsHeat(h) || !q.reachedOrWake(h.retry) {
 			continue

@@ -39,18 +39,24 @@ type editor interface {
 // waits for the query nodes to load it, and puts it in the store. There is one draft at a time.
 type publisher struct {
 	*env
-	calls   *dispatcher
-	ingest  *ingest
-	nodes   *queryNodes
-	editors []editor // in the order in which their edits apply
-	sealer  *sealer  // its edits never wait, and it reports the health of the handoff
-	placer  *placer  // it gives owners to the regions that any edit leaves without
+	calls    *dispatcher
+	ingest   *ingest
+	nodes    *queryNodes
+	editors  []editor // in the order in which their edits apply
+	sealer   *sealer  // its edits never wait, and it reports the health of the handoff
+	placer   *placer  // it gives owners to the regions that any edit leaves without
+	importer *importer
+	archiver *archiver
 
 	changesFiles bool      // the draft does
 	covered      time.Time // when the draft first had a loaded copy of every region
 	putting      bool
 	notBefore    time.Time // of the next draft or put
 	deposed      bool
+	// unconfirmed is the newest view's Confirm, until that has succeeded. No later view is put before then, since
+	// it would let go of the logs and the files from which the newest could be made again.
+	unconfirmed *Confirm
+	confirming  bool
 
 	last    time.Time   // when a view was last published
 	changed view.Number // the last view that changed a file, an owner or the frontier
@@ -70,8 +76,17 @@ func (p *publisher) propose() {
 			p.changesFiles = true
 		}
 	}
+	if !p.recordsLengths {
+		for i := range next.Regions {
+			if r := &next.Regions[i]; r.ID > p.view.LastRegion {
+				r.Lengths = view.Lengths{}
+			}
+		}
+	}
 	p.placer.findOwners(&next)
-	next.Trim()
+	if !p.importer.keepsDeltas() {
+		next.Trim()
+	}
 	p.draft, p.covered = &next, time.Time{}
 }
 
@@ -110,14 +125,19 @@ func (p *publisher) caughtUp() bool {
 
 // publish puts the proposed view in the store, once it can be served.
 func (p *publisher) publish() {
+	p.confirm()
 	if p.draft == nil || p.putting || p.final == nil && !p.finalise() || !p.reachedOrWake(p.notBefore) {
 		return
 	}
 	p.putting = true
-	p.calls.call(Call{Request: Publish{p.view, p.final}, Timeout: storeTimeout}, func(_ any, err error) {
+	work := Publish{Prev: p.view, Next: p.final, ConfirmApart: p.sealer.usesOffers() && !p.collection.Importing()}
+	p.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		p.putting = false
 		switch {
 		case err == nil:
+			if work.ConfirmApart {
+				p.unconfirmed = &Confirm{work.Prev, work.Next}
+			}
 			p.published()
 		case errors.Is(err, blob.ErrRolledBack):
 			// The new files may have gone to the old store, so all work begins again once the current one is back.
@@ -133,9 +153,40 @@ func (p *publisher) publish() {
 	})
 }
 
-// finalise sets final and reports true, if enough copies of next are loaded.
+// confirm makes the checks that the newest view's publication has left, until they pass.
+func (p *publisher) confirm() {
+	if p.unconfirmed == nil || p.confirming || !p.reachedOrWake(p.notBefore) {
+		return
+	}
+	p.confirming = true
+	p.calls.call(Call{Request: *p.unconfirmed, Timeout: storeTimeout}, func(_ any, err error) {
+		p.confirming = false
+		if err == nil {
+			p.unconfirmed = nil
+			return
+		}
+		p.log.Warn("cannot confirm", "view", p.view.Number, "error", err)
+		p.deposed = p.deposed || errors.Is(err, blob.ErrRolledBack)
+		p.notBefore = p.now.Add(retryPause)
+		p.sealer.noteDue(err)
+	})
+}
+
+// confirmed returns the newest view that has been seen in one store with its files.
+func (p *publisher) confirmed() *view.View {
+	if p.unconfirmed != nil {
+		return p.unconfirmed.Prev
+	}
+	return p.view
+}
+
+// finalise sets final and reports true, if enough copies of next are loaded, its uploads have ended, and the view before is confirmed.
 func (p *publisher) finalise() bool {
 	next := p.draft
+	if err := p.sealer.spoilt; err != nil {
+		p.withdraw(err)
+		return false
+	}
 	if r := p.nodes.unservable(next); r != nil {
 		p.withdrawUnserved(*r)
 		return false
@@ -155,7 +206,11 @@ func (p *publisher) finalise() bool {
 	if waiting && !p.reachedOrWake(p.covered.Add(secondCopyWait*time.Duration(max(1, len(p.sealer.batch()))))) {
 		return false
 	}
+	if p.sealer.awaitsUploads() || p.unconfirmed != nil {
+		return false
+	}
 	final := *next
+	final.Archive = p.archiver.finalise()
 	final.Cutoff = p.oldestWork(final.Number)
 	slowest := p.nodes.slowest(next, maps.Keys(p.nodes.sharesOf(next)))
 	if slowest == next && len(next.FilesSince(p.view)) > 0 {

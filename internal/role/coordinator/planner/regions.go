@@ -26,11 +26,12 @@ const (
 // It guides decisions but none is wrong without it, so it is not stored.
 type regionStats struct {
 	*env
-	byFile      map[string]*region
-	alignedTo   *view.View
-	aligned     []*region // see knownOfView
-	heat        float64   // the sum of heatOf over the view, kept up to date as either changes
-	heatChanged bool      // see takeHeatChanged
+	byFile       map[string]*region
+	alignedTo    *view.View
+	aligned      []*region // see knownOfView
+	heat         float64   // the sum of heatOf over the view, kept up to date as either changes
+	probedBefore bool      // some node has searched a region, at any time
+	heatChanged  bool      // see takeHeatChanged
 }
 
 type region struct {
@@ -52,14 +53,16 @@ type region struct {
 	crowds       map[uint32]int             // rows added to each cell, in seals where it got the most
 	crowd        int                        // the greatest of those
 	heat         map[transport.Addr]float64 // probes a second on each owner
-	damaged      bool                       // some node cannot read it from the store, but an owner may lend its rows
-	disputed     bool                       // two owners have had different rows in one view, so only its files can be trusted
-	filledByLoad bool                       // a load left it with more added rows than a collection at rest has
-	unlikeFiles  bool                       // a checkpoint of it has differed from its owners, so it gets no more
-	due          bool                       // for compaction, when that was last considered
-	outdated     bool                       // a compaction of it has been discarded; see outdated.go
-	notBefore    time.Time                  // of another attempt to compact it
-	failure      error                      // of the last attempt that failed
+	popularity   popularity
+	spared       bool      // it has been kept once although no view listed it
+	damaged      bool      // some node cannot read it from the store, but an owner may lend its rows
+	disputed     bool      // two owners have had different rows in one view, so only its files can be trusted
+	filledByLoad bool      // a load left it with more added rows than a collection at rest has
+	unlikeFiles  bool      // a checkpoint of it has differed from its owners, so it gets no more
+	due          bool      // for compaction, when that was last considered
+	outdated     bool      // a compaction of it has been discarded; see outdated.go
+	notBefore    time.Time // of another attempt to compact it
+	failure      error     // of the last attempt that failed
 }
 
 func (s *regionStats) of(r view.Region) *region {
@@ -111,7 +114,10 @@ func (s *regionStats) notePublished(prev *view.View) {
 	}
 	files := s.view.Files()
 	for file, known := range s.byFile {
-		if !files[file] {
+		// A compaction's output has inherited its popularity before any view lists it.
+		if !files[file] && known.number == 0 && known.popularity.readings > 0 && !known.spared {
+			known.spared = true
+		} else if !files[file] {
 			known.file = ""
 			delete(s.byFile, file)
 		}
@@ -131,6 +137,8 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 		q.log.Warn("query node's memory changed state", "node", h.addr, "low", prepared.LowMemory)
 		h.lowMemory = prepared.LowMemory
 	}
+	h.spareMemory = prepared.SpareMemory
+	q.processors.note(q.now, h.addr, prepared.Busy)
 	elapsed, probes := q.now.Sub(h.counted), map[string]uint64{}
 	if h.counted.IsZero() {
 		// The age of the first count is unknown. Taking it for recent keeps a new planner from rushing work beside searches.
@@ -161,6 +169,7 @@ func (q *queryNodes) observe(h *host, v, share *view.View, prepared protocol.Pre
 			known.number, known.stamp, known.live, known.digest = v.Number, v.Stamp, state.Live, state.Digest
 			known.dead = max(known.dead, state.Dead) // An owner that loaded it after a merge holds fewer.
 		}
+		q.stats.probedBefore = q.stats.probedBefore || state.Probes > 0
 		if elapsed < heatEvery {
 			continue
 		}

@@ -92,7 +92,7 @@ type swappedAtPut struct {
 }
 
 func (s *swappedAtPut) Put(ctx context.Context, name string, data []byte) error {
-	if strings.Contains(name, "/views/") {
+	if strings.Contains(name, "/views/") && s.Store != s.current { // The spare is put beside reads.
 		s.Store = s.current
 	}
 	return s.Store.Put(ctx, name, data)
@@ -105,7 +105,7 @@ func TestAPublicationFailsIfTheStoreThatTookTheViewLacksItsFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	next := &view.View{Collection: 1, Number: 1, Frontier: 5, LastRegion: 1, Regions: []view.Region{{ID: 1, File: file, Base: 5, Owners: []transport.Addr{"query"}}}}
-	if err := (Publish{&view.View{Collection: 1}, next}).Do(ctx, store, view.NewLedger(store, 1)); !errors.Is(err, blob.ErrRolledBack) {
+	if err := (Publish{Prev: &view.View{Collection: 1}, Next: next}).Do(ctx, store, view.NewLedger(store, 1)); !errors.Is(err, blob.ErrRolledBack) {
 		t.Errorf("got %v, want %v", err, blob.ErrRolledBack)
 	}
 }

@@ -41,12 +41,14 @@ type sealer struct {
 	workers   *workerPool
 	compactor *compactor
 	gc        *collector
+	archiver  *archiver
 
 	intervals          []*interval      // consecutive, from the view's frontier
 	planned            []hlc.Timestamp  // the ends of further intervals of full size, which wait for room
 	unplanned          int              // changes beyond the last interval, as of the last poll
 	changeBytes        float64          // their mean size
 	leaders            []transport.Addr // of each shard, as last heard
+	sealers            []transport.Addr // likewise: see protocol.Backlog.Sealer
 	polling, watching  bool
 	lastPoll, nextPoll time.Time
 	throttle           throttle
@@ -56,6 +58,9 @@ type sealer struct {
 	wanted             hlc.Timestamp // by Upkeep
 	waitingSince       time.Time     // see Health.Waiting
 	err                error         // see Health.Err
+	offersAllowed      bool
+	fanOutAllowed      bool
+	spoilt             error // why the proposed view must be withdrawn, or nil
 }
 
 // interval is a stretch of all the shards' logs, on its way to the sealed side.
@@ -66,6 +71,7 @@ type interval struct {
 	bytes, changes int
 	full           bool          // it was made for its size
 	seals          []string      // each shard's file, once it is written
+	offers         []sealOffer   // of each shard; the zero value until it makes one
 	attempted      []string      // the seal files of every attempt, until they are deleted
 	prefixes       []string      // of every attempt at its job
 	hedged         []*hedgedCall // all that were sent for it
@@ -73,7 +79,12 @@ type interval struct {
 	sent, indexed  time.Time     // when its job began and ended
 	commits        []*compaction // that its batch completes, if it is the first
 	sealed         *protocol.Sealed
+	uploading      bool // sealed is only an offer so far
+	fanOut         bool // as in protocol.SealJob
+	offeredBy      transport.Addr
 	proposed       bool
+	run            view.RunID // of its log segments, or zero
+	segmentLost    bool       // the store had no room for one of them
 }
 
 // want asks that every write up to t be sealed at once.
@@ -89,7 +100,7 @@ func (s *sealer) pollNow() { s.nextPoll = time.Time{} }
 func (s *sealer) setIntervals(intervals []*interval) {
 	s.intervals, s.ingest.sealingBytes, s.ingest.oldestSeal = intervals, 0, time.Time{}
 	if len(intervals) > 0 {
-		s.ingest.oldestSeal = intervals[0].due
+		s.ingest.oldestSeal, s.ingest.oldestBytes = intervals[0].due, intervals[0].bytes
 	}
 	for _, c := range intervals {
 		s.ingest.sealingBytes += c.bytes
@@ -139,6 +150,7 @@ func (s *sealer) poll() {
 				if err == nil {
 					backlogs = append(backlogs, reply.(protocol.Backlog))
 					s.heardLeader(i, reply.(protocol.Backlog).Leader)
+					s.sealers[i] = reply.(protocol.Backlog).Sealer
 				} else {
 					s.noteDue(err)
 				}
@@ -148,7 +160,14 @@ func (s *sealer) poll() {
 					return
 				}
 				s.ingest.crowded = slices.ContainsFunc(backlogs, func(b protocol.Backlog) bool { return b.Crowded })
-				if planning && after == s.lastEnd() {
+				if after != s.lastEnd() {
+					return
+				}
+				s.ingest.waitingBytes = 0
+				for _, b := range backlogs {
+					s.ingest.waitingBytes += b.Bytes
+				}
+				if planning {
 					s.consider(backlogs, wanted)
 				}
 			},
@@ -156,14 +175,15 @@ func (s *sealer) poll() {
 	}
 }
 
-// pollIsDue reports whether to ask the shards: to plan an interval, to renew the limit on inserts,
+// pollIsDue reports whether to ask the shards: to plan an interval, to set or renew the limit on inserts,
 // or to learn that the logs are filling behind a slow seal, which is hedged only then.
 func (s *sealer) pollIsDue() bool {
 	if !s.reachedOrWake(s.retryAt) {
 		return false
 	}
 	room := s.roomForInterval()
-	checking := s.throttle.limit > 0 || !room && !s.ingest.crowded && s.reachedOrWake(s.ingest.oldestSeal.Add(stragglerAfter))
+	throttling := s.throttle.limit > 0 || s.ingest.searched && s.ingest.behindFor() > 0 && s.ingest.sealsLate()
+	checking := throttling || !room && !s.ingest.crowded && s.reachedOrWake(s.ingest.oldestSeal.Add(stragglerAfter))
 	return room && s.reachedOrWake(s.nextPoll) || checking && s.reachedOrWake(s.lastPoll.Add(checkEvery))
 }
 
@@ -185,6 +205,15 @@ func (s *sealer) replicas(shard int) []transport.Addr {
 	members := s.collection.Shards[shard].Members
 	first := max(0, slices.Index(members, s.leaders[shard]))
 	return slices.Concat(members[first:], members[:first])
+}
+
+// writers returns a shard's replicas in the order in which to ask them for a seal.
+func (s *sealer) writers(shard int) []transport.Addr {
+	replicas := s.replicas(shard)
+	if i := slices.Index(replicas, s.sealers[shard]); i > 0 {
+		replicas[0], replicas[i] = replicas[i], replicas[0]
+	}
+	return replicas
 }
 
 func (s *sealer) heardLeader(shard int, leader transport.Addr) {
@@ -226,7 +255,7 @@ func (s *sealer) consider(backlogs []protocol.Backlog, wanted hlc.Timestamp) {
 		// followed them they need little, and the deletes then free more.
 		limit = hlc.Max
 	}
-	old := changes > 0 && s.now.Sub(s.since) >= s.policy.SealAge
+	old := s.policy.waitedEnough(changes, s.now.Sub(s.since))
 	if changes > 0 {
 		s.ingest.written, s.ingest.newest = s.now, newest
 	} else if s.ingest.bulkLoad() && s.view.Floor < s.ingest.newest {
@@ -316,36 +345,55 @@ func (s *sealer) beginPlanned() {
 // beginInterval has a replica of each shard write its seal file.
 func (s *sealer) beginInterval(c *interval) {
 	c.createdIn, c.seals = s.currentNumber(), make([]string, len(s.collection.Shards))
+	c.run = s.archiver.runFor(c)
+	c.offers = make([]sealOffer, len(c.seals))
 	c.changes = min(s.unplanned, int(math.Ceil(float64(c.bytes)/s.changeBytes)))
 	s.unplanned -= c.changes
+	s.ingest.waitingBytes = max(0, s.ingest.waitingBytes-c.bytes)
 	s.ingest.noteInterval(c)
 	s.setIntervals(append(s.intervals, c))
 	s.noteDue(nil)
 	for i := range c.seals {
-		e := &hedgedCall{
-			nodes: s.replicas(i), kind: protocol.KindSeal, hedgeDelay: allow(2*replicaHedgeDelay, c.bytes),
-			backups: func() []transport.Addr {
-				if !s.ingest.logsAtRisk() {
-					return nil
-				}
-				return s.replicas(i)
-			},
-			request: func() any {
-				file := s.filePrefix(c.createdIn) + ".seal"
-				c.attempted = append(c.attempted, file)
-				return protocol.Seal{Shard: s.shard(i), After: c.after, Through: c.through, File: file}
-			},
-			done: func(request, _ any, err error) {
-				if err != nil {
-					s.ingest.noteWriteFailure(err)
-					s.sealAgain(c, "no replica of "+s.collection.ShardName(i)+" could seal", err)
-					return
-				}
-				c.seals[i] = request.(protocol.Seal).File
-			},
+		s.sealShard(c, i)
+	}
+}
+
+func (s *sealer) sealShard(c *interval, i int) {
+	ticket := "" // of the first attempt, and also its file
+	e := &hedgedCall{
+		nodes: s.writers(i), kind: protocol.KindSeal, hedgeDelay: allow(2*replicaHedgeDelay, c.bytes),
+		backups: func() []transport.Addr {
+			if !s.ingest.logsAtRisk() {
+				return nil
+			}
+			return s.replicas(i)
+		},
+		done: func(request, reply any, err error) {
+			if err != nil {
+				s.ingest.noteWriteFailure(err)
+				s.giveUp(c, "no replica of "+s.collection.ShardName(i)+" could seal", err)
+				return
+			}
+			c.seals[i] = request.(protocol.Seal).File
+			if stored, _ := reply.(protocol.SealStored); stored.NoRoomForSegment {
+				c.segmentLost = true
+			}
+		},
+	}
+	offering := s.usesOffers()
+	e.request = func() any {
+		seal := protocol.Seal{Shard: s.shard(i), After: c.after, Through: c.through, File: s.filePrefix(c.createdIn) + ".seal"}
+		seal.Segment = s.archiver.segment(c, i)
+		c.attempted = append(c.attempted, seal.File)
+		if offering && ticket == "" {
+			ticket, seal.Ticket = seal.File, seal.File
 		}
-		c.hedged = append(c.hedged, e)
-		s.calls.send(e)
+		return seal
+	}
+	c.hedged = append(c.hedged, e)
+	s.calls.send(e)
+	if offering {
+		s.calls.awaitOffer(e, protocol.KindSealOffer, ticket, func(node transport.Addr, _ any) { c.offers[i] = sealOffer{ticket, node} })
 	}
 }
 
@@ -355,7 +403,7 @@ func (c *interval) written() bool { return !slices.Contains(c.seals, "") }
 // so this repairs anything that can go wrong before a view is published.
 func (s *sealer) sealAgain(from *interval, why string, err error) {
 	s.log.Warn("sealing again: "+why, "after", from.after, "error", err)
-	s.noteDue(fmt.Errorf("%s: %w", why, cmp.Or(err, error(failure.Unavailable))))
+	s.noteDue(explain(why, err))
 	first := slices.Index(s.intervals, from)
 	var prefixes []string
 	for _, c := range s.intervals[first:] {
@@ -368,10 +416,16 @@ func (s *sealer) sealAgain(from *interval, why string, err error) {
 		}
 		s.compactor.release(c)
 		s.discardSeals(c)
+		s.discardSegments(c)
 	}
 	s.gc.discardJobs(prefixes)
+	s.archiver.endRun()
 	s.setIntervals(s.intervals[:first])
 	s.planned, s.since, s.nextPoll = nil, time.Time{}, s.now
 	s.retryAt = s.now.Add(s.backoff.next())
 	s.gc.noteOrphans()
+}
+
+func explain(why string, err error) error {
+	return fmt.Errorf("%s: %w", why, cmp.Or(err, error(failure.Unavailable)))
 }

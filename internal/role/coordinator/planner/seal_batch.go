@@ -54,11 +54,11 @@ func (s *sealer) index() {
 		}
 		next = *s.draft
 	}
-	if len(intervals) == 0 || len(s.workers.alive) == 0 || !intervals[0].written() {
+	if len(intervals) == 0 || len(s.workers.alive) == 0 || !intervals[0].readable() {
 		return
 	}
-	if unwritten := slices.IndexFunc(intervals, func(c *interval) bool { return !c.written() }); unwritten >= 0 {
-		intervals = intervals[:unwritten]
+	if unreadable := slices.IndexFunc(intervals, func(c *interval) bool { return !c.readable() }); unreadable >= 0 {
+		intervals = intervals[:unreadable]
 	}
 	if len(intervals) >= bulkLoadIntervals && intervals[bulkLoadIntervals-1].full {
 		s.ingest.flooded = s.now
@@ -102,22 +102,24 @@ func (s *sealer) indexBatch(intervals []*interval, next *view.View, carriers int
 			jobs[i].Deltas = deltas
 		}
 	}
-	var earlier []string
 	for i, c := range intervals {
 		jobs[i].Regions = next.Regions
+		var earlier []*interval
 		if len(jobs[i].Remnants) > 0 {
-			jobs[i].Earlier = earlier
+			earlier = slices.Clone(intervals[:i])
 		}
 		c.first = intervals[0]
-		s.indexInterval(c, jobs[i], c.bytes+2*loads[i])
-		earlier = slices.Concat(earlier, c.seals)
+		s.indexInterval(c, earlier, jobs[i], c.bytes+2*loads[i])
 	}
 }
 
-func (s *sealer) indexInterval(c *interval, job protocol.SealJob, bytes int) {
-	job.After, job.Through, job.Seals = c.after, c.through, c.seals
+// indexInterval sends an interval's job, which needs the keys of some earlier ones.
+func (s *sealer) indexInterval(c *interval, earlier []*interval, job protocol.SealJob, bytes int) {
+	c.fanOut = s.storeFansOut()
+	job.After, job.Through, job.FanOut = c.after, c.through, c.fanOut
+	offering, ticket := s.usesOffers(), ""
 	e := &hedgedCall{
-		nodes: s.workers.readiest(), kind: protocol.KindSealJob, hedgeDelay: allow(2*time.Second, 2*bytes),
+		nodes: s.workers.readiest(c == c.first), kind: protocol.KindSealJob, hedgeDelay: allow(2*time.Second, 2*bytes),
 		backups: func() []transport.Addr {
 			if !s.ingest.logsAtRisk() {
 				return nil
@@ -125,25 +127,50 @@ func (s *sealer) indexInterval(c *interval, job protocol.SealJob, bytes int) {
 			return s.workers.readyIndexers()
 		},
 		request: func() any {
-			job.Job = s.workers.job(c.createdIn)
-			c.prefixes = append(c.prefixes, job.Prefix)
-			return job
-		},
-		done: func(_, reply any, err error) {
-			if err == nil {
-				err = s.damage.checkBases(reply.(protocol.Sealed).Damaged)
+			attempt := job
+			attempt.Job, attempt.Seals, attempt.Holders = s.workers.job(c.createdIn), c.inputs(), holdersOf(append(earlier, c))
+			attempt.OfferBriefly, attempt.Uploading = s.remoteStore(), s.uploadingDeltas()
+			for _, before := range earlier {
+				attempt.Earlier = append(attempt.Earlier, before.inputs()...)
 			}
-			if err != nil {
-				// The batch's other jobs may have routed rows to regions whose remnants this one had.
-				s.ingest.noteWriteFailure(err)
-				s.sealAgain(c.first, "no index node could use the seal files", err)
-				return
+			if offering && ticket == "" {
+				ticket, attempt.Ticket = attempt.Prefix, attempt.Prefix
 			}
-			c.sealed, c.indexed = new(reply.(protocol.Sealed)), s.now
+			c.prefixes = append(c.prefixes, attempt.Prefix)
+			return attempt
 		},
+		done: func(_, reply any, err error) { s.finishJob(c, reply, err) },
 	}
 	c.sent, c.hedged = s.now, append(c.hedged, e)
 	s.calls.send(e)
+	if offering {
+		s.calls.awaitOffer(e, protocol.KindDeltaOffer, ticket, func(node transport.Addr, reply any) {
+			if sealed := reply.(protocol.Sealed); len(sealed.Damaged) == 0 { // Damage is weighed when the job ends.
+				c.sealed, c.uploading, c.offeredBy, c.indexed = &sealed, true, node, s.now
+			}
+		})
+	}
+}
+
+// finishJob takes the outcome of an interval's job.
+func (s *sealer) finishJob(c *interval, reply any, err error) {
+	if err == nil {
+		err = s.damage.checkBases(reply.(protocol.Sealed).Damaged)
+	}
+	if err != nil {
+		s.ingest.noteWriteFailure(err)
+		s.giveUp(c, "no index node could use the seal files", err)
+		return
+	}
+	switch sealed := reply.(protocol.Sealed); {
+	case !c.proposed:
+		c.sealed, c.uploading, c.indexed = &sealed, false, s.now
+	case sealed.Delta.File == c.sealed.Delta.File:
+		c.uploading = false
+	default:
+		s.calls.eject(c.offeredBy, maxEjectionTime) // Each trial of it costs a view, and the compactions that it commits.
+		s.giveUp(c, "the index node that offered the delta did not store it in time", nil)
+	}
 }
 
 // commitsNeedInterval reports whether compactions are waiting for more seals than are coming.

@@ -26,6 +26,7 @@ func (s *sealer) applyEdit(next *view.View) bool {
 		for _, section := range c.sealed.Sections {
 			r := next.Region(section.Region)
 			r.Add(section.Rows, section.Bytes)
+			r.Lengths = r.Lengths.With(section.Longest)
 			if r.Overgrown() {
 				s.compactor.noteClosed(r, next.Frontier)
 			}
@@ -41,7 +42,7 @@ func (s *sealer) editPublished() {
 		c := s.intervals[0]
 		s.setIntervals(s.intervals[1:])
 		s.stats.noteSeal(c.sealed)
-		s.compactor.earnCredit(c.bytes)
+		s.compactor.earnCredit(c)
 		s.discardInputs(c)
 		s.compactor.release(c)
 		advanced = true
@@ -55,6 +56,7 @@ func (s *sealer) editPublished() {
 
 // editWithdrawn makes the batch's files again, since the fault may lie in them.
 func (s *sealer) editWithdrawn(err error) {
+	s.spoilt = nil
 	if len(s.intervals) > 0 && s.intervals[0].proposed {
 		s.sealAgain(s.intervals[0], "its view was withdrawn", err)
 	}
@@ -91,6 +93,18 @@ func (s *sealer) discardSeals(c *interval) {
 		s.gc.discard(c.attempted)
 		c.attempted = nil
 	}
+}
+
+// discardSegments deletes the log segments of an interval that has been given up, for the same reason.
+func (s *sealer) discardSegments(c *interval) {
+	if !c.archived() {
+		return
+	}
+	files := make([]string, len(c.seals))
+	for i := range files {
+		files[i] = s.archiver.segment(c, i)
+	}
+	s.gc.discard(files)
 }
 
 // logBatch says where a bulk load's time goes, as each of its views is published.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -84,6 +85,28 @@ func TestPausedNodesAreWorkedAroundBeforeEtcdNotices(t *testing.T) {
 
 	w.insert(50, 100) // by now they are asked last
 	w.untilSealed(2 * time.Second)
+}
+
+func TestSealsGoToTheFollowerThatALeaderNames(t *testing.T) {
+	w := newWorld(t, 1)
+	sealedBy := func(sealer transport.Addr) (nodes []transport.Addr) {
+		for _, n := range w.nodes {
+			n.sealer = sealer
+		}
+		w.calls = nil
+		w.insert(0, 10)
+		w.untilSealed(5 * time.Second)
+		for _, call := range w.started(protocol.KindSeal) {
+			nodes = append(nodes, call.To)
+		}
+		return slices.Compact(nodes)
+	}
+	leaders := sealedBy("")
+	w.expect(slices.Equal(sealedBy("stream-3"), []transport.Addr{"stream-3"}), "another node sealed")
+	w.expect(slices.Equal(sealedBy("a stranger"), leaders), "a node that is no member changed who seals")
+	w.expect(slices.Equal(sealedBy(""), leaders), "the seals did not go back to the leaders")
+	w.node("stream-3").dead = true
+	w.expect(len(sealedBy("stream-3")) > 1, "no other node was asked")
 }
 
 func TestASlowJobsFilesAreCollected(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -27,24 +29,52 @@ type StoreWork interface {
 
 // Publish makes Next the newest view, and succeeds only once it has seen that view and its new files in one store.
 // No check before the put can promise that, since the store may be replaced just after it.
-type Publish struct{ Prev, Next *view.View }
+type Publish struct {
+	Prev, Next *view.View
+	// Announce, unless nil, is called once the view stands. Any node could read it from then on,
+	// so none need wait for the checks that follow, on which only the next view depends.
+	Announce func(*view.View)
+	// ConfirmApart leaves those checks to a Confirm, so that the next view can be prepared meanwhile.
+	ConfirmApart bool
+}
 
 // Do implements StoreWork.
 func (w Publish) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
 	if err := failpoint.Hit("publish/before"); err != nil {
 		return err
 	}
+	ctx = blob.SharingCheck(ctx)
+	hasFiles := func() error { return checkFiles(ctx, store, w.Next.FilesSince(w.Prev)) }
+	if err := views.Commit(ctx, w.Prev, w.Next, hasFiles); err != nil {
+		return err
+	}
+	if err := failpoint.Hit("publish/after"); err != nil {
+		views.AddSpare(ctx, w.Next.Number)
+		return err
+	}
+	if w.Announce != nil {
+		w.Announce(w.Next)
+	}
+	if w.ConfirmApart {
+		return nil
+	}
+	return Confirm{w.Prev, w.Next}.Do(ctx, store, views)
+}
+
+// Confirm is the end of a Publish. It writes the view's spare, and then sees the view and its new files in one store.
+type Confirm struct{ Prev, Next *view.View }
+
+// Do implements StoreWork.
+func (w Confirm) Do(ctx context.Context, store blob.Store, views *view.Ledger) error {
+	var spare panics.Group
+	spare.Go(func() error {
+		views.AddSpare(ctx, w.Next.Number)
+		return nil
+	})
 	files := w.Next.FilesSince(w.Prev)
-	if err := checkFiles(ctx, store, files); err != nil {
-		return err
-	}
-	if err := views.Publish(ctx, w.Prev, w.Next); err != nil {
-		return err
-	}
-	if err := failpoint.Hit("publish/after"); err != nil || len(files) == 0 {
-		return err
-	}
-	if err := checkFiles(ctx, store, files); err != nil {
+	err := checkFiles(ctx, store, files)
+	_ = spare.Wait() // A spare that went to an older copy of the store must be taken back before Verify could see it.
+	if err != nil || len(files) == 0 {
 		return err
 	}
 	return views.Verify(ctx, w.Next.Number)
@@ -229,6 +259,8 @@ type Collect struct {
 	AtOnce int
 	// Missing, unless nil, receives the files that Keep names and the store lacks.
 	Missing *[]string
+	// EarliestArchived, unless zero, tells the caller of Do that log segments may still have the rows that were written from then on.
+	EarliestArchived hlc.Timestamp
 }
 
 // Discard deletes seal files and remnants whose rows a published view has in its deltas. No view

@@ -59,7 +59,7 @@ func (d *dispatcher) hedgeStraggler(e *hedgedCall) {
 		return
 	}
 	latest := d.open[e.attempts[len(e.attempts)-1]].began
-	if !d.reachedOrWake(latest.Add(stragglerAfter<<(len(e.attempts)-1))) || !d.reachedOrWake(e.refusedUntil) {
+	if !d.reachedOrWake(latest.Add(d.stretched(e, stragglerAfter)<<(len(e.attempts)-1))) || !d.reachedOrWake(e.refusedUntil) {
 		return
 	}
 	nodes := e.backups()

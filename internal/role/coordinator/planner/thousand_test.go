@@ -30,6 +30,9 @@ type crowd struct {
 	pending map[time.Time][]Call // by when they end
 	lending map[transport.Addr]int
 	counts  map[transport.Kind]int
+
+	spareMemory int64
+	probes      func(view.Region) uint64 // of one copy so far; or nil
 }
 
 const (
@@ -59,6 +62,9 @@ func (c *crowd) tick() {
 		if call.Kind == protocol.KindPreload {
 			c.lend(call, 1)
 		}
+		if call.Kind == protocol.KindCheckpointJob { // These nodes cannot make one.
+			continue
+		}
 		ends := now.Add(crowdTick * time.Duration(max(ticks, 1)))
 		c.pending[ends] = append(c.pending[ends], call)
 		c.counts[call.Kind]++
@@ -86,9 +92,12 @@ func (c *crowd) answer(call Call) any {
 		if call.Kind == protocol.KindPreload {
 			c.lend(call, -1)
 		}
-		var prepared protocol.Prepared
+		prepared := protocol.Prepared{SpareMemory: c.spareMemory}
 		for _, r := range request.Regions {
 			prepared.Regions = append(prepared.Regions, protocol.RegionState{ID: r.ID, Live: r.Rows})
+			if c.probes != nil && call.Kind == protocol.KindPrepare {
+				prepared.Regions[len(prepared.Regions)-1].Probes = c.probes(r)
+			}
 		}
 		return prepared
 	}

@@ -19,6 +19,10 @@ const (
 	// the rate of sealing. Seals first get backlogGrace to show that they are not catching up.
 	backlogSeals, backlogShare = 2, 0.8
 	backlogGrace               = 5 * time.Second
+	// Seals have stopped if none of their steps has ended for so long. On a starved store, one may queue behind a checkpoint.
+	stoppedAfter, starvedStoppedAfter = 10 * time.Second, 30 * time.Second
+	// starvedUploads that are slow while the seals are late show that the store is starved. One may be its node's fault.
+	starvedUploads = 2
 )
 
 // throttle decides how fast a collection may take inserts.
@@ -54,11 +58,18 @@ func (t *throttle) debtLimit(in *ingest, pressure float64) float64 {
 // backlogLimit protects searches, which must scan the backlog. Without them a long one only speeds up a bulk load.
 // It does not apply while seals have stopped altogether: the logs are there to ride out such an outage.
 func (t *throttle) backlogLimit(in *ingest) float64 {
-	excessive := in.searched && in.behindFor() > backlogGrace && in.sealingBytes > backlogSeals*in.sealBytes()
-	stopped := in.now.Sub(in.catchUp.last) > 2*backlogGrace
-	t.backlogged = excessive && !stopped && (t.backlogged || in.sealingBytes >= in.catchUp.backlog)
+	behind, silence := in.behindFor(), stoppedAfter
+	if in.catchUp.slowUploads >= starvedUploads { // The next step may be long in ending, so the wait for it counts.
+		behind, silence = in.now.Sub(in.catchUp.first), starvedStoppedAfter
+	}
+	excessive := in.searched && behind > backlogGrace && in.backlog() > backlogSeals*in.sealBytes()
+	stopped := in.now.Sub(in.catchUp.last) > silence
+	t.backlogged = excessive && !stopped && (t.backlogged || in.backlog() >= in.catchUp.backlog)
 	if !t.backlogged {
 		return math.Inf(1)
 	}
-	return backlogShare * float64(in.catchUp.sealed) / in.behindFor().Seconds()
+	if in.catchUp.sealed == 0 { // The rate of sealing is not known yet.
+		return in.writeRate() / 2
+	}
+	return backlogShare * float64(in.catchUp.sealed) / behind.Seconds()
 }

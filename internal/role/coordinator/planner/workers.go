@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/net/transport"
@@ -24,20 +23,24 @@ const (
 	leastShare = 1500
 	// nodesPerCourier are sent about as many bytes as their courier reads.
 	nodesPerCourier = 200
+	// minWorkersToReserve leaves compaction two nodes, which is what steady churn needs of links as fast as the seals'.
+	minWorkersToReserve = 3
 )
 
 // workerPool chooses index nodes for jobs.
 type workerPool struct {
 	*env
-	calls       *dispatcher
-	ingest      *ingest
-	nodes       *queryNodes
-	compactions func() int // how many are between their start and their commit
+	calls        *dispatcher
+	ingest       *ingest
+	nodes        *queryNodes
+	debtPressure func() float64 // see compactor.pressure
+	compactions  func() int     // how many are between their start and their commit
 
 	// Both lists have the longest known first, but are reordered so that the start of
 	// alive and the end of forCouriers each span the zones.
 	alive, forCouriers []transport.Addr
 	known              map[transport.Addr]*indexNode
+	processors         processorLoad
 }
 
 type indexNode struct {
@@ -67,8 +70,17 @@ func (w *workerPool) list(members []meta.Member) {
 	slices.Reverse(w.forCouriers)
 }
 
-func (w *workerPool) noteSuccess(node transport.Addr, kind transport.Kind) {
-	if n := w.known[node]; n != nil && (kind == protocol.KindSealJob || kind == protocol.KindCompactJob) {
+// noteSuccess learns from the reply to a hedged call.
+func (w *workerPool) noteSuccess(node transport.Addr, reply any) {
+	switch result := reply.(type) {
+	case protocol.Sealed:
+		w.processors.note(w.now, node, result.Busy)
+	case protocol.Compacted:
+		w.processors.note(w.now, node, result.Busy)
+	default:
+		return
+	}
+	if n := w.known[node]; n != nil {
 		n.warm = true
 	}
 }
@@ -113,27 +125,48 @@ func (w *workerPool) couriers() []transport.Addr {
 // compactionSlots returns how many compactions the active workers would accept at once. Each that
 // is refused is offered to every node in turn.
 func (w *workerPool) compactionSlots() (slots int) {
+	reserved := w.reserved()
 	for _, addr := range w.active() {
+		if addr == reserved {
+			continue
+		}
 		slots += min(jobsPerIndexer, cmp.Or(w.known[addr].cores*3/2, jobsPerIndexer))
 	}
 	return slots
 }
 
-// idlest returns the active workers, those with the fewest of our jobs first.
+// reserved returns the worker that is kept for seals, or "". A checkpoint or a wave
+// of compactions fills a worker's link, and a large delta would take several times as long to cross it.
+// Once the debt nears its limit, compaction needs every worker.
+func (w *workerPool) reserved() transport.Addr {
+	if !w.ingest.heavy() || !w.remoteStore() || w.ingest.bulkLoad() || w.debtPressure() >= warningPressure {
+		return ""
+	}
+	active := w.active()
+	if len(active) < minWorkersToReserve {
+		return ""
+	}
+	return active[int(w.collection.ID)%len(active)]
+}
+
+// idlest returns the active workers, those with the fewest of our jobs first, and the reserved one last.
 func (w *workerPool) idlest() []transport.Addr {
-	jobs := map[transport.Addr]int{}
+	jobs := map[transport.Addr]int{w.reserved(): len(w.calls.open) + 1}
 	for _, call := range w.calls.open {
 		jobs[call.to]++
 	}
 	return slices.SortedStableFunc(slices.Values(w.active()), func(a, b transport.Addr) int { return cmp.Compare(jobs[a], jobs[b]) })
 }
 
-// readiest is idlest for a seal, which cannot wait while a new node reads the centroids.
-func (w *workerPool) readiest() []transport.Addr {
+// readiest is idlest for a seal, which cannot wait while a new node reads the centroids. The reserved
+// worker comes first for the first job of a batch, since it has nothing else to do, and so nothing else would warm it.
+func (w *workerPool) readiest(firstOfBatch bool) []transport.Addr {
 	var ready, rest []transport.Addr
-	steady := w.steady()
+	steady, reserved := w.steady(), w.reserved()
 	for _, addr := range w.idlest() {
-		if w.known[addr].warm || !steady {
+		if addr == reserved && firstOfBatch {
+			ready = slices.Insert(ready, 0, addr)
+		} else if w.known[addr].warm || !steady {
 			ready = append(ready, addr)
 		} else {
 			rest = append(rest, addr)
@@ -157,10 +190,9 @@ func (p *Planner) Couriers(node transport.Addr) (chosen []transport.Addr) {
 func (w *workerPool) job(createdIn view.Number) protocol.Job {
 	return protocol.Job{
 		Dim: w.collection.Schema.Dim, Precision: w.collection.Schema.Precision, Metric: w.collection.Metric,
-		CellRows: w.policy.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
+		CellRows: w.cellRows(), RegionRows: w.policy.regionRows(), RegionBytes: w.regionBytes(),
 		Prefix: w.filePrefix(createdIn),
-		// A store that can be measured is a folder, and the page cache already holds its new files.
-		Offer: w.rushing() && w.store == disk.Unlimited,
+		Offer:  w.rushing() && w.remoteStore(),
 	}
 }
 

@@ -55,7 +55,8 @@ type world struct {
 	// probes returns how many of a region's cells each owner has scanned so far.
 	probes func(view.Region) uint64
 
-	crowded bool // the shards say that their logs are filling
+	crowded           bool // the shards say that their logs are filling
+	noRoomForSegments bool
 
 	clock     hlc.Timestamp
 	logs      [][]*growing.Change

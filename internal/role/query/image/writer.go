@@ -13,9 +13,9 @@ import (
 const (
 	// blockHeader is the size of a block's salt, its count and its flag.
 	blockHeader = 9
-	// flushBytes is about a hundred rows. A seal gives each region of a large collection only a few, and
+	// flushBytes is about 400 rows. A seal gives each region of a large collection only a few, and
 	// a write for each would cost more than encoding them. Rows that a crash loses are read from the store.
-	flushBytes = 16 << 10
+	flushBytes = 64 << 10
 )
 
 // Writer appends to an image. It holds no file open. The store normally has its rows too, so after a failure

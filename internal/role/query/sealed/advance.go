@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/data/vector/kernel"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
@@ -42,7 +43,7 @@ func (s *Shelf) Advance(ctx context.Context, regions []*Region, v *view.View, pu
 	_ = segment.Ahead(ctx, n.deltas, deltasAtOnce, fetch, func(delta view.Delta, share *segment.Share, failed error) error {
 		if c := s.newClimb(delta, climbers); len(c.bySlot) > 0 {
 			if failed == nil {
-				failed = c.apply(ctx, &a, share, published)
+				failed = c.apply(ctx, &a, share, n.sieve, published)
 			}
 			if err = errors.Join(err, failed); failed == nil {
 				s.steps.Add(1)
@@ -114,11 +115,22 @@ func inSlot[T any](table []*T, i slot) *T {
 
 // apply kills rows, and then adds each region's section. A region keeps its new
 // version as soon as it has its section, so a retry never appends one twice.
-func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, published hlc.Timestamp) error {
+func (c *climb) apply(ctx context.Context, a *appender, share *segment.Share, sieve *keySieve, published hlc.Timestamp) error {
+	a.sweep.expect = c.expect
 	for _, batch := range share.Changed {
+		if sieve != nil {
+			batch = sieve.sift(batch)
+			a.pause()
+		}
 		a.sweep.run(&c.shelf.keys, batch, c.kill, a.pause)
 	}
-	if err := c.addAll(ctx, a, share.Sections, published); err != nil {
+	err := c.addAll(ctx, a, share.Sections, published)
+	grown := make([]*Region, 0, len(c.byID))
+	for _, r := range c.byID {
+		grown = append(grown, r.Region)
+	}
+	a.sweep.addKeys(&c.shelf.keys, grown, a.pause) // Even after an error, some regions have their sections.
+	if err != nil {
 		return err
 	}
 	for _, r := range c.bySlot {
@@ -151,6 +163,14 @@ func (c *climb) addAll(ctx context.Context, a *appender, sections []segment.Sect
 		}
 	}
 	return work(a)
+}
+
+// expect starts to fetch what kill will read.
+func (c *climb) expect(p place) {
+	if r := inSlot(c.bySlot, p.slot()); r != nil && p.row() < r.columns.rows {
+		r.columns.prefetchStart(p.row())
+		kernel.PrefetchValue(&r.columns.fingerprints[p.row()/chunkWords][p.row()%chunkWords])
+	}
 }
 
 // kill hides the row at p if it has the key, and its region has yet to see the change.

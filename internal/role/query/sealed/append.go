@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/disk"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
 	"github.com/parcelbright/tidewater/internal/role/query/image"
@@ -37,25 +36,25 @@ func (b newRows) encodedRow(i int) rabitq.EncodedRow {
 	return b.encoded[i*length:][:length]
 }
 
-// append adds all of b, or none of it.
+// append adds all of b, or none of it. The caller must then add their keys to the key index.
 func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 	dim, first, codes := r.originals.dim, r.columns.rows, r.codes.Load()
 	switch {
 	case ctx.Err() != nil || b.Len() == 0:
 		return ctx.Err()
-	case b.encoded == nil && b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
-		return &segment.DamageError{File: r.file, Cause: fmt.Errorf("%d rows for it do not fit its cells", b.Len())}
 	case int(first)+b.Len() > maxRows:
 		return fmt.Errorf("region %s has outgrown %d rows", r.file, maxRows)
+	case r.shelf.host.FieldsOnly:
+		a.appendFields(r, b.Block)
+		return nil
+	case b.encoded == nil && b.Dim() != dim || int(slices.Max(b.Cells)) >= codes.Cells():
+		return &segment.DamageError{File: r.file, Cause: fmt.Errorf("%d rows for it do not fit its cells", b.Len())}
 	}
 	if err := a.writeRecords(r, b); err != nil {
 		return err
 	}
 	a.block.Reset(r.originals.salt, !r.originals.hasVector(first))
 	for i, key := range b.Keys {
-		if i%keysAhead == 0 {
-			r.shelf.keys.expect(min(keysAhead, b.Len()-i), func(j int) schema.Key { return b.Keys[i+j] })
-		}
 		row := first + uint32(i)
 		if b.encoded == nil {
 			vec := b.Vectors[i*dim:][:dim]
@@ -71,7 +70,6 @@ func (a *appender) append(ctx context.Context, r *Region, b newRows) error {
 			Cell: b.Cells[i], Codes: codes.LastCodes(int(b.Cells[i])),
 		})
 		r.uniform.note(&r.columns, b.Cells[i])
-		r.shelf.keys.add(key, placeOf(r.slot, row))
 		a.step()
 	}
 	r.uniform.publish(&r.columns)

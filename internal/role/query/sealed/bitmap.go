@@ -14,6 +14,14 @@ func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
 
 func (b bitmap) remove(row uint32) { b[row/64] &^= 1 << (row % 64) }
 
+// removeFirst removes the rows below n.
+func (b bitmap) removeFirst(n int) {
+	clear(b[:min(n/64, len(b))])
+	if n/64 < len(b) {
+		b[n/64] &^= 1<<(n%64) - 1
+	}
+}
+
 // include adds the rows of other, for which b must have room.
 func (b bitmap) include(other bitmap) {
 	for i, word := range other {

@@ -30,14 +30,14 @@ func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, met
 	}
 	header, dim := page.Header, s.schema.Dim
 	if header == nil {
-		return nil, fmt.Errorf("the loan of region %d has no header", spec.ID)
+		return nil, fmt.Errorf("another owner's copy of region %d has no header", spec.ID)
 	}
 	if header.Metric != encoding(spec.Normalized, metric) {
 		return nil, fmt.Errorf("%w: the lender has encoded region %d for another metric", ErrNeedsVectors, spec.ID)
 	}
 	index, err := rabitq.NewFromExport(header.Metric, dim, rabitq.Centroids{Rotated: header.Centroids, Origin: header.Origin, Checksum: header.Checksum})
 	if err != nil {
-		return nil, fmt.Errorf("borrowing region %d: %w", spec.ID, err)
+		return nil, fmt.Errorf("copying region %d from another owner: %w", spec.ID, err)
 	}
 	// A collection that fits in the cache must be readable while the store is down. Its lender
 	// may still lack some vectors, for instance because the collection used to be larger. A large
@@ -50,9 +50,16 @@ func (s *Shelf) Borrow(ctx context.Context, spec *view.Region, v *view.View, met
 			}
 			rows, err := lentRows(&page, index)
 			if err != nil {
-				return fmt.Errorf("borrowing region %d: %w", spec.ID, err)
+				return fmt.Errorf("copying region %d from another owner: %w", spec.ID, err)
 			}
 			if err := add(rows); err != nil || page.Next == 0 {
+				return err
+			}
+			pace := paceOf(ctx)
+			if page.Urgent && pace != 0 {
+				pace = urgentPace
+			}
+			if err := s.host.awaitBytes(ctx, pace, &s.host.flows.borrowed, pageBytes); err != nil {
 				return err
 			}
 			page, err = fetch(page.Next)

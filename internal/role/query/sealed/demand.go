@@ -4,9 +4,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/postings"
 )
 
 const (
@@ -20,9 +22,12 @@ const (
 // demand records which scalar indexes a shelf's regions should have. A read never makes an index
 // and never waits for one. It notes what it would have used, and Index makes that later.
 type demand struct {
+	positions atomic.Bool // a dense search has been filtered by text
+
 	mu       sync.Mutex // guards the fields below, and what they point to
 	fields   []string   // that are declared
 	operands map[string]*operandUse
+	dense    []denseField // that have been searched; replaced, never modified
 }
 
 type operandUse struct {
@@ -46,6 +51,7 @@ func (a indexSpec) equal(b indexSpec) bool {
 // Declare names the fields that are indexed whether or not any filter reads them. It reports
 // whether they have changed. The schema is the newest, since the shelf's own may lack some fields.
 func (s *Shelf) Declare(newest *schema.Schema, fields []string) (changed bool) {
+	s.postingFields.Store(new(postings.FieldsOf(newest)))
 	d := &s.demand
 	d.mu.Lock()
 	defer d.mu.Unlock()

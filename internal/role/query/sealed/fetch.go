@@ -22,6 +22,9 @@ type need struct {
 	deltas []view.Delta
 	starts []hlc.Timestamp
 	from   map[view.RegionID]hlc.Timestamp // the starts of those that take sections
+	// At most one of these is set. Climbers that take no sections gain no keys, so theirs can be tested while a delta is decoded.
+	keys  segment.KeyFilter
+	sieve *keySieve
 }
 
 func needs(v *view.View, climbers []*climber) *need {
@@ -32,6 +35,10 @@ func needs(v *view.View, climbers []*climber) *need {
 		}
 	}
 	n.deltas = v.DeltasAfter(lowest)
+	n.sieve = sieveIfFew(climbers, n.deltas)
+	if n.sieve != nil && len(n.from) == 0 {
+		n.keys, n.sieve = n.sieve.keys, nil
+	}
 	return n
 }
 
@@ -54,5 +61,5 @@ func (s *Shelf) fetch(ctx context.Context, n *need, delta view.Delta) (*segment.
 			return share, nil
 		}
 	}
-	return segment.ReadShare(ctx, s.host.store, delta.File, wants)
+	return segment.ReadShareAmong(ctx, s.host.store, delta.File, wants, n.keys)
 }

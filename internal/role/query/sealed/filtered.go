@@ -51,6 +51,7 @@ const (
 type filtering struct {
 	cells   []sourceCell // to probe
 	listed  []*source    // whose lists are to be scanned
+	picked  []uint64     // scratch for pickMatches
 	matches int          // rows tested against the filter itself
 
 	optimistic bool // the searcher does not match rows
@@ -265,6 +266,9 @@ func (r *Reader) plan(s *source, takeOffer bool) error {
 			w.listed = append(w.listed, s)
 		}
 		return nil
+	}
+	if r.q.Filter.TextPlan() != nil && r.pickMatches(s, cells) {
+		return r.meter.Err()
 	}
 	if s.askedWhole() && !s.indexed() {
 		done, err := r.searchByAttributes(s)

@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -60,8 +61,7 @@ func tagOf(hash uint64) uint64 { return hash >> 8 << placeBits }
 // keysAhead is how many keys' cache misses are made to overlap.
 const keysAhead = 32
 
-// expect starts to fetch the entries of up to keysAhead keys, which are about to be added
-// or removed.
+// expect starts to fetch the entries of up to keysAhead keys, which are about to be looked up.
 func (x *keyIndex) expect(n int, key func(i int) schema.Key) {
 	for i := range n {
 		t, tag := x.lock(key(i))
@@ -72,13 +72,12 @@ func (x *keyIndex) expect(n int, key func(i int) schema.Key) {
 	}
 }
 
-func (x *keyIndex) add(key schema.Key, p place) {
-	t, tag := x.lock(key)
-	defer t.mu.Unlock()
-	if t.used++; 100*t.used > maxLoad*len(t.entries) {
+func (t *keyTable) add(entry uint64) {
+	t.used++
+	if 100*t.used > maxLoad*len(t.entries) {
 		t.resize()
 	}
-	t.put(tag | uint64(p))
+	t.put(entry)
 }
 
 // find appends to buf the places that may hold key.
@@ -100,13 +99,11 @@ func (t *keyTable) find(tag uint64, buf []place) []place {
 	return buf
 }
 
-func (x *keyIndex) remove(key schema.Key, p place) {
-	t, tag := x.lock(key)
-	defer t.mu.Unlock()
-	hole := t.home(tag)
-	for ; t.entries[hole] != tag|uint64(p); hole = t.next(hole) {
+func (t *keyTable) remove(entry uint64) {
+	hole := t.home(entry)
+	for ; t.entries[hole] != entry; hole = t.next(hole) {
 		if t.entries[hole] == 0 {
-			panic("sealed: the key index has lost " + key.String())
+			panic(fmt.Sprintf("sealed: the key index has lost the entry %#x", entry))
 		}
 	}
 	for i := t.next(hole); t.entries[i] != 0; i = t.next(i) {

@@ -56,3 +56,12 @@ func TestColumnsCrossChunks(t *testing.T) {
 		}
 	}
 }
+
+func (x *keyIndex) add(key schema.Key, p place)    { x.change(key, p, (*keyTable).add) }
+func (x *keyIndex) remove(key schema.Key, p place) { x.change(key, p, (*keyTable).remove) }
+
+func (x *keyIndex) change(key schema.Key, p place, apply func(*keyTable, uint64)) {
+	t, tag := x.lock(key)
+	defer t.mu.Unlock()
+	apply(t, tag|uint64(p))
+}

@@ -24,8 +24,21 @@ func (r *Reader) lowest() error {
 	sources := r.sources[:r.asked]
 	slices.SortFunc(sources, func(a, b *source) int { return a.columns.lowest.Compare(b.columns.lowest) })
 	keys, tested, indexed := r.q.Filter.KeyRange(), 0, false
-	for _, s := range sources {
-		r.candidates = s.columns.withKeysIn(r.candidates[:0], s.visible, keys)
+	covered := r.lowestByKeyOrder(&keys)
+	if covered == nil {
+		if done, err := r.lowestInOrder(keys); done || err != nil {
+			return err
+		}
+	}
+	for i, s := range sources {
+		if covered != nil && covered[i] >= int(s.columns.rows) {
+			continue
+		}
+		r.candidates = append(r.candidates[:0], s.visible...)
+		if covered != nil {
+			r.candidates.removeFirst(covered[i])
+		}
+		r.candidates = s.columns.withKeysIn(r.candidates[:0], r.candidates, keys)
 		count := r.candidates.count()
 		if r.q.Filter != nil && tested > unindexedRows+testsPerResult*r.q.Limit && count*siftedShare > s.count {
 			if !indexed {
@@ -56,7 +69,7 @@ func (r *Reader) lowest() error {
 	return nil
 }
 
-// withKeysIn appends to dst, which is empty, the set of those rows whose keys lie in a range.
+// withKeysIn appends to dst, which is empty and may share the memory of rows, the set of those rows whose keys lie in a range.
 func (c *columns) withKeysIn(dst, rows bitmap, keys filter.KeyRange) bitmap {
 	for zone, word := range rows {
 		first := uint32(zone * zoneRows)

@@ -38,7 +38,7 @@ func (r *Reader) nearest() error {
 		mixed := r.setAsideUniform(s, cells)
 		r.searcher.Scan(s.codes.Index, mixed, s.shows)
 		if r.q.LongRows {
-			r.searcher.PickLongRows(len(r.scanned), cells, nil)
+			r.searcher.PickLongRows(len(r.scanned), cells, s.shows)
 		}
 		r.scanned = append(r.scanned, s)
 		r.countProbes(s, len(cells))
@@ -86,7 +86,9 @@ func (r *Reader) beginSearch() {
 
 func (r *Reader) resetSearcher() {
 	r.searcher.Reset(r.q.Vector, r.q.Metric, r.q.Limit)
-	if r.q.MaxDistance.Set {
+	if r.q.Guessed {
+		r.searcher.SetGuessedDistance(r.q.MaxDistance.Distance)
+	} else if r.q.MaxDistance.Set {
 		r.searcher.SetMaxDistance(r.q.MaxDistance.Distance)
 	}
 	if r.q.Precise {
@@ -141,15 +143,20 @@ func (r *Reader) finishSlice() error {
 	return r.meter.Check()
 }
 
+// firstCells returns the numbers below n.
+func (r *Reader) firstCells(n int) []uint32 {
+	for len(r.cells) < n {
+		r.cells = append(r.cells, uint32(len(r.cells)))
+	}
+	return r.cells[:n]
+}
+
 // cellsOf returns the cells to search in a region, checked: they came over the
 // network, and one named twice would give its rows twice.
 func (r *Reader) cellsOf(s *source) ([]uint32, error) {
 	n := s.codes.Cells()
 	if len(s.cells) == 0 {
-		for len(r.cells) < n {
-			r.cells = append(r.cells, uint32(len(r.cells)))
-		}
-		return r.cells[:n], nil
+		return r.firstCells(n), nil
 	}
 	r.named = slices.Grow(r.named[:0], n/64+1)[:n/64+1]
 	clear(r.named)

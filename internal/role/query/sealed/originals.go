@@ -33,8 +33,8 @@ type originals struct {
 	earlier []saltedRows
 	// firstRefined is the first row whose record is a refinement. It is set once at most.
 	firstRefined atomic.Uint32
-	cachedBytes  int64 // the file's share of Shelf.cachedBytes; only the writer uses it
-	writtenBack  int64 // the offset up to which writeback has been started; only the writer uses it
+	cachedBytes  int64        // the file's share of Shelf.cachedBytes; only the writer uses it
+	trickle      disk.Trickle // only the writer uses it
 }
 
 // saltedRows says that the records before a row, back to the previous saltedRows, have a salt.
@@ -104,8 +104,8 @@ func reopenOriginals(path string, dim int, blocks []image.Block) (*originals, er
 		o.adopt(&blocks[i])
 	}
 	rows := o.reopenedRows()
-	o.writtenBack = o.offset(rows)
-	err = file.Truncate(o.writtenBack)
+	o.trickle.Sent = o.offset(rows)
+	err = file.Truncate(o.offset(rows))
 	if err == nil && rows > 0 {
 		record := make([]float32, o.length(rows-1, rows))
 		err = o.read(rows-1, record)
@@ -158,13 +158,8 @@ func (o *originals) write(first uint32, records []float32) error {
 	return err
 }
 
-// writeBack sends the records before row end to the disk, including any that a bulk load left in
-// the page cache. It has no use for errors: a record that the disk lost fails its checksum.
-func (o *originals) writeBack(end uint32) {
-	offset := o.offset(end)
-	_ = disk.WriteBack(o.file, o.writtenBack, offset)
-	o.writtenBack = offset
-}
+// writeBack has the records before row end sent to the disk, including any that a bulk load left in the page cache.
+func (o *originals) writeBack(end uint32) { o.trickle.Grown(o.file, o.offset(end)) }
 
 // read fills buf with the records from first onward, not yet verified.
 func (o *originals) read(first uint32, buf []float32) error {

@@ -48,11 +48,21 @@ type turns struct {
 }
 
 // book takes the next free turn, and returns how long it is until then.
-func (t *turns) book(now time.Time) time.Duration {
+func (t *turns) book(now time.Time) time.Duration { return t.bookFor(now, turnEvery) }
+
+// queued returns how long it is until the next free turn, which may be negative.
+func (t *turns) queued(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.next.Sub(now)
+}
+
+// bookFor is book for a turn of any length.
+func (t *turns) bookFor(now time.Time, length time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	wait := max(0, t.next.Sub(now))
-	t.next = now.Add(wait + turnEvery)
+	t.next = now.Add(wait + length)
 	return wait
 }
 
@@ -65,13 +75,12 @@ func (h *Host) awaitTurn() {
 
 // pacer cuts one goroutine's long work into slices.
 type pacer struct {
-	host     *Host
-	rationed bool // see ration
-	upkeep   bool // so it takes turns
-	steps    int
-	pauses   int // the most in a row
-	slice    time.Duration
-	until    time.Time // the end of this slice
+	host   *Host
+	upkeep bool // so it takes turns
+	steps  int
+	pauses int // the most in a row
+	slice  time.Duration
+	until  time.Time // the end of this slice
 }
 
 func (h *Host) newPacer() pacer {
@@ -113,17 +122,4 @@ func (p *pacer) pause() {
 		p.host.awaitTurn()
 	}
 	p.until = time.Now().Add(max(p.slice, min(slept/2, 5*p.slice)))
-}
-
-// rationedBytes is a second's worth for each of a node's loaders. At 100 MB/s a node of one
-// core had none left, though the process itself used under half.
-const rationedBytes = 40 << 20
-
-// ration sleeps out the time allowed for some bytes, if the node is being searched. Most of
-// the cost of loading wide rows is the kernel's, in the network, the page cache and the
-// disk that searches are reading. Slices of this goroutine's time cannot see that.
-func (p *pacer) ration(began time.Time, bytes int) {
-	if p.rationed && p.host.searched() {
-		time.Sleep(time.Duration(bytes)*time.Second/rationedBytes - time.Since(began))
-	}
 }

@@ -114,7 +114,9 @@ func (r *Reader) Read(ctx context.Context, snap *Snapshot, m *protocol.ReadSeale
 		return read.Result{}, err
 	}
 	switch {
-	case r.q.Ranked() && len(q.Vector) != r.shelf.schema.Dim:
+	case r.shelf.host.FieldsOnly && (q.Field == nil || q.WantVector):
+		return read.Result{}, errFieldsOnly
+	case q.From == read.ByVector && len(q.Vector) != r.shelf.schema.Dim:
 		return read.Result{}, failure.Invalid.Errorf("the query has dimension %d, not %d", len(q.Vector), r.shelf.schema.Dim)
 	case q.Limit == 0 && !q.Aggregates():
 		return read.Result{}, nil
@@ -215,12 +217,20 @@ func (r *Reader) gather() error {
 	if err := r.exclude(); err != nil {
 		return err
 	}
+	if r.q.Field != nil {
+		return r.searchField()
+	}
 	if !r.partial.NeedsRows() && r.q.Filter == nil {
 		r.countAll()
 		return nil
 	}
 	if keys, limited, _ := r.q.Filter.Keys(); limited {
 		return r.lookUp(keys)
+	}
+	if plan := r.q.Filter.TextPlan(); plan != nil {
+		if err := r.narrowByText(plan); err != nil {
+			return err
+		}
 	}
 	if r.q.Approximate() {
 		return r.nearest()
@@ -316,21 +326,30 @@ func (r *Reader) fillVectors(hits []read.Hit) error {
 	if !r.q.WantVector {
 		return nil
 	}
-	for i := range hits {
-		r.expectVector(r.locate(hits[i].Key))
+	rows := make([]sourceRow, 0, len(hits))
+	for some := range slices.Chunk(hits, keysAhead) {
+		r.shelf.keys.expect(len(some), func(i int) schema.Key { return some[i].Key })
+		for i := range some {
+			s, row := r.locate(some[i].Key)
+			rows = append(rows, sourceRow{s, row})
+			r.expectVector(s, row)
+		}
 	}
 	if !r.Patient && len(r.stored.expected) > 0 {
 		return ErrNeedsStore
 	}
-	for i := range hits {
+	dim := r.shelf.schema.Dim
+	vectors := make([]float32, 0, len(hits)*dim)
+	for i, at := range rows {
 		if err := r.checkEvery(i); err != nil {
 			return err
 		}
-		vec, err := r.vector(r.locate(hits[i].Key))
+		vec, err := r.vector(at.source, at.row)
 		if err != nil {
 			return err
 		}
-		hits[i].Vector = slices.Clone(vec)
+		vectors = append(vectors, vec...)
+		hits[i].Vector = slices.Clip(vectors[i*dim:])
 	}
 	return nil
 }

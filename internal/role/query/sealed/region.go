@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
 	"github.com/parcelbright/tidewater/internal/role/query/image"
@@ -28,15 +26,18 @@ type Region struct {
 	normalized bool
 	metric     vector.Metric // of the codes
 	codes      atomic.Pointer[codes]
+	fields     atomic.Pointer[fieldIndexes]
 	originals  *originals
-	image      *image.Writer
-	keepFiles  bool // see KeepFiles
+	image      *image.Writer // nil if the host is FieldsOnly
+	keepFiles  bool          // see KeepFiles
 	uniform    uniformCells
+	byKey      keyOrderCache
 	probes     atomic.Uint64
 	damaged    atomic.Bool
 	buried     int // dead rows that its files have, and that it was loaded without
 
 	columns        columns
+	keysIndexed    uint32         // the rows before this are in the key index
 	ranked         ranksByOperand // the first rows, for the scalar indexes that Index has yet to finish
 	shed           int            // rows that have no codes any more
 	probesAtRepack uint64         // what probes was when the codes were last repacked
@@ -57,6 +58,9 @@ func (s *Shelf) Load(ctx context.Context, spec *view.Region, metric vector.Metri
 		return nil, err
 	}
 	stored, dim := opened[0], s.schema.Dim
+	if s.host.FieldsOnly {
+		return s.loadFields(ctx, spec, metric, stored)
+	}
 	if len(stored.Base.Centres)%dim != 0 {
 		return nil, &segment.DamageError{File: spec.File, Cause: fmt.Errorf("its centroids are not of dimension %d", dim)}
 	}
@@ -102,13 +106,12 @@ func (s *Shelf) load(ctx context.Context, spec *view.Region, at hlc.Timestamp, i
 		return nil, err
 	}
 	a := appender{pacer: s.host.newPacer()}
-	if spec.Added == 0 { // so it is fresh from compaction, and its input serves meanwhile
-		a.pacer, a.rationed = s.host.newUpkeepPacer(), r.codes.Load().Wide()
+	if paceOf(ctx) != 0 {
+		a.pacer = s.host.newUpkeepPacer()
 	}
 	add := func(b newRows) error {
 		s.host.loaders <- struct{}{} // block by block, so a small region never waits for a large one
 		defer func() { <-s.host.loaders }()
-		defer a.ration(time.Now(), 4*(len(b.Vectors)+len(b.encoded)))
 		return a.append(ctx, r, b)
 	}
 	if err := r.fill(at, func() error { return rows(add) }); err != nil {
@@ -127,7 +130,11 @@ func (r *Region) fill(at hlc.Timestamp, appendRows func() error) error {
 	if err := appendRows(); err != nil {
 		return err
 	}
-	r.image.Flush()
+	pacer := r.shelf.host.newPacer()
+	new(sweep).addKeys(&r.shelf.keys, []*Region{r}, pacer.pause)
+	if r.image != nil {
+		r.image.Flush()
+	}
 	r.settled = &version{through: at}
 	r.settled.show(0, r.columns)
 	r.shelf.steps.Add(1)
@@ -182,7 +189,7 @@ func (r *Region) damage(err error) error {
 // Bytes returns the memory that the region holds. It must not race with Advance.
 func (r *Region) Bytes() int64 {
 	c := r.codes.Load()
-	return c.Bytes() + c.scalarBytes + r.columns.bytes()
+	return c.Bytes() + c.scalarBytes + r.columns.bytes() + r.fieldIndexes().bytes()
 }
 
 // KeepFiles has the region's local files outlive it, for the next process to restore it from, unless they are damaged.
@@ -191,13 +198,7 @@ func (r *Region) KeepFiles() { r.keepFiles = !r.Damaged() }
 // Close frees the region at once, so no snapshot that has it may still be read.
 func (r *Region) Close() {
 	pacer := r.shelf.host.newUpkeepPacer()
-	for row := range r.columns.rows {
-		if row%keysAhead == 0 {
-			r.shelf.keys.expect(int(min(keysAhead, r.columns.rows-row)), func(i int) schema.Key { return r.columns.key(row + uint32(i)) })
-		}
-		r.shelf.keys.remove(r.columns.key(row), placeOf(r.slot, row))
-		pacer.step()
-	}
+	new(sweep).removeKeys(r, pacer.pause)
 	r.free()
 	r.shelf.returnSlot(r.slot)
 }
@@ -207,7 +208,11 @@ func (r *Region) free() {
 		c.close()
 	}
 	r.codes.Load().close()
+	r.fieldIndexes().close()
 	r.columns.free()
+	if r.shelf.host.FieldsOnly {
+		return
+	}
 	if r.keepFiles {
 		r.image.Flush()
 		_ = r.originals.file.Close()

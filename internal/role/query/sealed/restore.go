@@ -13,7 +13,6 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
-	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/data/vector"
 	"github.com/parcelbright/tidewater/internal/index/rabitq"
 	"github.com/parcelbright/tidewater/internal/role/query/image"
@@ -222,15 +221,6 @@ func (w *restoration) match() error {
 // addRows gives an empty region the image's rows. Each keeps its number, which locates its record in the
 // file of vectors. So those that are not live are added too, but without their codes and attributes.
 func (w *restoration) addRows(ctx context.Context, r *Region, pacer *pacer) error {
-	keys, indexed := &r.shelf.keys, uint32(0)
-	indexKeys := func() {
-		first := indexed
-		keys.expect(int(r.columns.rows-first), func(i int) schema.Key { return r.columns.key(first + uint32(i)) })
-		for ; indexed < r.columns.rows; indexed++ {
-			keys.add(r.columns.key(indexed), placeOf(r.slot, indexed))
-		}
-	}
-	defer indexKeys() // Close expects to find every row there.
 	visit := func(row *image.Row) {
 		number := r.columns.rows
 		if w.live.has(number) {
@@ -239,9 +229,6 @@ func (w *restoration) addRows(ctx context.Context, r *Region, pacer *pacer) erro
 			r.uniform.note(&r.columns, row.Cell)
 		} else {
 			r.columns.append(row.Key, nil, row.Fingerprint)
-		}
-		if r.columns.rows-indexed == keysAhead {
-			indexKeys()
 		}
 		pacer.step()
 	}

@@ -90,6 +90,9 @@ func (s scalars) specs() (specs []indexSpec) {
 func (s *Shelf) Index(regions ...*Region) (more bool) {
 	specs, pacer, total := s.demand.specs(), s.host.newUpkeepPacer(), 0
 	ranker := newRanker(&pacer)
+	for _, r := range regions {
+		r.extendPostings(&pacer)
+	}
 	// The indexes that are furthest on are finished first.
 	progress := func(a, b *Region) int { return b.ranked.count() - a.ranked.count() }
 	for _, r := range slices.SortedStableFunc(slices.Values(regions), progress) {
@@ -97,7 +100,7 @@ func (s *Shelf) Index(regions ...*Region) (more bool) {
 			return true
 		}
 		added, done := r.index(specs, ranker)
-		total, more = total+added, more || !done
+		total, more = total+added+r.extendCodes(&pacer, true)+r.extendPositions(), more || !done
 	}
 	return more
 }
@@ -108,7 +111,7 @@ func (r *Region) index(specs []indexSpec, ranker *ranker) (added int, done bool)
 	b := indexBuilder{Index: c.Index, columns: &r.columns, pacer: ranker.pacer}
 	kept, begun := c.scalars, r.ranked
 	r.ranked = nil
-	if !c.CanList(int(r.columns.rows)) {
+	if r.shelf.host.FieldsOnly || !c.CanList(int(r.columns.rows)) {
 		specs = nil
 	}
 	for _, spec := range specs {
@@ -137,6 +140,9 @@ func (r *Region) index(specs []indexSpec, ranker *ranker) (added int, done bool)
 // extendIndexes adds the region's newest rows to the scalar indexes that it has. It drops
 // those for which that is too much work, and Index makes them again.
 func (r *Region) extendIndexes(ranker *ranker) {
+	r.extendPostings(ranker.pacer)
+	r.extendCodes(ranker.pacer, false)
+	r.extendPositions()
 	c := r.codes.Load()
 	if len(c.scalars) == 0 || c.scalars[0].rows == r.columns.rows {
 		return

@@ -61,7 +61,7 @@ func TestAScanGivesTheLowestKeysThatPass(t *testing.T) {
 		for _, source := range filters {
 			which, err := filter.Parse(source, s, nil)
 			must(t, err)
-			for _, c := range []struct{ limit, excluded int }{{1, 0}, {10, 0}, {10, 1000}, {300, 3}, {6000, 0}} {
+			for _, c := range []struct{ limit, excluded int }{{1, 0}, {10, 0}, {10, 1000}, {300, 3}, {500, 0}, {700, 1000}, {6000, 0}} {
 				q := read.Request{
 					Source:     read.Source{From: read.AllRows},
 					Filter:     which,

@@ -17,6 +17,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/index/postings"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -28,6 +29,8 @@ type Host struct {
 	// disk. It may be changed before the host is used, and so may MeasureDisk.
 	VectorCache int64
 	MeasureDisk func() disk.Space
+	// FieldsOnly may be set then too. Regions then answer only requests that have a Field, and use no disk.
+	FieldsOnly bool
 
 	cachedBytes atomic.Int64           // the sum of the shelves'
 	inMemory    atomic.Pointer[Region] // see MakeRoomForReload
@@ -39,14 +42,16 @@ type Host struct {
 	lastSearch  atomic.Int64  // in seconds since started
 	searches    atomic.Uint64 // ever begun
 	turns       turns
+	flows       flows
 }
 
 // NewHost returns a Host that keeps its regions' files in dir.
 func NewHost(store blob.Store, dir string) *Host {
 	h := &Host{
 		VectorCache: NoLimit, MeasureDisk: func() disk.Space { return disk.Measure(dir) }, fetcher: segment.NewReadFetcher(store),
-		store: store, dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
+		dir: dir, loaders: make(chan struct{}, max(1, cpu.Cores()/2)),
 	}
+	h.store = pacedStore{store, h}
 	h.lastSearch.Store(-quietAfter)
 	return h
 }
@@ -68,6 +73,8 @@ type Shelf struct {
 	opener segment.Opener // until the end of a batch of loads; see Expect
 	steps  atomic.Uint64
 	demand demand
+	// postingFields are those whose postings every region keeps.
+	postingFields atomic.Pointer[[]postings.Field]
 	// cachedBytes is how much of Host.VectorCache the regions use.
 	cachedBytes atomic.Int64
 	ownedBytes  atomic.Int64 // what the owned regions would use; see SetOwned
@@ -80,7 +87,9 @@ type Shelf struct {
 
 // NewShelf returns an empty shelf for a collection's regions.
 func (h *Host) NewShelf(s *schema.Schema) *Shelf {
-	return &Shelf{host: h, schema: s, taken: []bool{true}} // the key index reserves slot 0
+	shelf := &Shelf{host: h, schema: s, taken: []bool{true}} // the key index reserves slot 0
+	shelf.postingFields.Store(new(postings.FieldsOf(s)))
+	return shelf
 }
 
 // Bytes returns the memory that the shelf holds, apart from its regions'.

@@ -1,7 +1,9 @@
 package sealed
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -39,11 +41,14 @@ func (h *Host) spareDisk() int64 {
 
 // hasRoom reports whether the shelf may cache some more bytes. The vectors of all collections together
 // leave a third of their size spare, for compaction and for the other roles that share the disk.
-func (s *Shelf) hasRoom(bytes int64) bool {
+func (s *Shelf) hasRoom(bytes int64) bool { return s.hasRoomAnd(bytes, 0) }
+
+// hasRoomAnd is hasRoom, with some more bytes to be left on the disk.
+func (s *Shelf) hasRoomAnd(bytes, margin int64) bool {
 	if bytes > s.roomUnder(s.host.VectorCache) {
 		return false
 	}
-	return bytes <= s.roomUnder(view.AssuredVectorBytes) || s.host.spareDisk()-bytes >= (s.host.cachedBytes.Load()+bytes)/3
+	return bytes <= s.roomUnder(view.AssuredVectorBytes) || s.host.spareDisk()-bytes-margin >= (s.host.cachedBytes.Load()+bytes)/3
 }
 
 // overflows reports whether the shelf should give up some of the vectors that it has cached.
@@ -59,26 +64,35 @@ func (s *Shelf) addCached(bytes int64) {
 // HasAllVectors reports whether no read of the region needs the object store.
 func (r *Region) HasAllVectors() bool { return r.originals.firstRefined.Load() == math.MaxUint32 }
 
-// ToReload returns one of the regions that should be loaded afresh, or nil. Either it lacks vectors for which there
-// is room now, or it has vectors for which there is none. Nothing is given up while freeing is true, which says
-// that other regions are about to release their room. If watch is true, the answer depends on the disk's free
+// regainMargin is the share of the cached bytes that the disk must also have spare before vectors are fetched again. A node at the
+// edge of its disk would otherwise reload a region whenever a compaction freed some room, and lose those vectors at the next seal.
+const regainMargin = 16
+
+// ToReload returns one of the regions that should be loaded afresh, or nil. It prefers those that come first. Either it
+// has vectors for which there is no room, or it lacks some and there is now room for those of all the regions. Nothing is given up while
+// freeing is true, which says that other regions are about to release their room. If watch is true, the answer depends on the disk's free
 // space, and the caller should ask again soon. It must not race with Advance.
 func (s *Shelf) ToReload(regions []*Region, freeing bool) (reload *Region, watch bool) {
-	var largest, smallestLacking *Region
+	var mostCached, lackedBytes int64
+	var lacking *Region
 	for _, r := range regions {
-		if r.originals.cachedBytes > 0 && (largest == nil || r.originals.cachedBytes > largest.originals.cachedBytes) {
-			largest = r
-		}
-		if !r.HasAllVectors() && (smallestLacking == nil || r.columns.rows < smallestLacking.columns.rows) {
-			smallestLacking = r
+		mostCached = max(mostCached, r.originals.cachedBytes)
+		if !r.HasAllVectors() {
+			lacking = cmp.Or(lacking, r)
+			lackedBytes += s.recordBytes(int64(r.columns.rows)+int64(r.buried)) - r.originals.cachedBytes
 		}
 	}
-	watch = s.roomUnder(view.AssuredVectorBytes) < 0 || smallestLacking != nil && s.host.VectorCache > view.AssuredVectorBytes
+	watch = s.roomUnder(view.AssuredVectorBytes) < 0 || lacking != nil && s.host.VectorCache > view.AssuredVectorBytes
 	if !freeing && s.overflows() {
-		return largest, watch
+		i := slices.IndexFunc(regions, func(r *Region) bool { return 2*r.originals.cachedBytes > mostCached })
+		if i < 0 {
+			return nil, watch
+		}
+		return regions[i], watch
 	}
-	if smallestLacking != nil && s.hasRoom(s.recordBytes(int64(smallestLacking.columns.rows+uint32(smallestLacking.buried)))) {
-		return smallestLacking, watch
+	// The new copy is made beside the old.
+	if lacking != nil && s.hasRoomAnd(lackedBytes+lacking.originals.cachedBytes, s.host.cachedBytes.Load()/regainMargin) {
+		return lacking, watch
 	}
 	return nil, watch
 }

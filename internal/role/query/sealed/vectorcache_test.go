@@ -47,6 +47,37 @@ func TestTheVectorCacheFollowsTheDisk(t *testing.T) {
 	expect("with room again", lacking, lacking, false)
 }
 
+func TestANodeAtTheEdgeOfItsDiskReloadsNothing(t *testing.T) {
+	const gib = 1 << 30
+	f := newLoanFixture(t, vector.L2, dim)
+	shelf, free := f.newShelf(f.store, NoLimit), int64(5*gib)
+	shelf.host.MeasureDisk = func() disk.Space { return disk.Space{Total: 25 * gib, Free: free} }
+	shelf.addCached(12 * gib) // as if it had many other regions
+	var regions []*Region
+	for range 3 {
+		r, err := shelf.Load(t.Context(), &f.view.Regions[0], f.metric)
+		must(t, err)
+		regions = append(regions, f.serve(r).Region)
+	}
+	// The edge is at 4 GiB for the reserves, and a third of what is cached. Each region adds a third of its own size.
+	const edge = 8 * gib
+	region := shelf.recordBytes(loanRows) * 4 / 3
+	for _, c := range []struct {
+		when string
+		free int64
+		want *Region
+	}{
+		{"when a compaction has freed room for all", edge + 10*region, nil},
+		{"with the margin, and room for some", edge + 12*gib/regainMargin + 2*region, nil},
+		{"with the margin, and room for all", edge + 12*gib/regainMargin + 4*region, regions[0]},
+	} {
+		free = c.free
+		if got, _ := shelf.ToReload(regions, false); got != c.want {
+			t.Errorf("%s, a region is reloaded: %t", c.when, got != nil)
+		}
+	}
+}
+
 func TestACompactionsInputAndOutputCountOnce(t *testing.T) {
 	f := newLoanFixture(t, vector.L2, dim)
 	shelf := f.newShelf(f.store, 4*(dim+trailerLen)*loanRows*5/4)

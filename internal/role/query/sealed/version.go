@@ -23,6 +23,9 @@ type version struct {
 // when each view adds sixteen deltas.
 const maxTentative = 96
 
+// spareWords of a draft's bitmap hold the rows that a usual delta adds, so that it is copied only once.
+const spareWords = 16
+
 // next returns a draft of the version after a delta.
 func (v *version) next(delta view.Delta) *version {
 	draft := *v
@@ -38,7 +41,7 @@ func (v *version) holds(row uint32, key schema.Key) bool {
 // hide kills a live row.
 func (v *version) hide(row uint32) {
 	if v.shared {
-		v.live, v.shared = slices.Clone(v.live), false
+		v.live, v.shared = append(make(bitmap, 0, len(v.live)+spareWords), v.live...), false
 	}
 	v.live.remove(row)
 	v.count--
@@ -48,7 +51,12 @@ func (v *version) hide(row uint32) {
 // show makes live the rows of c from first onward. Any before those that the
 // version never had, because an abandoned view added them, stay hidden.
 func (v *version) show(first uint32, c columns) {
-	v.columns, v.live, v.shared = c, v.live.copyFor(c.rows), false
+	if words := int(c.rows+63) / 64; v.shared || words > cap(v.live) {
+		v.live = v.live.copyFor(c.rows)
+	} else {
+		v.live = v.live[:words]
+	}
+	v.columns, v.shared = c, false
 	for row := first; row < c.rows; row++ {
 		v.live.add(row)
 		v.digest += c.hash(row)

@@ -37,12 +37,21 @@ func (l *leader) overfull() bool { return l.segment.Size() > l.MaxBacklog+l.MaxB
 func (l *leader) admit(now Now, e *entry, p *proposal) {
 	wall, overfull, checked := l.logClock(now), l.overfull(), 0
 	late := lateCheck{leader: l, entry: e}
-	e.writes, p.waiters = make([]write, 0, len(l.queue)), make([]waiter, 0, len(l.queue))
-	for s := range l.dequeue(e, l.stamped.Next(wall)) {
+	attempts, writes := 0, 0
+	for s := range l.queue.first(expectedIDs) {
+		l.ids.expect(s.ID)
+		attempts++
+		if !s.Guard.DryRun {
+			writes++
+		}
+	}
+	e.writes, p.waiters = make([]write, 0, writes), make([]waiter, 0, attempts)
+	mayCheck := func() bool { return checked < maxCheckedKeys }
+	for s := range l.dequeue(e, l.stamped.Next(wall), mayCheck) {
 		outcome := protocol.Outcome{Number: s.Number, Time: l.timeOf(s.ID)}
 		if outcome.Time == 0 {
 			t := e.time.Next(wall)
-			late.past, late.missed, late.needs = s.past, s.gateway.missed, needs{}
+			late.past, late.missed, late.sender, late.needs, late.versioned = s.past, s.gateway.missed, s.gateway.id, needs{}, nil
 			var edit rebasedEdit
 			if s.Edit != nil {
 				edit, outcome.Verdict = late.judgeEdit(s.Attempt, p, t, overfull)
@@ -63,10 +72,12 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 				outcome.Skipped = append(covered, edit.skipped...)
 				if s.Guard.AsOf != 0 {
 					outcome.Skipped = late.importWouldSkip(s.Attempt, p)
+				} else if s.Guard.Version.Absent {
+					outcome.Skipped = late.finallyDeleted(s.Attempt)
 				}
 			} else if outcome.Verdict == protocol.Applied {
 				outcome.Time, l.proposedIDs[s.ID] = t, t
-				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
+				w := write{Change: growing.Change{Time: t, Write: s.Write, Cause: s.Guard.Cause, Audit: s.Audit, Names: s.Guard.Names}, id: s.ID, expiry: s.Expiry, sent: s.Sent, clientExpiry: s.ClientExpiry}
 				condition := s.Condition
 				if !isFilterStep(s.Attempt) {
 					w.fingerprint, w.sent = late.fingerprintOf(&s.Guard), cmp.Or(s.Guard.Began, s.Sent)
@@ -75,6 +86,9 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					condition.OrMatches = nil
 				}
 				w.Deletes = owed
+				if s.Guard.AuditOnly {
+					w.Deletes, w.AuditOnly = nil, owed
+				}
 				if len(owed) > 0 && isAhead(s.Guard.Stated, t) {
 					w.sent = s.Guard.Stated
 				}
@@ -83,16 +97,26 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 					w.Edit = l.notesEdits() && !s.Edit.Inherits
 				} else if s.Guard.Returned {
 					checked += late.spareRelisted(&w, condition.UnchangedSince)
+				} else if s.Guard.Version.Absent && condition.Set() {
+					checked += late.skipListed(&w, &condition)
 				} else if condition.FromClient {
 					checked += late.applyClientCondition(&w, &condition)
 				} else if condition.Set() {
-					checked += l.applyCondition(&w, &condition, e)
+					checked += late.applyCondition(&w, &condition)
 				}
 				w.skipped = append(w.skipped, covered...)
 				l.enforceBans(&w, s.Attempt, p)
 				if s.Guard.AsOf != 0 {
 					checked += late.trimImport(&w, s.Attempt)
 				}
+				if s.Edit != nil && s.Edit.Inherits {
+					w.amendment.leaveOut(w.skipped)
+				}
+				if s.Edit == nil || s.Edit.Inherits && !s.Guard.IsImport() {
+					w.listedAtAttr = s.Guard.ListedAtAttr
+					w.dateListings()
+				}
+				w.Versions, w.Carried = late.versionsOf(w.Deletes, s.Guard.Version), s.Guard.Carried.Entries
 				deletes := w.DeleteMemory()
 				p.deletes += deletes
 				l.proposedDeletes += deletes
@@ -105,9 +129,6 @@ func (l *leader) admit(now Now, e *entry, p *proposal) {
 			outcome.Skipped = l.skippedBy(outcome.Time, e)
 		}
 		p.waiters = append(p.waiters, waiter{s.gateway, outcome, s.Takedown && !s.Guard.DryRun && outcome.Verdict == protocol.Applied})
-		if checked >= maxCheckedKeys {
-			break
-		}
 	}
 }
 
@@ -133,6 +154,9 @@ func (l *leader) judge(a *protocol.Attempt, t hlc.Timestamp, overfull bool, late
 		return protocol.Redefined
 	}
 	if overfull && (a.Write.Rows.Len() > 0 || a.Edit != nil) || !l.roomForDeletes(a) || !l.canRemember(a, t) {
+		return protocol.Busy
+	}
+	if !late.knowsVersions(a) {
 		return protocol.Busy
 	}
 	if a.Guard.Returned && !late.knowsListings(a) {
@@ -181,7 +205,7 @@ func (l *leader) canRemember(a *protocol.Attempt, t hlc.Timestamp) bool {
 	if a.ClientExpiry {
 		from = hlc.At(l.clock.median)
 	}
-	held, life := len(l.retries)+len(l.proposedIDs), a.Expiry.Time().Sub(from.Time())
+	held, life := l.retries.count+len(l.proposedIDs), a.Expiry.Time().Sub(from.Time())
 	hasRoom := held < maxRetryIDs/2 || life <= briefRetryLife || held < maxRetryIDs && life <= usualRetryLife
 	return hasRoom || a.Takedown && l.paceDelete(t.Time(), life)
 }
@@ -199,4 +223,4 @@ func (l *leader) paceDelete(now time.Time, life time.Duration) bool {
 }
 
 // timeOf returns the time of the committed or proposed write that has an ID, or 0.
-func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids[id], l.proposedIDs[id]) }
+func (l *leader) timeOf(id [16]byte) hlc.Timestamp { return max(l.ids.get(id), l.proposedIDs[id]) }

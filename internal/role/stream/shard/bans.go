@@ -190,5 +190,5 @@ func (r *Replica) LostBans(ledger BanRepair) []ban.Record {
 // Until it does, it takes no inserts as a leader.
 func (r *Replica) Bans() (keys int, complete bool) { return r.bans.set.Keys(), !r.bans.incomplete }
 
-// BanRecords returns how many different bans and lifts the replica knows of, sealed or not.
-func (r *Replica) BanRecords() int { return r.bans.set.Len() }
+// BanRecords returns how many different bans and lifts the replica knows of, sealed or not, and their checksum.
+func (r *Replica) BanRecords() (int, ban.Checksum) { return r.bans.set.Len(), r.bans.set.Checksum() }

@@ -12,13 +12,11 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
-// The leader checks a conditional write against the writes that follow its snapshot. That
-// is usually a few milliseconds of the log, so it scans them, and unconditional writes pay
-// for no index. The check runs on the Raft goroutine, so its cost has limits. A key that
-// cannot be checked within them is skipped, which is always safe.
+// The leader checks a conditional write against the writes that follow its snapshot. The check runs on the Raft
+// goroutine, so its cost has limits. A key that cannot be checked within them is skipped, which is always safe.
 const (
 	// maxCheckedKeys is how many later writes' keys one check may scan. A round takes no
-	// more attempts once its checks have done that much work.
+	// more attempts that need a check once it has done that much work.
 	maxCheckedKeys = 1 << 18
 	// maxFilterWork bounds the filter evaluation in one check, in the units of filter.Expr.Work.
 	maxFilterWork = 1 << 24
@@ -40,19 +38,20 @@ func isFilterStep(a *protocol.Attempt) bool {
 	return a.Takedown && a.Guard.Unkeyed && a.Condition.Set()
 }
 
-// applyCondition removes from w the keys that do not meet c, and records them in w.skipped.
-// The entry e is the one being built. It returns the work done, counted in keys.
-func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work int) {
-	if c.AutoIDs && l.upserts.covers(c.UnchangedSince) {
-		return l.upserts.check(w, c.UnchangedSince)
+// applyCondition removes from w the keys that do not meet a condition, and records them in w.skipped.
+// It returns the work done, counted in keys.
+func (c *lateCheck) applyCondition(w *write, condition *protocol.Condition) (work int) {
+	since, orMatches := condition.UnchangedSince, condition.OrMatches
+	if condition.AutoIDs && c.leader.upserts.covers(since) {
+		return c.checkAutoIDs(w, since)
 	}
-	later, work, ok := l.changesAfter(c.UnchangedSince, e)
+	later, work, ok := c.lastChanges(since, maxCheckedKeys, w.Deletes, w.Rows.Keys)
 	if !ok {
 		w.Write, w.skipped = partition(&w.Write, func(schema.Key) bool { return false })
 		return 0
 	}
 	states := newestStates(&w.Write, later)
-	filterWork, workPerByte := 0, c.OrMatches.Work()
+	filterWork, workPerByte := 0, orMatches.Work()
 	var meter filter.Meter
 	meter.Pause = func() error {
 		if meter.Work() > maxMeteredWork {
@@ -66,11 +65,11 @@ func (l *leader) applyCondition(w *write, c *protocol.Condition, e *entry) (work
 			return true
 		}
 		cost := workPerByte * (1 + len(key.Str) + len(state.attrs))
-		if c.OrMatches == nil || state.deleted || filterWork+cost > maxFilterWork {
+		if orMatches == nil || state.deleted || filterWork+cost > maxFilterWork {
 			return false
 		}
 		filterWork += cost
-		return meter.Match(c.OrMatches, key, state.attrs)
+		return meter.Match(orMatches, key, state.attrs)
 	}
 	w.Write, w.skipped = partition(&w.Write, meets)
 	filterWork = max(filterWork, int(meter.Work())/(maxMeteredWork/maxFilterWork))
@@ -83,7 +82,7 @@ func (c *lateCheck) applyClientCondition(w *write, condition *protocol.Condition
 	since := condition.UnchangedSince
 	ours := c.leader.firstEntry() <= since && since < w.Time
 	if ours && max(c.mark(insertedKeys), c.mark(deletedKeys)) > since {
-		return c.leader.applyCondition(w, condition, c.entry)
+		return c.applyCondition(w, condition)
 	}
 	work = len(w.Deletes) + w.Rows.Len()
 	w.Write, w.skipped = partition(&w.Write, func(key schema.Key) bool {
@@ -124,11 +123,20 @@ func (u *upsertLog) note(c *growing.Change, autoIDs bool) {
 
 func (u *upsertLog) covers(since hlc.Timestamp) bool { return u.after != 0 && since >= u.after }
 
-// check skips the rows of w whose keys have been upserted after a time that u covers. It returns the work done.
-func (u *upsertLog) check(w *write, since hlc.Timestamp) (work int) {
-	later := u.keys[sort.Search(len(u.keys), func(i int) bool { return u.keys[i].time > since }):]
+// checkAutoIDs skips the rows of w whose keys have been upserted after a time that the upsertLog covers. It returns the work done.
+func (c *lateCheck) checkAutoIDs(w *write, since hlc.Timestamp) (work int) {
+	upserted := c.leader.upserts.keys
+	later := upserted[sort.Search(len(upserted), func(i int) bool { return upserted[i].time > since }):]
 	if len(later) == 0 {
 		return 0
+	}
+	isWritten := func(key schema.Key) bool {
+		_, found := c.find(insertedKeys, key.Hash(), since)
+		return found
+	}
+	// The table of recent writes nearly always clears the rows, at a cost that does not grow while they wait.
+	if len(later) > w.Rows.Len() && c.mark(insertedKeys) <= since && !slices.ContainsFunc(w.Rows.Keys, isWritten) {
+		return w.Rows.Len()
 	}
 	taken, anyTaken := make(map[uint64]bool, w.Rows.Len()), false
 	for _, key := range w.Rows.Keys {
@@ -149,18 +157,31 @@ func (u *upsertLog) check(w *write, since hlc.Timestamp) (work int) {
 // and their number of keys. That includes the uncommitted ones: if the next write commits, so
 // have they. It returns false if the log has been trimmed past t, or if they are too many.
 func (l *leader) changesAfter(t hlc.Timestamp, e *entry) (changes []*growing.Change, keys int, ok bool) {
-	// The segment's slice has no spare capacity, so appending to it makes a copy.
+	return l.changesWithin(t, e, maxCheckedKeys)
+}
+
+// changesWithin is changesAfter with another bound on their keys, which also bounds the cost of failing.
+func (l *leader) changesWithin(t hlc.Timestamp, e *entry, most int) (changes []*growing.Change, keys int, ok bool) {
 	changes, err := l.segment.Changes(t, l.newest)
 	if err != nil {
 		return nil, 0, false
 	}
-	for w := range l.uncommitted(e) {
-		changes = append(changes, &w.Change)
+	fits := func(c *growing.Change) bool {
+		keys += len(c.Deletes) + c.Rows.Len()
+		return keys <= most
 	}
 	for _, c := range changes {
-		keys += len(c.Deletes) + c.Rows.Len()
+		if !fits(c) {
+			return nil, 0, false
+		}
 	}
-	return changes, keys, keys <= maxCheckedKeys
+	for w := range l.uncommitted(e) {
+		if !fits(&w.Change) {
+			return nil, 0, false
+		}
+		changes = append(changes, &w.Change) // The segment's slice has no spare capacity, so this makes a copy.
+	}
+	return changes, keys, true
 }
 
 // uncommitted yields the writes that this leader has stamped and not yet applied, oldest first.
@@ -233,9 +254,8 @@ func partition(w *schema.Write, keep func(schema.Key) bool) (kept schema.Write, 
 // skippedBy returns the keys that the write stamped t skipped, so that every attempt at a
 // write gets the same answer, from any leader.
 func (l *leader) skippedBy(t hlc.Timestamp, e *entry) []schema.Key {
-	i := sort.Search(len(l.retries), func(i int) bool { return l.retries[i].time >= t })
-	if i < len(l.retries) && l.retries[i].time == t {
-		return l.retries[i].skipped
+	if x := l.retries.at(t); x != nil {
+		return x.skipped
 	}
 	for w := range l.uncommitted(e) {
 		if w.Time == t {

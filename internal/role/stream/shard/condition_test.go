@@ -34,7 +34,7 @@ func TestAConditionSeesEveryLaterWrite(t *testing.T) {
 	})}}
 	l.segment.Trim(10)
 	l.proposals = []proposal{{writes: []write{put(39, 3, "draft"), put(40, 4, "draft"), put(41, 5, "draft")}}}
-	building := &entry{writes: []write{put(50, 4, "live"), {Change: growing.Change{Time: 51, Write: schema.Write{Deletes: []schema.Key{{Int: 5}}}}}}}
+	building := &entry{time: 51, writes: []write{put(50, 4, "live"), {Change: growing.Change{Time: 51, Write: schema.Write{Deletes: []schema.Key{{Int: 5}}}}}}}
 
 	drafts := `state like "draft%"`
 	for name, c := range map[string]struct {
@@ -53,7 +53,7 @@ func TestAConditionSeesEveryLaterWrite(t *testing.T) {
 		for key := range int64(6) {
 			w.Deletes = append(w.Deletes, schema.Key{Int: key + 1})
 		}
-		l.applyCondition(&w, &protocol.Condition{UnchangedSince: c.since, OrMatches: c.filter}, building)
+		(&lateCheck{leader: l, entry: building}).applyCondition(&w, &protocol.Condition{UnchangedSince: c.since, OrMatches: c.filter})
 		same := func(key schema.Key, n int64) bool { return key.Int == n }
 		if !slices.EqualFunc(w.skipped, c.skipped, same) || len(w.Deletes)+len(w.skipped) != 6 {
 			t.Errorf("%s: deleted %v and skipped %v, want %v skipped", name, w.Deletes, w.skipped, c.skipped)
@@ -74,7 +74,7 @@ func TestAnInsertWithAutoIDsIsCheckedOnlyAgainstUpserts(t *testing.T) {
 	expectSkipped := func(since hlc.Timestamp, want ...int64) {
 		t.Helper()
 		w := rows(101, 1, 3)
-		l.applyCondition(w, &protocol.Condition{UnchangedSince: since, AutoIDs: true}, &entry{})
+		(&lateCheck{leader: l, entry: &entry{}}).applyCondition(w, &protocol.Condition{UnchangedSince: since, AutoIDs: true})
 		if !slices.EqualFunc(w.skipped, want, func(key schema.Key, n int64) bool { return key.Int == n }) || w.Rows.Len()+len(want) != 3 {
 			t.Errorf("since %d, it skipped %v and kept %v; want %v skipped", since, w.skipped, w.Rows.Keys, want)
 		}

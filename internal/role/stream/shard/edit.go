@@ -39,12 +39,14 @@ type keyState struct {
 }
 
 // judgeEdit is judgeWithBans for an edit. The guard looks only at the keys that it
-// would write, so a feed of prices is not challenged for each listing that has been taken down.
+// would write, so a series of price changes is not challenged for each listing that has been taken down.
 func (c *lateCheck) judgeEdit(a *protocol.Attempt, p *proposal, t hlc.Timestamp, overfull bool) (rebasedEdit, protocol.Verdict) {
 	edit, verdict := c.rebase(a, p)
 	amended := *a
 	if verdict == protocol.Applied {
 		edit.write = edit.applyTo(a.Write)
+	}
+	if verdict == protocol.Applied && !a.Edit.Inherits { // An upsert keeps its keys, and the record's answer has them in the order that was sent.
 		amended.Write = edit.write
 	}
 	if guarded, keys := c.leader.judgeWithBans(&amended, p, t, overfull, c); guarded != protocol.Applied {
@@ -65,22 +67,27 @@ func (a *amendment) addsKeyTo(w *schema.Write) bool {
 }
 
 // rebaseEdit works out what an edit does as the next write of p.
-func (c *lateCheck) rebaseEdit(edit *protocol.Edit, p *proposal) (rebasedEdit, protocol.Verdict) {
-	later, work, ok := c.leader.changesAfter(edit.ReadAt, c.entry)
+func (c *lateCheck) rebaseEdit(a *protocol.Attempt, p *proposal) (rebasedEdit, protocol.Verdict) {
+	edit := a.Edit
+	later, work, ok := c.lastChangesOrStale(edit.ReadAt, edit.Patches.Keys)
 	if !ok {
 		return rebasedEdit{}, protocol.Stale
 	}
 	changed := changedRows(edit.Patches.Keys, later)
 	// A ban that was copied from a backup or another cluster can precede the delete of its row.
-	if bans := c.leader.bansBefore(p); len(bans) > 0 {
+	bans := c.leader.bansBefore(p)
+	if len(bans) > 0 {
 		for _, key := range edit.Patches.Keys {
 			if bans.Banned(key) {
 				changed[key] = keyState{presence: schema.TakenDown}
 			}
 		}
 	}
-	if edit.OnMissing == schema.InsertMissing && !c.findTakenDown(edit.Missing, changed) {
+	if edit.OnMissing == schema.InsertMissing && !c.findTakenDown(absentKeys(a), changed) {
 		return rebasedEdit{work: work}, protocol.Busy
+	}
+	if verdict := c.findDeleteVersions(a, changed, bans); verdict != protocol.Applied {
+		return rebasedEdit{work: work}, verdict
 	}
 	hasChanged := func(key schema.Key) bool {
 		_, found := changed[key]
@@ -179,6 +186,11 @@ func (a *amendment) applyTo(sent schema.Write) schema.Write {
 		amended.Tags = append(amended.Tags, tag)
 	}
 	return amended
+}
+
+// leaveOut has the amendment write no row for some keys.
+func (a *amendment) leaveOut(keys []schema.Key) {
+	a.replaced, a.rows = append(a.replaced, keys...), without(schema.Write{Rows: a.rows}, keys).Rows
 }
 
 // Encode implements codec.Encoder.

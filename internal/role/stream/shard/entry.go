@@ -8,6 +8,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
@@ -37,13 +38,20 @@ const (
 	writeBans      = codec.Tag(2) | codec.Required
 	writeAmendment = codec.Tag(3) | codec.Required
 	writeCause     = codec.Tag(4)
-	writeEdit      = codec.Tag(5) // has no contents, and needs compat.Attributed
-	writeSending   = codec.Tag(9) // needs compat.Stamped
+	writeEdit      = codec.Tag(5)                   // has no contents, and needs compat.Attributed
+	writeAudit     = codec.Tag(6) | codec.Required  // needs compat.Audited
+	writeAuditOnly = codec.Tag(7) | codec.Required  // likewise
+	writeSending   = codec.Tag(9)                   // needs compat.Stamped
+	writeListedAt  = codec.Tag(12) | codec.Required // needs compat.Audited
+	writeNames     = codec.Tag(14) | codec.Required // likewise
+	writeVersions  = codec.Tag(15) | codec.Required // needs compat.Retained
+	writeCarried   = codec.Tag(16) | codec.Required // likewise
 )
 
 // The extensions of a snapshot.
 const (
-	snapshotBans = codec.Tag(1) | codec.Required
+	snapshotBans     = codec.Tag(1) | codec.Required
+	snapshotVersions = codec.Tag(15) | codec.Required // needs compat.Retained
 )
 
 // earlierLayout explains bytes that passed the log's checksum, have a known version, and do not decode.
@@ -103,6 +111,8 @@ type write struct {
 	staged       bool   // the entry has only the time, and the chunks of earlier entries have the rest, skipped rows included
 	// amendment is set if the write is an edit. If that is staged, it takes the place of skipped in turning the chunks into the Change.
 	amendment *amendment
+	// listedAtAttr, unless zero, is the attribute in which the rows have the write's time. The chunks of a staged write lack that.
+	listedAtAttr uint8
 }
 
 // follows reports whether the entry's times rise from t.
@@ -182,14 +192,32 @@ func (x *write) encode(w *codec.Writer) {
 	if x.Cause != schema.Takedown {
 		w.Extension(writeCause, func() { w.Byte(byte(x.Cause)) })
 	}
+	if x.Audit != "" {
+		w.Extension(writeAudit, func() { w.Text(string(x.Audit)) })
+	}
+	if len(x.AuditOnly) > 0 {
+		w.Extension(writeAuditOnly, func() { schema.EncodeKeys(w, x.AuditOnly) })
+	}
 	if x.staged && x.amendment != nil {
 		w.Extension(writeAmendment, func() { x.amendment.Encode(w) })
+	}
+	if x.Names != "" {
+		w.Extension(writeNames, func() { w.Text(string(x.Names)) })
+	}
+	if x.Versions != nil {
+		w.Extension(writeVersions, func() { x.Versions.Encode(w) })
+	}
+	if x.Carried != "" {
+		w.Extension(writeCarried, func() { w.Text(x.Carried) })
 	}
 	if x.Edit {
 		w.Extension(writeEdit, func() {})
 	}
 	if x.sending != 0 {
 		w.Extension(writeSending, func() { w.Uint32(x.sending) })
+	}
+	if x.staged && x.listedAtAttr != 0 {
+		w.Extension(writeListedAt, func() { w.Byte(x.listedAtAttr) })
 	}
 	w.EndExtensions()
 }
@@ -213,13 +241,26 @@ func (x *write) decode(r *codec.Reader, version byte, decoder *schema.WriteDecod
 			x.Bans = ban.Decode(r)
 		case writeCause:
 			x.Cause = schema.DeleteCause(r.Byte())
+		case writeAudit:
+			x.Audit = audit.Cause(r.Text())
+		case writeAuditOnly:
+			x.AuditOnly = schema.DecodeKeys(r)
 		case writeAmendment:
 			x.amendment = new(amendment)
 			x.amendment.Decode(r)
+		case writeNames:
+			x.Names = schema.RowNames(r.Text())
+		case writeVersions:
+			x.Versions = new(schema.DeleteVersions)
+			x.Versions.Decode(r)
+		case writeCarried:
+			x.Carried = r.Text()
 		case writeEdit:
 			x.Edit = true
 		case writeSending:
 			x.sending = r.Uint32()
+		case writeListedAt:
+			x.listedAtAttr = r.Byte()
 		default:
 			return false
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // The catalog is in the object store, and a gateway's copy of it can be any age. So the log
-// also holds the collection's epoch, and tells it to the gateways in every feed and reply. A
+// also holds the collection's epoch, and tells it to the gateways in every reply and piece of the replication stream. A
 // gateway does not answer from a definition that is older than an epoch it has been told.
 // An entry that raises the epoch waits for the lease holders exactly as a delete does.
 

@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
+	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/audit"
 	"github.com/parcelbright/tidewater/internal/storage/growing"
 )
 
@@ -37,7 +39,7 @@ func (r *Replica) Inspect() protocol.Inspection {
 // They include those that it does not know to have committed, since a restart forgets that.
 func (r *Replica) Unsealed() (writes []protocol.MirroredWrite) {
 	add := func(c *growing.Change) {
-		writes = append(writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Written: c.Rows.Keys, Deletes: c.Deletes, Bans: c.Bans})
+		writes = append(writes, protocol.MirroredWrite{Time: c.Time, Rows: c.Rows.Len(), Written: c.Rows.Keys, Deletes: c.Deletes, Bans: c.Bans, Audit: c.Audit})
 	}
 	for _, c := range r.segment.Since(0) {
 		add(c)
@@ -64,7 +66,7 @@ func (r *Replica) Force(order *protocol.Force) error {
 	}
 	e := entry{time: max(in.Newest, order.After, order.Sealed) + 1, floor: order.Sealed, epoch: order.Epoch}
 	if len(order.Deletes) > 0 {
-		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}}})
+		e.writes = append(e.writes, write{Change: growing.Change{Time: e.time, Write: schema.Write{Deletes: order.Deletes}, Audit: r.auditOfForce()}})
 	}
 	if len(order.Bans) > 0 {
 		e.time++
@@ -73,4 +75,12 @@ func (r *Replica) Force(order *protocol.Force) error {
 	r.RaiseEpoch(order.Epoch) // A leader may admit writes before it has applied the entry.
 	_, err := r.Log.Force(order.LogEpoch, codec.Marshal(&e))
 	return err
+}
+
+// auditOfForce returns what the audit log says of the deletes that a force repeats.
+func (r *Replica) auditOfForce() audit.Cause {
+	if r.Allows == nil || !r.Allows(compat.Audited) {
+		return ""
+	}
+	return audit.NewCause(audit.Recovery, "", "repeats a delete that the lost log had committed")
 }

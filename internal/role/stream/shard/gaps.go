@@ -79,8 +79,8 @@ func (m *memory) noteGap(t hlc.Timestamp) {
 		return
 	}
 	m.gaps = m.gaps.with(m.newest, t)
-	for i := range m.retries {
-		if x := &m.retries[i]; !x.clientExpiry && x.expiry >= m.newest {
+	for x := range m.retries.all() {
+		if !x.clientExpiry && x.expiry >= m.newest {
 			x.expiry += t - m.newest
 		}
 	}

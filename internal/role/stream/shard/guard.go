@@ -21,14 +21,16 @@ type lateCheck struct {
 	indexed [tables]hlc.Timestamp
 
 	// The rest concerns the attempt that is being checked.
-	flags    protocol.GuardFlags
-	takedown bool
-	autoIDs  bool
-	onlyOnce bool              // any repetition would do harm, even if its keys have not changed
-	past     *lastwrite.Answer // what the durable record says of it, or nil
-	missed   hlc.Timestamp     // gateway.missed, of its sender
-	leftOut  []schema.Key      // see judgeImport
-	needs    needs             // what else the record could have settled
+	flags     protocol.GuardFlags
+	takedown  bool
+	autoIDs   bool
+	onlyOnce  bool              // any repetition would do harm, even if its keys have not changed
+	past      *lastwrite.Answer // what the durable record says of it, or nil
+	missed    hlc.Timestamp     // gateway.missed, of its sender
+	sender    protocol.Holder
+	leftOut   []schema.Key // see judgeImport
+	versioned []schema.Key // see findDeleteVersions
+	needs     needs        // what else the record could have settled
 }
 
 // guardedKeys returns the keys whose past matters to an attempt.
@@ -57,6 +59,7 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 	g := &guard
 	g.Since, g.ResentSince = gaps.rewind(g.Since, g.Watched), gaps.rewind(g.ResentSince, g.Watched)
 	inserted, deleted := guardedKeys(a)
+	inserted = without(schema.Write{Deletes: inserted}, c.versioned).Deletes
 	c.concern(a)
 	if g.Unique {
 		if _, found := c.find(appliedCalls, g.Fingerprint, 0); found || c.recorded(appliedCalls) != 0 {
@@ -83,7 +86,9 @@ func (c *lateCheck) supersedes(a *protocol.Attempt, t hlc.Timestamp) bool {
 		if g.Late && c.changed(inserted, deleted, g.Since) || c.repeats(g, inserted, deleted, g.Since, g.Since) {
 			return true
 		}
-		g.Strict = g.Strict || g.Lapsed && c.mayHaveAcknowledged(inserted, g.Since)
+		// A gateway that stalls while it holds an insert cannot always tell, and the short notice ends well within raceWindow.
+		lapsed := g.Lapsed || t > g.Since.Add(protocol.MinStall) && c.leader.revokedAfter(c.sender, g.Since.Add(-protocol.ShortNotice))
+		g.Strict = g.Strict || lapsed && c.mayHaveAcknowledged(inserted, g.Since)
 		if len(inserted) > 0 && (g.Strict || t > g.Since.Add(raceWindow)) {
 			if c.forgotten(deletedKeys, g.Since) || slices.ContainsFunc(inserted, func(key schema.Key) bool { return c.overtaken(key, g, t) }) {
 				return true
@@ -231,6 +236,9 @@ func (c *lateCheck) mayRepeatFromGap(deleted []schema.Key) bool {
 
 // changed reports whether a write may undo a change made after since. A delete undoes no other delete.
 func (c *lateCheck) changed(inserted, deleted []schema.Key, since hlc.Timestamp) bool {
+	if c.flags.Imported != 0 && since <= c.flags.Imported && len(inserted)+len(deleted) > 0 {
+		return true
+	}
 	return c.anyAfter(insertedKeys, inserted, since) || c.anyAfter(deletedKeys, inserted, since) || c.anyAfter(insertedKeys, deleted, since)
 }
 

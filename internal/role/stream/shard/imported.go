@@ -50,6 +50,9 @@ func (c *lateCheck) judgeImport(a *protocol.Attempt) protocol.Verdict {
 	if asOf == 0 {
 		return protocol.Applied
 	}
+	if a.Guard.Names != "" {
+		return c.judgeNames(a)
+	}
 	which, since := deletedKeys, asOf
 	if a.Guard.Unkeyed {
 		which, since = appliedCalls, 0
@@ -75,6 +78,9 @@ func (c *lateCheck) judgeImport(a *protocol.Attempt) protocol.Verdict {
 			past = recorded[i]
 		}
 		down, known := c.isTakenDown(key, asOf, past)
+		if known && !down && a.Guard.OfCopy && a.Guard.DryRun {
+			down, known = c.isWritten(key, asOf, past)
+		}
 		if !known {
 			verdict = protocol.Busy
 		} else if down {
@@ -109,12 +115,24 @@ func (c *lateCheck) isTakenDown(key schema.Key, asOf hlc.Timestamp, past lastwri
 	return true, known
 }
 
+// isWritten reports whether a key may have been written after asOf, unless more of the record must be read first.
+func (c *lateCheck) isWritten(key schema.Key, asOf hlc.Timestamp, past lastwrite.KeyPast) (written, known bool) {
+	if _, found := c.find(insertedKeys, key.Hash(), asOf); found || past.Written > asOf {
+		return true, true
+	}
+	if c.unread(insertedKeys) > asOf {
+		c.need(insertedKeys, c.mark(insertedKeys))
+		return false, false
+	}
+	return c.lost(insertedKeys) > asOf, true
+}
+
 // trimImport takes from w the rows that judgeImport has left out, and returns the work done. If any row with an auto ID
 // has been skipped, it skips them all and records no call, so that the batch can be sent again under its name.
 func (c *lateCheck) trimImport(w *write, a *protocol.Attempt) (work int) {
 	work = w.Rows.Len()
 	if a.Guard.Unkeyed && len(w.skipped) > 0 {
-		w.Write, w.skipped, w.fingerprint = schema.Write{}, a.InsertedKeys(), 0
+		w.Write, w.skipped, w.fingerprint, w.Names = schema.Write{}, a.InsertedKeys(), 0, ""
 	}
 	if len(c.leftOut) == 0 {
 		return work
@@ -128,7 +146,7 @@ func (c *lateCheck) trimImport(w *write, a *protocol.Attempt) (work int) {
 // importWouldSkip answers a dry run that judgeImport has passed.
 func (c *lateCheck) importWouldSkip(a *protocol.Attempt, p *proposal) []schema.Key {
 	down, bans := keySet(c.leftOut), c.leader.bansBefore(p)
-	return slices.DeleteFunc(slices.Clone(a.InsertedKeys()), func(key schema.Key) bool { return !down[key] && !bans.Banned(key) })
+	return slices.DeleteFunc(slices.Clone(a.InsertedKeys()), func(key schema.Key) bool { return !down[key] && (a.Guard.Unkeyed || !bans.Banned(key)) })
 }
 
 func keySet(keys []schema.Key) map[schema.Key]bool {

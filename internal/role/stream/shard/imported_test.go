@@ -67,6 +67,46 @@ func TestAnImportSkipsAKeyWhoseLastChangeIsALaterTakedown(t *testing.T) {
 	}
 }
 
+func TestADryRunOfACopyListsAKeyThatWasWrittenSince(t *testing.T) {
+	const asOf = 20
+	put := func(at hlc.Timestamp) (w write) {
+		w.Time = at
+		w.Rows.Append(schema.Row{Key: schema.Key{Int: 1}, Vector: []float32{1}})
+		return w
+	}
+	recorded := func(written, lost hlc.Timestamp) *lastwrite.Answer {
+		read := lastwrite.Coverage{Read: true, Lost: lost, Through: 50}
+		return &lastwrite.Answer{Keys: []lastwrite.KeyPast{{Deleted: 40, Cleared: true, Written: written}}, OfDeletesAndCalls: read, OfWritten: read}
+	}
+	withoutWrites := recorded(0, 0)
+	withoutWrites.OfWritten = lastwrite.Coverage{}
+	for name, c := range map[string]struct {
+		committed []write
+		past      *lastwrite.Answer
+		verdict   protocol.Verdict
+		listed    bool
+	}{
+		"an earlier write":         {committed: []write{put(asOf)}},
+		"a later write":            {committed: []write{put(30)}, listed: true},
+		"an earlier write, purged": {past: recorded(asOf, 0)},
+		"a later write, purged":    {past: recorded(30, 0), listed: true},
+		"a gap in the record":      {past: recorded(0, 30), listed: true},
+		"unread writes":            {past: withoutWrites, verdict: protocol.Busy},
+	} {
+		l := &leader{Replica: &Replica{state: *replay(t, nil, []entry{{time: 60, writes: c.committed}})}}
+		if c.past != nil {
+			l.recentWrites.forgetAll(50)
+		}
+		check := lateCheck{leader: l, entry: &entry{time: 80}, past: c.past}
+		ask := &protocol.Attempt{Write: schema.Write{Deletes: put(0).Rows.Keys}}
+		ask.Guard.AsOf, ask.Guard.OfCopy, ask.Guard.DryRun = asOf, true, true
+		verdict := check.judgeImport(ask)
+		if verdict != c.verdict || (len(check.leftOut) == 1) != c.listed || check.needs.written != (verdict == protocol.Busy) {
+			t.Errorf("%s: the verdict is %v, %v is listed, and the record is needed for %+v", name, verdict, check.leftOut, check.needs)
+		}
+	}
+}
+
 func TestABatchWithAutoIDsIsSkippedWholeAndUnrecorded(t *testing.T) {
 	batch := &protocol.Attempt{}
 	batch.Guard.AsOf, batch.Guard.Unkeyed = 1, true

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
@@ -8,15 +10,16 @@ import (
 // rebase works out what an attempt with an Edit does as the next write of p.
 func (c *lateCheck) rebase(a *protocol.Attempt, p *proposal) (rebasedEdit, protocol.Verdict) {
 	if a.Edit.Inherits {
-		return c.rebaseUpsert(a.Edit, &a.Write.Rows)
+		return c.rebaseUpsert(a)
 	}
-	return c.rebaseEdit(a.Edit, p)
+	return c.rebaseEdit(a, p)
 }
 
-// rebaseUpsert is rebaseEdit for whole rows that inherit one integer attribute from the rows that they replace.
+// rebaseUpsert is rebaseEdit for whole rows that inherit some integer attributes from the rows that they replace.
 // Unlike an edit, it lists a key that has been taken down. That row inherits a null.
-func (c *lateCheck) rebaseUpsert(edit *protocol.Edit, sent *schema.Rows) (rebasedEdit, protocol.Verdict) {
-	later, work, ok := c.leader.changesAfter(edit.ReadAt, c.entry)
+func (c *lateCheck) rebaseUpsert(a *protocol.Attempt) (rebasedEdit, protocol.Verdict) {
+	sent := &a.Write.Rows
+	later, work, ok := c.lastChangesOrStale(a.Edit.ReadAt, sent.Keys)
 	if !ok {
 		return rebasedEdit{}, protocol.Stale
 	}
@@ -26,17 +29,36 @@ func (c *lateCheck) rebaseUpsert(edit *protocol.Edit, sent *schema.Rows) (rebase
 		row := sent.Row(i)
 		state, found := changed[row.Key]
 		delete(changed, row.Key)
-		inherited := schema.Attr(state.row.Attrs, edit.Inherited)
-		if !found || inherited.Int == schema.Attr(row.Attrs, edit.Inherited).Int {
+		if !found {
+			continue
+		}
+		attrs := inherited(a, row.Attrs, state.row.Attrs)
+		if bytes.Equal(attrs, row.Attrs) {
 			continue
 		}
 		size += row.Size()
 		if size > maxRepatchedBytes {
 			return rebasedEdit{work: maxCheckedKeys}, protocol.Stale
 		}
-		row.Attrs = schema.WithAttr(row.Attrs, edit.Inherited, inherited)
+		row.Attrs = attrs
 		result.replaced = append(result.replaced, row.Key)
 		result.rows.Append(row)
 	}
 	return result, protocol.Applied
+}
+
+// inherited returns the attributes of one of an attempt's rows, given those of the row that it replaces.
+func inherited(a *protocol.Attempt, attrs, replaced []byte) []byte {
+	set := func(attr int, v schema.Value) {
+		if v.Int != schema.Attr(attrs, attr).Int {
+			attrs = schema.WithAttr(attrs, attr, v)
+		}
+	}
+	if attr := a.Edit.Inherited; attr >= 0 {
+		set(attr, schema.Attr(replaced, attr))
+	}
+	if attr := int(a.Guard.ListedAtAttr); attr != 0 && a.Guard.IsImport() {
+		set(attr, schema.ListedByImport(replaced, attr, int64(a.Guard.AsOf)))
+	}
+	return attrs
 }

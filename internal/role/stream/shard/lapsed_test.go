@@ -44,3 +44,23 @@ func TestALapsedInsertRacesOnlyUnacknowledgedDeletes(t *testing.T) {
 		}
 	}
 }
+
+// A gateway that stalls after it has passed an insert on cannot mark it as Lapsed.
+func TestAnInsertThatStalledInARevokedGatewayUndoesNoAcknowledgedDelete(t *testing.T) {
+	for revoked, want := range map[protocol.Holder]protocol.Verdict{1: protocol.Superseded, 3: protocol.Applied} {
+		s := newSoloShard(t)
+		s.runFor(time.Second)
+		s.verdictOf(protocol.Attempt{Number: 1, Write: wideRow(7, 1)})
+		s.runFor(10 * time.Millisecond)
+		guard := protocol.Guard{Since: hlc.At(s.now.Wall.Add(-time.Millisecond))}
+		s.submitFrom(2, protocol.Attempt{Number: 2, Write: oneDelete(7), Takedown: true})
+		s.until(func() bool { return len(s.answered) == 2 })
+		s.revocations = append(s.revocations, revocation{revoked, s.newest})
+		s.runFor(raceWindow / 2)
+		s.submitFrom(1, protocol.Attempt{Number: 3, Write: wideRow(7, 1), Guard: guard})
+		s.until(func() bool { return len(s.answered) == 3 })
+		if got := s.verdicts[3]; got != want {
+			t.Errorf("with gateway %d revoked, the verdict is %v, want %v", revoked, got, want)
+		}
+	}
+}

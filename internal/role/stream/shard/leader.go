@@ -2,11 +2,13 @@ package shard
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
+	"github.com/parcelbright/tidewater/internal/net/transport"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/raftlog"
@@ -17,6 +19,9 @@ const (
 	// and a dozen messages, and a strong query waits for one or two of them.
 	// journal/log/snapshots-and-ticks.md has the measurements.
 	roundEvery = 10 * time.Millisecond
+	// plentyOfWrites cost more than the round that carries them, so rounds that gather more come sooner. Every strong query
+	// waits for the last of the shards' next rounds, which is nearly a whole pause away. See journal/log/strong-reads.md.
+	plentyOfWrites = 16
 	// idleTickEvery keeps an idle shard's snapshots near the wall clock. Idle
 	// ticks bear whole multiples of it, so that shards agree on T by themselves
 	// and barriers need ask for no more.
@@ -40,7 +45,19 @@ type leader struct {
 	reached time.Duration // when some gateway last showed that it hears this leader
 	late    hlc.Timestamp // a gateway that lacks the delete at this time is to lose its lease
 
+	beats beats
+	// prompt says that it took over under steady load and told every gateway, so that one which stays away is at fault.
+	prompt bool
+	// predecessor, unless empty, lost the lead to this replica in an early election, which ended at tookOver.
+	predecessor transport.Addr
+	tookOver    time.Duration
+	handedBack  time.Duration // when it began to return the lead, if that should be quick
+
 	transfer transfer
+	// noRefugeAt is the last tick at which stolen time was no reason to hand over.
+	noRefugeAt time.Duration
+	// lighterSince says since when handing over to a follower would have evened out the load.
+	lighterSince map[transport.Addr]time.Duration
 
 	// proposedIDs is to the entries in proposals what state.ids is to the committed ones.
 	proposedIDs map[[16]byte]hlc.Timestamp
@@ -53,11 +70,12 @@ type leader struct {
 	// banScratch is the memory of the last result of bansBefore.
 	banScratch ban.Union
 
-	queue         []submission // for the next rounds
+	queue         writeQueue // for the next rounds
 	queued        queued
 	lookups       []*lookup // submissions that have left the queue for the moment
 	lookingUp     queued    // their bytes
 	budget        insertBudget
+	window        insertWindow
 	staging       staging
 	proposedBytes int            // of the entries in proposals
 	proposals     []proposal     // by rising index
@@ -108,8 +126,9 @@ type confirmation struct {
 // leader, which cannot have been asked for later than this election.
 func newLeader(r *Replica, term uint64, now Now) *leader {
 	l := &leader{
-		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery},
+		Replica: r, term: term, stamped: r.newest, reached: now.Elapsed, pacer: protocol.Pacer{Longest: roundEvery, Plenty: plentyOfWrites},
 		proposedIDs: map[[16]byte]hlc.Timestamp{}, anchor: reading{r.newest.Time(), now.Elapsed},
+		lighterSince: map[transport.Addr]time.Duration{}, window: insertWindow{least: r.WindowBytes, rate: &r.commitRate},
 	}
 	l.proposedEpoch, l.elected = r.epoch, hlc.At(l.logClock(now))
 	if r.newest == 0 {
@@ -122,7 +141,21 @@ func newLeader(r *Replica, term uint64, now Now) *leader {
 			id: id, standing: registered, revocable: true, heard: now.Elapsed, leased: now.Elapsed + leaseWait,
 		})
 	}
+	for _, waiver := range r.waivers {
+		if i := slices.Index(r.holders, waiver.Holder); i >= 0 {
+			l.gateways[i].waived = waiver.Through
+		}
+	}
 	l.updateBudget(now)
+	l.beats = beats{sent: map[transport.Addr]time.Duration{}, windowBegan: now.Elapsed}
+	toldAll := l.announce()
+	l.tookOver = now.Elapsed
+	if now.Elapsed < r.watch.deposedAt+time.Second {
+		l.predecessor = r.watch.deposed
+	}
+	if r.watch.steadyLately(now) {
+		l.beats.steady, l.prompt = steadyWindows-1, toldAll
+	}
 	return l
 }
 
@@ -140,6 +173,9 @@ func (l *leader) logClock(now Now) time.Time {
 // tick does what depends only on the passing of time.
 func (l *leader) tick(now Now) {
 	l.yieldIfSlow(now)
+	l.fleeTheft(now)
+	l.spreadLoad(now)
+	l.weighDemand(now)
 	l.withholdLeases(now)
 	l.expireLookups(now)
 	l.updateBudget(now)
@@ -176,6 +212,7 @@ func (l *leader) hasWork() bool {
 // under load barriers cost the replicas no messages.
 func (l *leader) round(now Now) {
 	l.findLate(now)
+	l.advanceWindow(now)
 	if l.Slack != nil {
 		l.pacer.SetSlack(l.Slack())
 	}
@@ -227,8 +264,12 @@ func (l *leader) propose(now Now) (size int, ok bool) {
 	if len(e.chunk.data) > 0 && l.stagingBacklog() {
 		l.pacer.Reset()
 	}
+	if len(data) >= bulkyEntry || l.staging.attempt != nil {
+		l.beats.sparedUntil = now.Elapsed + spareFor
+	}
 	p.size = len(data)
 	l.proposedBytes += p.size
+	l.window.add(now.Elapsed, &e)
 	l.stamped, l.proposals = e.time, append(l.proposals, p)
 	l.proposedEpoch = e.epoch
 	if e.time.Time().After(l.anchor.atHalfSpeed(now)) {
@@ -307,9 +348,12 @@ func (l *leader) confirmed(reads []raftlog.Read) {
 
 // resign tells the gateways what became of their attempts, and to look elsewhere.
 func (l *leader) resign(now Now) {
+	if l.handedBack != 0 {
+		l.NodeLoad.noteHandBack(now, now.Elapsed-l.handedBack)
+	}
 	l.abandonFences()
 	l.abandonLookups()
-	for _, s := range l.queue {
+	for s := range l.queue.first(math.MaxInt) {
 		l.tell(s.gateway, protocol.Outcome{Number: s.Number, Verdict: protocol.NotLeader})
 	}
 	var doubtful []waiter
@@ -334,10 +378,11 @@ func (l *leader) resign(now Now) {
 	l.reply(now, "")
 }
 
-// flush sends the gateways what this step has produced. Feeds go first, so that
-// a grant usually finds its feed already applied.
+// flush sends the gateways what this step has produced. Replication streams go first, so that
+// a grant usually finds its replication stream already applied.
 func (l *leader) flush(now Now) {
-	l.feed(now)
+	l.replicate(now)
+	l.advanceWindow(now)
 	l.release(now)
 	l.reply(now, l.Self)
 }

@@ -13,6 +13,9 @@ const (
 	// leaseWait is a lease as the leader counts it, allowing 3% for clocks that
 	// run at different rates.
 	leaseWait = protocol.Lease + 50*time.Millisecond
+	// allowedLag is how long a gateway that has given a waiver may owe part of the replication stream, and still have its lease renewed. Only a renewal
+	// proves that the lease stands, and on a busy host the acknowledgement of the replication stream takes as long as that proof counts.
+	allowedLag = 100 * time.Millisecond
 	// forgetAfter is how long a gateway may be silent before it is struck from the
 	// log. Until then every new leader must wait for it.
 	forgetAfter = 2 * time.Second
@@ -28,7 +31,7 @@ const (
 	gone                       // without a lease, and to be struck out by the next entry
 )
 
-// gateway is what a leader knows of one holder.
+// gateway is what a leader knows of one read replica, whether that runs in a gateway or on a stream node.
 type gateway struct {
 	id       protocol.Holder
 	addr     transport.Addr // empty until this leader hears from it
@@ -37,12 +40,16 @@ type gateway struct {
 	leased   time.Duration // when its lease has certainly ended
 	// revocable says that it has been offered a lease since one was last revoked.
 	revocable bool
-	// owed is how far it must have applied the feed for its lease to be renewed.
+	// waived is the Through of its latest waiver. shortNoticeEnds is zero unless its lease has been revoked, and no other offered.
+	waived          hlc.Timestamp
+	shortNoticeEnds time.Duration
+	// owed is how far it must have applied the replication stream for its lease to be renewed.
 	// One that asks but does not listen would otherwise delay every delete.
-	owed hlc.Timestamp
+	owed   hlc.Timestamp
+	owedAt time.Duration // when a lease last raised it
 	// missed is the time up to which this leader may have acknowledged deletes that had not reached it.
 	missed hlc.Timestamp
-	feed
+	replication
 
 	heldDeleteAt  time.Duration // when it last held up a delete for slowDelete; 0 if it never has
 	withheldUntil time.Duration // when it may have a lease again
@@ -50,13 +57,15 @@ type gateway struct {
 
 	lastStaged hlc.Timestamp // about when the staging of one of its writes last began
 
+	lastProbe time.Duration // the latest that has arrived
+
 	probe    protocol.Grant // to be confirmed by the next round
 	grant    protocol.Grant // to be sent, as are outcomes
 	outcomes []protocol.Outcome
 	replying bool
 }
 
-// probe is a grant that a majority has yet to confirm.
+// probe is the answer to a barrier, which a majority has yet to confirm.
 type probe struct {
 	gateway *gateway
 	grant   protocol.Grant
@@ -85,12 +94,17 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 	g := l.gateways[i]
 	if g.addr == "" {
 		g.started = now.Elapsed
+		if l.prompt && g.standing == registered {
+			g.started -= steadyAfter - promptAfter
+		}
 	} else if now.Elapsed >= max(g.leased, g.heard+stalledAfter) {
 		// Like a new gateway, it must catch up before it has a lease. Otherwise one stall would
 		// hold up deletes twice, and the gateway would then be denied leases as a slow one.
 		g.owed = l.newest
 	}
 	g.addr, g.heard = from, now.Elapsed
+	g.waived = max(g.waived, req.Waived)
+	l.noteDemand(g, req)
 	l.noteReach(now, g, req.Have)
 	g.acknowledge(now, req.Have)
 	if req.Gap {
@@ -109,13 +123,18 @@ func (l *leader) request(now Now, from transport.Addr, req *protocol.Request) {
 // from when the grant leaves: every delete is then either at or below the grant's
 // Newest, or waits for the gateway. A probe that takes another's place in a round keeps its lease.
 func (l *leader) offer(now Now, g *gateway, asked time.Duration) {
-	listens := g.have >= g.owed || g.probe.Leased
+	caughtUp := g.have >= g.owed
+	listens := caughtUp || g.probe.Leased || g.revocable && l.asksWaivers() && now.Elapsed < g.owedAt+allowedLag
 	g.probe = protocol.Grant{Probe: asked, Newest: l.newest, Leased: g.standing == registered && listens}
 	if g.withheld(now) {
 		g.probe.Leased = false
 	}
 	if g.probe.Leased {
-		g.leased, g.owed, g.revocable = now.Elapsed+leaseWait, l.newest, true
+		g.leased, g.revocable = now.Elapsed+leaseWait, true
+		g.shortNoticeEnds = 0
+	}
+	if g.probe.Leased && caughtUp {
+		g.owed, g.owedAt = l.newest, now.Elapsed
 	}
 }
 
@@ -144,7 +163,7 @@ func (l *leader) release(now Now) {
 	safe := hlc.Max
 	for _, g := range l.gateways {
 		if now.Elapsed < g.leased {
-			safe = min(safe, g.have)
+			safe = min(safe, g.cannotMiss(now))
 		}
 	}
 	for len(l.takedowns) > 0 {
@@ -190,7 +209,7 @@ func (l *leader) reply(now Now, leader transport.Addr) {
 	for _, g := range l.replying {
 		l.post(g.addr, protocol.KindReply, &protocol.Reply{
 			Shard: l.ID, Holder: g.id, Leader: leader, Term: l.term, LogEpoch: l.Log.Status().Epoch, Clock: clock, Full: l.full(),
-			DiskFull: l.budget.reported == 0, MayHaveBans: l.mayHaveBans(),
+			DiskFull: l.budget.reported == 0, MayHaveBans: l.mayHaveBans(), AsksWaiver: l.asksWaivers(),
 			Throttled: brakeSmall || l.throttle.small.exceeded(now.Elapsed), LargeThrottled: brakeLarge || l.throttle.all.exceeded(now.Elapsed),
 			Grant: g.grant, Outcomes: g.outcomes, Epoch: l.epoch,
 		})

@@ -23,7 +23,7 @@ const (
 	maxLookups = 4096
 )
 
-// lookup is a submission that waits for the record.
+// lookup is a submission that waits for the record. Once that has been queued again, its Attempt is nil until the next tick removes it.
 type lookup struct {
 	submission
 	deadline time.Duration
@@ -49,6 +49,9 @@ func (l *leader) firstEntry() hlc.Timestamp {
 // lookUpFirst starts a lookup for a write that is sure to need one, and reports whether it has.
 // That saves it a round, and saves a large write from being staged twice.
 func (l *leader) lookUpFirst(s submission) bool {
+	if s.Guard.Names != "" {
+		return l.timeOf(s.ID) == 0 && l.startLookup(s, needs{through: [tables]hlc.Timestamp{appliedCalls: l.newest}})
+	}
 	forgetful := l.tombstones.forgotten != 0 || l.calls.forgotten != 0 || l.mayInherit()
 	return (s.Guard.ResentSince != 0 || s.Guard.Unique || l.importNeedsRecord(s.Attempt) || l.onlyRecordKnowsID(s.Attempt)) && forgetful && l.timeOf(s.ID) == 0 && l.startLookup(s, needs{})
 }
@@ -69,10 +72,10 @@ func (l *leader) startLookup(s submission, n needs) bool {
 		Need: max(n.through[deletedKeys], n.through[appliedCalls]), NeedWritten: n.through[insertedKeys], Written: n.written, Listed: s.Guard.Returned,
 	}
 	q.Inserted, q.Deleted = guardedKeys(s.Attempt)
-	q.EachKey = s.Guard.AsOf != 0
+	q.EachKey, q.Names, q.VersionField = s.Guard.AsOf != 0, s.Guard.Names, s.Guard.Version.Field
 	if s.Takedown {
 		// Past deletes matter only after a gap, so most takedowns ask for them only if the first answer did not settle the verdict.
-		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0 || s.past != nil
+		q.Patience, q.PastDeletes = takedownPatience, s.Guard.GapsSince != 0 || s.past != nil || s.Guard.Version.Absent
 	}
 	s.staged, s.lookups = false, s.lookups+1
 	waiting := &lookup{s, l.ticked + q.Patience*3/2}
@@ -82,15 +85,18 @@ func (l *leader) startLookup(s submission, n needs) bool {
 	l.LookUp(q, func(answer lastwrite.Answer) {
 		l.runningLookups--
 		l.firstOfName = l.firstOfName || answer.OfDeletesAndCalls.Read && !answer.Inherits && answer.InheritedLost == 0
-		if i := slices.Index(l.lookups, waiting); i >= 0 {
-			l.lookups = slices.Delete(l.lookups, i, i+1)
-			l.requeue(waiting.submission, answer)
-		}
+		l.requeue(waiting, answer)
 	})
 	return true
 }
 
-func (l *leader) requeue(s submission, answer lastwrite.Answer) {
+// requeue ends a lookup, unless it has ended already.
+func (l *leader) requeue(waiting *lookup, answer lastwrite.Answer) {
+	s := waiting.submission
+	if s.Attempt == nil {
+		return
+	}
+	waiting.submission = submission{}
 	if answer.OfDeletesAndCalls.Read {
 		s.past = &answer
 	}
@@ -98,25 +104,26 @@ func (l *leader) requeue(s submission, answer lastwrite.Answer) {
 		s.lookups = maxLookupsPerWrite
 	}
 	*l.lookingUp.of(&s) -= s.size
-	*l.queued.of(&s) += s.size
-	l.queue = append(l.queue, s)
+	l.enqueue(s)
 }
 
 // expireLookups stops waiting for those that are overdue.
 func (l *leader) expireLookups(now Now) {
 	l.lookups = slices.DeleteFunc(l.lookups, func(waiting *lookup) bool {
-		overdue := now.Elapsed >= waiting.deadline
-		if overdue {
-			l.requeue(waiting.submission, lastwrite.Answer{Failed: true})
+		if now.Elapsed >= waiting.deadline {
+			l.requeue(waiting, lastwrite.Answer{Failed: true})
 		}
-		return overdue
+		return waiting.Attempt == nil
 	})
 }
 
 // abandonLookups sends their writes to the next leader.
 func (l *leader) abandonLookups() {
 	for _, waiting := range l.lookups {
-		l.tell(waiting.gateway, protocol.Outcome{Number: waiting.Number, Verdict: protocol.NotLeader})
+		if waiting.Attempt != nil {
+			l.tell(waiting.gateway, protocol.Outcome{Number: waiting.Number, Verdict: protocol.NotLeader})
+			waiting.submission = submission{}
+		}
 	}
 	l.lookups = nil
 }

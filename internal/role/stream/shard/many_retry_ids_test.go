@@ -46,12 +46,12 @@ func TestElectionAfterManyRetryIDs(t *testing.T) {
 		t.Fatal("set-up: the replica did not take office again")
 	}
 	if took > 400*time.Millisecond {
-		t.Fatalf("with %d retry IDs, a new leader is silent for %v; its followers campaign after 500ms", len(s.retries), took)
+		t.Fatalf("with %d retry IDs, a new leader is silent for %v; its followers campaign after 500ms", s.retries.count, took)
 	}
 }
 
 func TestRetryIDsAreBoundedAndLongLivedOnesGoFirst(t *testing.T) {
-	s, held := newSoloShard(t), make([]retry, maxRetryIDs)
+	s := newSoloShard(t)
 	for _, c := range []struct {
 		held int
 		life time.Duration
@@ -63,7 +63,7 @@ func TestRetryIDsAreBoundedAndLongLivedOnesGoFirst(t *testing.T) {
 		{maxRetryIDs, time.Minute, false},
 		{maxRetryIDs, 7 * time.Second, true},
 	} {
-		s.retries = held[:c.held]
+		s.retries = manyRetries(c.held)
 		now := hlc.At(s.now.Wall)
 		attempt := protocol.Attempt{Write: oneDelete(1), ClientExpiry: true, Expiry: now.Add(c.life)}
 		if got := s.leader.judge(&attempt, now, false, &lateCheck{leader: s.leader, entry: &entry{}}); (got == protocol.Applied) != c.want {
@@ -76,7 +76,7 @@ func TestRetryIDsAreBoundedAndLongLivedOnesGoFirst(t *testing.T) {
 func TestAFloodOfRetryIDsSlowsDeletesButDoesNotStopThem(t *testing.T) {
 	const flood = 2 * time.Second
 	s := newSoloShard(t)
-	s.retries = make([]retry, maxRetryIDs)
+	s.retries = manyRetries(maxRetryIDs)
 	now := hlc.At(s.now.Wall)
 	for _, life := range []time.Duration{protocol.SendTimeLife, maxRetryLife} {
 		taken := 0

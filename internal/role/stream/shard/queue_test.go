@@ -21,7 +21,7 @@ import (
 type soloShard struct {
 	*Replica
 	Observer
-	t        *testing.T
+	t        testing.TB
 	fs       *raftlog.MemFS
 	store    blob.Store
 	now      Now
@@ -33,12 +33,15 @@ type soloShard struct {
 
 func (s *soloShard) Elected(uint64)                                        {}
 func (s *soloShard) TakedownHeld(time.Duration)                            {}
+func (s *soloShard) Suspecting(transport.Addr, time.Duration)              {}
 func (s *soloShard) Yielding(transport.Addr, time.Duration, time.Duration) {}
+func (s *soloShard) Fleeing(transport.Addr, int, int)                      {}
+func (s *soloShard) Spreading(transport.Addr, int, int)                    {}
 func (s *soloShard) Link(transport.Addr) transport.Link                    { return transport.Link{} }
 func (s *soloShard) Gateways() []transport.Addr                            { return nil }
 func (s *soloShard) Trimming(uint64)                                       {}
 
-func newSoloShard(t *testing.T) *soloShard {
+func newSoloShard(t testing.TB) *soloShard {
 	s := &soloShard{t: t, fs: raftlog.NewMemFS(), store: blob.NewMemory(), now: Now{time.Second, time.Unix(1e9, 0)}, verdicts: map[uint64]protocol.Verdict{}}
 	s.restart()
 	return s
@@ -118,7 +121,7 @@ func TestAStagedInsertStaysStagedWhenItSkipsARow(t *testing.T) {
 		return len(s.answered) == 3
 	})
 	for _, when := range []string{"before", "after"} {
-		rows, skipped := s.changes()[2].Rows, s.retries[2].skipped
+		rows, skipped := s.changes()[2].Rows, slices.Collect(s.retries.all())[2].skipped
 		if !slices.Equal(rows.Keys, []schema.Key{{Int: 0}, {Int: 1}, {Int: 3}}) || !slices.Equal(rows.Vectors, []float32{0, 1, 3}) ||
 			!slices.Equal(rows.Attrs[2], large.Rows.Attrs[3]) || !slices.Equal(skipped, []schema.Key{{Int: 2}}) {
 			t.Errorf("%s a restart the write has the keys %v and the vectors %v, and skipped %v", when, rows.Keys, rows.Vectors, skipped)
@@ -254,7 +257,7 @@ func TestAStagedInsertIsRememberedLikeAnyOther(t *testing.T) {
 	s.submitAttempt(protocol.Attempt{Number: 1, Write: wideRow(1, 5<<20), Guard: guard, ClientExpiry: true})
 	s.until(func() bool { return len(s.answered) == 1 })
 	s.restart()
-	if !s.retries[0].clientExpiry {
+	if !slices.Collect(s.retries.all())[0].clientExpiry {
 		t.Error("the client's retry ID will expire by the log's clock")
 	}
 	// An insert with auto IDs has other keys when it is resent.

@@ -25,6 +25,7 @@ type recentWrites struct {
 	inserts    tombstones // when keys were last inserted; no snapshot holds it
 	calls      tombstones // when a write with each fingerprint, or client's retry ID, last applied
 	clearings  clearings  // which of the deletes were no takedowns; no snapshot holds it
+	versions   deleteVersions
 	sendings   tombstones // see recordSending; neither a snapshot nor the durable record holds it
 	// began is the time of the log's first entry, or zero if that is not known.
 	began hlc.Timestamp
@@ -58,6 +59,10 @@ func (r *recentWrites) recordIn(which table, w *write) {
 	case deletedKeys:
 		r.tombstones.record(w)
 		r.clearings.record(w)
+		r.versions.record(w)
+		if w.Carried != "" { // Only the durable record has those deletes.
+			r.tombstones.forgetAll(w.Time)
+		}
 	case insertedKeys:
 		for _, key := range w.Rows.Keys {
 			r.inserts.add(tombstone{key.Hash(), times})
@@ -94,11 +99,12 @@ func (r *recentWrites) expire(now hlc.Timestamp) {
 	r.inserts.expire(now)
 	r.calls.expire(now)
 	r.sendings.expire(now)
+	r.versions.table.expire(now)
 }
 
 // asOf returns what a snapshot of the entry at a time keeps. The result can only be encoded.
 func (r *recentWrites) asOf(at hlc.Timestamp) recentWrites {
-	return recentWrites{tombstones: r.tombstones.asOf(at), calls: r.calls.asOf(at), began: r.began}
+	return recentWrites{tombstones: r.tombstones.asOf(at), calls: r.calls.asOf(at), versions: forgottenThrough(min(r.versions.newest(), at)), began: r.began}
 }
 
 func hashID(id [16]byte) uint64 { return xxhash.Sum64(id[:]) }

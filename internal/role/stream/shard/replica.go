@@ -1,6 +1,6 @@
 // Package shard is one replica of one shard: it turns a replicated log into a
-// growing segment and, while it leads, stamps writes, answers barriers, feeds
-// the gateways and holds back deletes until none of them can miss one.
+// growing segment and, while it leads, stamps writes, answers barriers, replicates to
+// the read replicas (here called gateways) and holds back deletes until none of them can miss one.
 //
 // Invariant: timestamps rise with the log, across leaders too. So an entry at T
 // says that nothing more will come at or before T, and every replica's segment
@@ -52,12 +52,16 @@ type Config struct {
 	// ChunkBytes is how much of a staged insert one entry holds. Only the simulator sets it,
 	// so that its small inserts are staged too.
 	ChunkBytes int
-	Observer   Observer
+	// WindowBytes takes the place of defaultWindowBytes. Only the simulator sets it, so that its small inserts fill the window.
+	WindowBytes int
+	Observer    Observer
 	// LookUp starts to read the shard's durable record, and returns at once. A later event must call done.
 	// It is optional. Without it, whatever the replica has forgotten counts against a write.
 	LookUp func(q lastwrite.Query, done func(lastwrite.Answer))
 	// Allows reports whether the cluster has reached a version. It is optional.
 	Allows func(compat.Version) bool
+	// Promotion is that of the shard in the catalog.
+	Promotion catalog.Promotion
 	// InheritsBans says that the ledger may have bans from an earlier collection of the same name.
 	InheritsBans bool
 	// Slack is for protocol.Pacer.SetSlack. It is optional. Without it, processor time is taken to be scarce.
@@ -66,14 +70,30 @@ type Config struct {
 	LoadBans LoadBans
 	// IdleAfter is how long the shard goes unused before it quiesces. If zero, it never does.
 	IdleAfter time.Duration
+	// NodeLoad is shared by the replicas on one node. It is optional.
+	NodeLoad *NodeLoad
+	// BusyBytes takes the place of defaultBusyBytes. Only the simulator sets it.
+	BusyBytes int
+	// SteadyCalls takes the place of defaultSteadyCalls. Only the simulator sets it.
+	SteadyCalls int
+	// HasStore reports whether the node can reach the object store. It is optional.
+	HasStore func() bool
+	// Stolen returns the percentage of its processor time that the node's host is withholding. It is optional.
+	Stolen func() int
 }
 
 // Observer hears of a replica's notable moments.
 type Observer interface {
 	// Elected says that the replica has begun to lead.
 	Elected(term uint64)
+	// Suspecting says that a follower has begun an early election, and how long its leader has been silent.
+	Suspecting(leader transport.Addr, silence time.Duration)
 	// Yielding says that the leader has begun to hand over to a faster follower, and gives their delays.
 	Yielding(to transport.Addr, ours, theirs time.Duration)
+	// Spreading says that it has begun to hand over to a follower whose node sends less, and gives their bytes a second.
+	Spreading(to transport.Addr, ours, theirs int)
+	// Fleeing says that it has begun to hand over to a follower whose host steals less time, and gives their percentages.
+	Fleeing(to transport.Addr, ours, theirs int)
 	// TakedownHeld says how long a committed delete waited for the gateways.
 	TakedownHeld(time.Duration)
 	// Revoked says that a gateway has lost its lease for holding up a delete. Its
@@ -96,8 +116,14 @@ type Replica struct {
 	peerRooms  map[transport.Addr]peerRoom
 	throttle   insertThrottle
 	brake      brake
+	commitRate commitRate
 	slowness   slowness
+	theft      theft
+	watch      watch
+	load       protocol.Load // as of the last tick
 	quiescence quiescence
+	// waivers are the last that a leader has passed on.
+	waivers []protocol.Waiver
 	// lastRead is the token of the last ReadIndex, in this term or an earlier one.
 	lastRead uint64
 	// publishedEpoch is the highest epoch that the catalog is known to have. It may be ahead of the log's.
@@ -123,13 +149,29 @@ func New(cfg Config, now Now) *Replica {
 	if cfg.ChunkBytes == 0 {
 		cfg.ChunkBytes = defaultChunkBytes
 	}
+	if cfg.WindowBytes == 0 {
+		cfg.WindowBytes = defaultWindowBytes
+	}
 	if cfg.LoadBans == nil {
 		cfg.LoadBans = func(_ []ban.Record, done func(*ban.Set)) { done(new(ban.Set)) }
 	}
+	if cfg.NodeLoad == nil {
+		cfg.NodeLoad = new(NodeLoad)
+	}
+	if cfg.BusyBytes == 0 {
+		cfg.BusyBytes = defaultBusyBytes
+	}
+	if cfg.SteadyCalls == 0 {
+		cfg.SteadyCalls = defaultSteadyCalls
+	}
+	if cfg.HasStore == nil {
+		cfg.HasStore = func() bool { return true }
+	}
 	r := &Replica{
-		Config: cfg, state: state{segment: growing.New(0), ids: map[[16]byte]hlc.Timestamp{}}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
+		Config: cfg, state: state{segment: growing.New(0)}, room: maxRoom, peerRooms: map[transport.Addr]peerRoom{},
 		called: now.Elapsed, ticked: now.Elapsed, tidied: now.Elapsed, trimmed: trimmed{at: now.Elapsed},
 	}
+	r.beginAfter(cfg.Promotion)
 	if cfg.InheritsBans {
 		r.reloadBans(nil)
 	}
@@ -155,9 +197,14 @@ func (r *Replica) Dismissed(now Now) bool {
 func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	r.called = now.Elapsed
 	r.hearQuiet(now, from, m.Quiet)
+	r.hearBeat(now, from, m.Beat)
 	r.clock.sample(now, from, m.Wall)
 	r.notePeerRoom(now, from, m.Room)
 	r.slowness.noteReport(now, from, m.Reach)
+	if c := r.slowness.with(from); c != nil {
+		c.load = m.Load
+		c.transit.note(now, m.Wall.Time())
+	}
 	if m.Sought && r.leader != nil {
 		r.leader.yieldIfHidden(now, from)
 	}
@@ -165,6 +212,9 @@ func (r *Replica) Raft(now Now, from transport.Addr, m *protocol.Raft) error {
 	raisesFloor := m.Floor > r.floor && !r.Log.IsFromLaterEpoch(m.Data)
 	if err := r.Log.Receive(from, m.Data); err != nil {
 		return err
+	}
+	if len(m.Waivers) > 0 {
+		r.waivers = m.Waivers
 	}
 	if raisesFloor {
 		r.SetFloor(m.Floor)
@@ -222,7 +272,7 @@ func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
 	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, wall) {
 		return false
 	}
-	if r.slowness.isSlower(now, heir) {
+	if r.leadsBetterThan(now, heir) {
 		return false
 	}
 	r.Log.HandOver(heir)
@@ -238,6 +288,7 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 		r.ticked = now.Elapsed
 		r.Log.Tick(elapsed)
 		r.wakePeers(now)
+		r.updateLoad(now)
 		r.compare(now)
 		if r.leader != nil {
 			r.leader.tick(now)
@@ -245,7 +296,10 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 	}
 	if r.leader != nil {
 		r.leader.round(now)
+		r.leader.handBack(now)
+		r.leader.beat(now)
 	}
+	r.watchLeader(now)
 	for more := true; more; {
 		out := r.Log.Ready()
 		if out.Write != nil {
@@ -254,18 +308,27 @@ func (r *Replica) Step(now Now) (write *raftlog.Write, wake time.Duration) {
 		r.handle(now, &out)
 		more = out.More
 	}
+	r.watch.endWatch(r.Log.Status().Term)
+	r.watch.syncs.note(now.Elapsed, r.Log.Writing())
+	r.watch.stepDue = 0
 	r.requestBans()
-	r.tidy(now)                // Not sooner: the log may have been about to replace all that was applied.
-	if quiesced && r.Quiet() { // A node's replicas step in a few groups, each of which wakes the process once.
+	r.tidy(now)                                     // Not sooner: the log may have been about to replace all that was applied.
+	if quiesced && r.Quiet() && r.trimming == nil { // A node's replicas step in a few groups, each of which wakes the process once.
 		return write, now.Elapsed.Truncate(quietStepEvery/8) + quietStepEvery
 	}
 	wake = r.ticked + raftlog.TickEvery
+	if r.trimming != nil {
+		wake = now.Elapsed + draftPause
+	}
+	wake = r.nextLook(now, wake)
 	if r.leader != nil {
 		r.leader.flush(now)
+		wake = r.leader.nextBeat(wake)
 		if r.leader.hasWork() {
 			wake = min(wake, r.leader.pacer.Next())
 		}
 	}
+	r.watch.stepDue = max(wake, now.Elapsed)
 	return write, wake
 }
 
@@ -274,14 +337,21 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 	if r.Quiet() && status.Leader != r.quiescence.leader {
 		r.Wake()
 	}
+	var beat protocol.Beat
+	var waivers []protocol.Waiver
+	if r.leader != nil && status.Leading {
+		beat, waivers, r.leader.beats.waivers = r.leader.beats.promise, r.leader.beats.waivers, nil
+	}
 	for _, m := range out.Messages {
 		lane := transport.Log
 		if m.Late {
 			lane = transport.Late
+		} else if r.leader != nil {
+			r.leader.beats.sent[m.To] = now.Elapsed
 		}
 		r.Send(m.To, lane, protocol.KindRaft, r.scratch.Marshal(&protocol.Raft{
 			Shard: r.ID, Wall: hlc.At(now.Wall), Sought: now.Elapsed < r.sought, Room: r.room, Data: m.Data,
-			Reach: r.slowness.reachFor(m.To), Floor: r.floor, Quiet: r.Quiet(),
+			Reach: r.slowness.reachFor(m.To), Load: r.load, Beat: beat, Waivers: waivers, Floor: r.floor, Quiet: r.Quiet(),
 		}))
 		m.Release()
 	}
@@ -289,13 +359,17 @@ func (r *Replica) handle(now Now, out *raftlog.Ready) {
 	if r.leader != nil && (!leading || status.Term != r.leader.term || out.Snapshot != nil) {
 		r.leader.resign(now)
 		r.leader = nil
+		r.updateLoad(now)
 	}
 	if out.Snapshot != nil {
 		r.must(out.Snapshot.Index, r.restore(out.Snapshot.Data))
+		r.beginAfter(r.Promotion)
 		r.lastWrite = out.Snapshot.Index
 	}
 	for _, e := range out.Committed {
 		r.must(e.Index, r.apply(e))
+		r.slowness.noteLogged(now, len(e.Data), len(r.holders))
+		r.commitRate.add(now.Elapsed, len(e.Data))
 		if r.leader != nil {
 			r.leader.committed(now, e.Index)
 		}

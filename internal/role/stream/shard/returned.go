@@ -15,6 +15,13 @@ func (l *leader) notesEdits() bool {
 	return l.Allows != nil && l.Allows(compat.Attributed)
 }
 
+// dateListings puts a write's time in its rows, if their collection keeps that. Unlike the record, they have it for as long as they live.
+func (x *write) dateListings() {
+	if x.listedAtAttr != 0 {
+		x.Rows.SetAttr(int(x.listedAtAttr), schema.Value{Type: schema.Int64, Int: int64(x.Time)})
+	}
+}
+
 // knowsListings reports whether the record's answer and the log together reach the next write.
 func (c *lateCheck) knowsListings(a *protocol.Attempt) bool {
 	if recorded := c.coverage(insertedKeys); recorded.Read && len(c.past.Listed) == len(a.Write.Deletes) {

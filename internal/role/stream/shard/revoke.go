@@ -18,13 +18,18 @@ import (
 
 const (
 	// noticeWait is the notice as the leader counts it, with the same allowance as leaseWait.
-	noticeWait = protocol.Notice + 5*time.Millisecond
+	noticeWait      = protocol.Notice + 5*time.Millisecond
+	shortNoticeWait = protocol.ShortNotice + 5*time.Millisecond
 	// overdueAfter is how long a delete waits before the leader looks for a gateway to
 	// blame. Healthy ones take 5 ms, and one blamed in error loses a barrier's wait at most.
 	overdueAfter = 30 * time.Millisecond
-	// steadyAfter is how long a feed must have run unbroken to show that the leader is well.
+	// waivedOverdueAfter takes its place while waivers are asked for.
+	waivedOverdueAfter = 20 * time.Millisecond
+	// steadyAfter is how long a replication stream must have run unbroken to show that the leader is well.
 	// After an election or a fault of the leader's, all gateways are back within this of the first.
 	steadyAfter = rewindAfter + 200*time.Millisecond
+	// promptAfter takes its place when a new leader has told all the gateways, which then come back together.
+	promptAfter = 15 * time.Millisecond
 	// revocationLife is how long a replica remembers a revocation: far longer than a lease.
 	revocationLife = 30 * time.Second
 )
@@ -45,9 +50,13 @@ func (l *leader) findLate(now Now) {
 			reached = max(reached, g.have)
 		}
 	}
+	overdue := overdueAfter
+	if l.asksWaivers() {
+		overdue = waivedOverdueAfter
+	}
 	for i := range l.takedowns {
 		t := &l.takedowns[i]
-		if now.Elapsed < t.applied+overdueAfter {
+		if now.Elapsed < t.applied+overdue {
 			return
 		}
 		if t.overdue == 0 {
@@ -67,7 +76,44 @@ func (l *leader) blames(g *gateway) bool { return g.revocable && (g.have < l.lat
 // before now, and no majority will vouch for any of them again.
 func (l *leader) giveNotice(now Now, g *gateway) {
 	g.leased = min(g.leased, now.Elapsed+noticeWait)
+	g.shortNoticeEnds = now.Elapsed + shortNoticeWait
 	l.Observer.Revoked(g.addr)
+}
+
+// cannotMiss returns the time up to which the gateway answers no query without the deletes, though its lease has yet to end.
+func (g *gateway) cannotMiss(now Now) hlc.Timestamp {
+	if g.shortNoticeEnds != 0 && now.Elapsed >= g.shortNoticeEnds {
+		return max(g.have, g.waived)
+	}
+	return g.have
+}
+
+// asksWaivers reports whether the shard is under steady load, and has had a delete within the last second.
+func (l *leader) asksWaivers() bool {
+	return l.beats.steady >= steadyWindows-1 && (len(l.takedowns) > 0 || l.acknowledged.Add(time.Second) > l.newest)
+}
+
+// listWaivers returns the waivers that a successor could use.
+func (l *leader) listWaivers() (waivers []protocol.Waiver) {
+	for _, g := range l.gateways {
+		if g.waived > l.newest {
+			waivers = append(waivers, protocol.Waiver{Holder: g.id, Through: g.waived})
+		}
+	}
+	return waivers
+}
+
+// revokedAfter reports whether the log is known to have revoked a gateway's lease after some time.
+func (s *state) revokedAfter(holder protocol.Holder, t hlc.Timestamp) bool {
+	for _, x := range slices.Backward(s.revocations) {
+		if x.time <= t {
+			break
+		}
+		if x.holder == holder {
+			return true
+		}
+	}
+	return false
 }
 
 // AskVouch answers a gateway, if this replica is sure that it holds no revocation of its lease.

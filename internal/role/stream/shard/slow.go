@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	// is discounted by stagingAllowance. That is far below what 100 ms of delay adds. It is more than
 	// a lossy link adds, so the parts that are due to lost packets are also compared on their own.
 	stagingEffect, stagingAllowance = 2500 * time.Millisecond, 60 * time.Millisecond
+	// The same goes for a leader that sends its followers and read replicas heavyBytes within a second, since its
+	// pings wait behind them. Handing over would gather all the leads on one idle node after another.
+	heavyBytes = 48 << 20
 	// reportLife is how long a peer's figure counts.
 	reportLife = time.Second
 	// transferTimeout is how long a slow leader refuses writes while a follower draws level.
@@ -63,17 +67,27 @@ type comparison struct {
 	peer         transport.Addr
 	ours, theirs protocol.Reach
 	reported     time.Duration // when theirs arrived
+	load         protocol.Load // the peer's
+	transit      transit       // of its messages
+	absent       bool          // this leader has lost touch with the peer, which has yet to catch up again
 
 	oursWorseSince   time.Duration // zero unless ours is far worse now
 	theirsWorseUntil time.Duration // healthyFor after theirs was last far worse
 	retryAt          time.Duration // when the peer may next be offered the lead
+	spreadAt         time.Duration // likewise, merely to even out the load
 }
 
 // slowness is what a replica knows about its own speed and its peers'.
 type slowness struct {
 	comparisons []*comparison // in the order of the members
 	slowUntil   time.Duration // healthyFor after this replica was last slow
-	stagedUntil time.Duration // stagingEffect after it last staged part of a write
+	stagedUntil time.Duration // stagingEffect after it last staged part of a write, or was logging heavily
+
+	// logged counts the bytes, with all their copies, that have committed since loggedSince, which is at most a second ago.
+	logged      int
+	loggedSince time.Duration
+	// sendRate is the recent average of those bytes in a second, which the shard's leader must send.
+	sendRate int
 
 	// yieldedAt is when this replica last began to hand over for being slow, and heldDown is the
 	// best figure that it may report because of that. The figure is zero once it no longer counts.
@@ -181,7 +195,19 @@ func (s *slowness) noteYield(now Now, ours protocol.Reach) {
 	}
 }
 
-// discounted returns this replica's figure, less what its own staging may have added.
+// noteLogged is told the size of each entry that commits, and how many read replicas it is sent to.
+func (s *slowness) noteLogged(now Now, bytes, streams int) {
+	if span := now.Elapsed - s.loggedSince; span >= time.Second {
+		s.sendRate = (s.sendRate + int(float64(s.logged)/span.Seconds())) / 2
+		s.logged, s.loggedSince = 0, now.Elapsed
+	}
+	s.logged += bytes * (len(s.comparisons) + streams)
+	if s.logged >= heavyBytes {
+		s.stagedUntil = now.Elapsed + stagingEffect
+	}
+}
+
+// discounted returns this replica's figure, less what its own staging or heavy logging may have added.
 func (s *slowness) discounted(now Now, delay time.Duration) time.Duration {
 	if now.Elapsed < s.stagedUntil {
 		return delay - stagingAllowance
@@ -247,16 +273,36 @@ func (l *leader) yieldIfSlow(now Now) {
 		return
 	}
 	s := &l.slowness
+	caughtUp := l.Log.CaughtUp
+	if l.busy() {
+		caughtUp = l.Log.KeepsUp
+	}
+	c := s.fastestHeir(now, caughtUp)
+	if c == nil || !l.takeTurnToYield(now, c) {
+		return
+	}
+	c.retryAt = now.Elapsed + retryTransferAfter
+	s.noteYield(now, c.ours)
+	l.NodeLoad.noteSlow(now)
+	l.transfer = transfer{c.peer, now.Elapsed + transferTimeout}
+	l.Observer.Yielding(c.peer, c.ours.Delay, c.theirs.Delay)
+	l.Log.HandOver(c.peer)
+}
+
+// fastestHeir returns the follower to hand over to, or nil.
+func (s *slowness) fastestHeir(now Now, caughtUp func(transport.Addr) bool) (best *comparison) {
 	for _, c := range s.comparisons {
-		if c.peerIsFaster(now) && now.Elapsed >= c.retryAt && l.Log.CaughtUp(c.peer) {
-			c.retryAt = now.Elapsed + retryTransferAfter
-			s.noteYield(now, c.ours)
-			l.transfer = transfer{c.peer, now.Elapsed + transferTimeout}
-			l.Observer.Yielding(c.peer, c.ours.Delay, c.theirs.Delay)
-			l.Log.HandOver(c.peer)
-			return
+		fit := c.peerIsFaster(now) && now.Elapsed >= c.retryAt && caughtUp(c.peer)
+		if fit && c.betterHeirThan(best) {
+			best = c
 		}
 	}
+	return best
+}
+
+// betterHeirThan prefers the node that sends less for other shards, and then the faster one. The other may be nil.
+func (c *comparison) betterHeirThan(other *comparison) bool {
+	return other == nil || cmp.Or(cmp.Compare(c.load.Bytes, other.load.Bytes), cmp.Compare(c.theirs.Delay, other.theirs.Delay)) < 0
 }
 
 // Revoking a lease deals with a gateway that stops. One that is merely slow catches up, wins

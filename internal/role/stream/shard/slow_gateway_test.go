@@ -51,7 +51,7 @@ func TestAGatewayThatReturnsFromAStallCatchesUpBeforeItHasALease(t *testing.T) {
 	s.runFor(leaseWait + roundEvery) // The leader has not yet forgotten it.
 	for range 2 {
 		if leased(beforeStall) {
-			t.Fatal("a gateway that lacks much of the feed was given a lease")
+			t.Fatal("a gateway that lacks much of the replication stream was given a lease")
 		}
 	}
 	if !leased(s.newest) {
@@ -62,7 +62,7 @@ func TestAGatewayThatReturnsFromAStallCatchesUpBeforeItHasALease(t *testing.T) {
 func TestAGatewayOutsideTheSampleIsWatchedOnceItHoldsUpADelete(t *testing.T) {
 	now := Now{Elapsed: time.Minute}
 	far := &gateway{addr: "seventeenth", leased: time.Hour}
-	l := &leader{Replica: &Replica{}, gateways: []*gateway{far, {addr: "healthy", leased: time.Hour, feed: feed{have: 1}}}, late: 1}
+	l := &leader{Replica: &Replica{}, gateways: []*gateway{far, {addr: "healthy", leased: time.Hour, replication: replication{have: 1}}}, late: 1}
 	l.Replica.leader, l.Links = l, linkDelays{}
 	l.noteHeldDelete(now, takedown{time: 1})
 	if suspects := l.SuspectGateways(now); len(suspects) != 1 || suspects[0] != far.addr {

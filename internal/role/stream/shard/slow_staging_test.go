@@ -51,10 +51,12 @@ type trio struct {
 	links    [3]fixedLinks
 	leader   int
 	staging  bool
+	logging  int // bytes a second
+	streams  int
 }
 
 func newTrio() *trio {
-	c := &trio{now: Now{Elapsed: time.Second}}
+	c := &trio{now: Now{Elapsed: time.Second}, streams: 2}
 	for i, addr := range []transport.Addr{"a", "b", "c"} {
 		c.links[i].all = healthyLink
 		c.replicas[i] = &Replica{Config: Config{Self: addr, Links: &c.links[i]}}
@@ -66,6 +68,7 @@ func newTrio() *trio {
 func (c *trio) movesWithin(limit time.Duration) bool {
 	for end := c.now.Elapsed + limit; c.now.Elapsed < end; c.now.Elapsed += 50 * time.Millisecond {
 		leading := &c.replicas[c.leader].slowness
+		leading.noteLogged(c.now, c.logging/20, c.streams)
 		if c.staging {
 			leading.stagedUntil = c.now.Elapsed + stagingEffect
 		}
@@ -159,5 +162,46 @@ func TestTheLeadDoesNotGoRoundWhenLeadingMakesANodeSlow(t *testing.T) {
 	}
 	if moves := newTrio().movesWhileLeadingCauses(lossyLink, holdDown); moves > 5 {
 		t.Errorf("among nodes whose links overflow the lead moved %d times in %v", moves, holdDown)
+	}
+}
+
+func TestABulkLoadDoesNotMoveTheLead(t *testing.T) {
+	queued := transport.Link{Delay: 22 * time.Millisecond, Up: true}
+	c := newTrio()
+	c.logging = 30 << 20
+	c.movesWithin(time.Second)
+	if moves := c.movesWhileLeadingCauses(queued, 5*time.Minute); moves != 0 {
+		t.Errorf("the lead moved %d times because pings waited behind the leader's own entries", moves)
+	}
+	c.links[c.leader].all.Delay = 100 * time.Millisecond
+	if !c.movesWithin(time.Second) {
+		t.Error("a bulk load hides 100 ms of delay")
+	}
+
+	c = newTrio()
+	c.logging, c.links[0].all = 11<<20, queued
+	if !c.movesWithin(time.Second) {
+		t.Error("a shard's part of the full load hides a slow leader")
+	}
+}
+
+func TestManyReadReplicasDoNotMoveTheLead(t *testing.T) {
+	c := newTrio()
+	c.logging, c.streams = 10<<20, 6
+	c.movesWithin(time.Second)
+	if moves := c.movesWhileLeadingCauses(transport.Link{Delay: 22 * time.Millisecond, Up: true}, 5*time.Minute); moves != 0 {
+		t.Errorf("the lead moved %d times because pings waited behind the leader's own replication streams", moves)
+	}
+}
+
+func TestASlowLeaderChoosesTheFasterFollower(t *testing.T) {
+	for busy, want := range map[int]transport.Addr{1: "c", 2: "b"} {
+		c := newTrio()
+		c.links[0].all.Delay, c.links[busy].all = 100*time.Millisecond, busyLink
+		c.movesWithin(time.Second)
+		heir := c.replicas[0].slowness.fastestHeir(c.now, func(transport.Addr) bool { return true })
+		if heir == nil || heir.peer != want {
+			t.Errorf("the heir is %+v, want %s", heir, want)
+		}
 	}
 }

@@ -118,7 +118,7 @@ func (l *leader) roomForKeys() bool {
 // largeDelete reports whether s only deletes, and has more keys than a chunk holds.
 func (s *submission) largeDelete() bool {
 	return s.size > keyChunkBytes && !s.inserts() && len(s.Write.Deletes) > 0 && !s.Condition.Set() && !s.Guard.DryRun &&
-		s.BanMode != protocol.DeleteBanned
+		!s.Guard.AuditOnly && s.BanMode != protocol.DeleteBanned
 }
 
 // large reports whether s must be staged if it is to apply.
@@ -137,8 +137,8 @@ func (l *leader) needsStaging(s *submission, t hlc.Timestamp) bool {
 // from a pause would delay the large writes of all the others.
 func (l *leader) beginStaging(openToInserts bool, t hlc.Timestamp) {
 	var next *submission
-	for i := range l.queue {
-		s := &l.queue[i]
+	for i := range l.queue.large {
+		s := &l.queue.large[i]
 		if next != nil && s.gateway.lastStaged >= next.gateway.lastStaged {
 			continue
 		}
@@ -154,7 +154,7 @@ func (l *leader) beginStaging(openToInserts bool, t hlc.Timestamp) {
 
 // stagingBacklog reports whether another large write waits behind the one being staged. A pause
 // between chunks would then delay every one of them, so only maxUncommittedInserts sets the pace.
-func (l *leader) stagingBacklog() bool { return len(l.queue)-l.batchable() > 1 }
+func (l *leader) stagingBacklog() bool { return len(l.queue.large) > 1 }
 
 // Staging reports whether the entries applied so far hold part of a write that has not applied yet.
 func (s *state) Staging() bool { return s.staged != nil || s.stagedKeys != nil }
@@ -195,6 +195,7 @@ func (s *state) unstage(e *entry) error {
 		} else {
 			e.writes[i].Write = without(w, e.writes[i].skipped)
 		}
+		e.writes[i].dateListings()
 	}
 	switch c := e.chunk; {
 	case c.total == 0:

@@ -20,11 +20,13 @@ type state struct {
 	segment *growing.Segment
 	bans    heldBans
 	// ids indexes retries, and gives each write's time. Every replica keeps it, so an election builds nothing.
-	ids map[[16]byte]hlc.Timestamp
+	ids idTable
 	// marks are the entries after which the log may be trimmed: all that it still holds,
 	// except those that leave a write staged, since a snapshot does not hold its chunks.
 	marks    []mark
 	unmarked int // bytes of the entries after the last mark
+	// trimming is the trim that awaits its snapshot, or nil.
+	trimming *trim
 	// staged has the chunks so far of the write that is being staged, or is nil. A Builder's memory is not
 	// zeroed first, so its pages are faulted in a chunk at a time, and not all in one step of the replica.
 	staged *strings.Builder
@@ -55,21 +57,13 @@ type memory struct {
 	// floor is set in a snapshot: there is no write in (floor, newest].
 	floor   hlc.Timestamp
 	holders []protocol.Holder
-	retries []retry // by rising time
+	retries retryList
 	// forgottenExpiry is the latest expiry of any client's ID that has left retries.
 	forgottenExpiry hlc.Timestamp
 	recentWrites
 	gaps     gaps
 	banMarks banMarks
 	epoch    catalog.Epoch
-}
-
-// retry says that the write with some ID has been applied.
-type retry struct {
-	id           [16]byte
-	time, expiry hlc.Timestamp
-	skipped      []schema.Key // see write.skipped
-	clientExpiry bool         // see protocol.Attempt
 }
 
 // deleteSent returns a time at or before the sending of the write's deletes, by
@@ -128,10 +122,13 @@ func (s *state) applyEntry(e *entry) {
 		s.began = e.time
 	}
 	for i := range e.writes {
+		s.ids.expect(e.writes[i].id)
+	}
+	for i := range e.writes {
 		w := &e.writes[i]
 		s.segment.Append(w.change())
-		s.retries = append(s.retries, retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
-		s.ids[w.id] = w.Time
+		s.retries.add(retry{w.id, w.Time, w.expiry, w.skipped, w.clientExpiry})
+		s.ids.put(w.id, w.Time)
 		s.recentWrites.record(w)
 		s.applyBans(&w.Change)
 	}
@@ -157,9 +154,8 @@ func (s *state) applyEntry(e *entry) {
 // (floor, t]. Its holders and former writes are today's: replaying the entries after t brings them
 // back to today's, and a replica leads only once it has.
 func (m *memory) asOf(floor, t hlc.Timestamp) *memory {
-	retries, _ := slices.BinarySearchFunc(m.retries, t, func(r retry, t hlc.Timestamp) int { return after(r.time, t) })
 	cut := *m
-	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries[:retries], m.recentWrites.asOf(t)
+	cut.newest, cut.floor, cut.retries, cut.recentWrites = t, min(floor, t), m.retries.through(t), m.recentWrites.asOf(t)
 	cut.gaps, cut.banMarks = m.gaps.asOf(t), m.banMarks.asOf(t)
 	return &cut
 }
@@ -178,9 +174,8 @@ func (s *state) restore(snapshot []byte) (err error) {
 	if len(snapshot) > 0 {
 		err = codec.Unmarshal(snapshot, &s.memory)
 	}
-	s.ids = make(map[[16]byte]hlc.Timestamp, len(s.retries))
-	for _, x := range s.retries {
-		s.ids[x.id] = x.time
+	for x := range s.retries.all() {
+		s.ids.put(x.id, x.time)
 	}
 	s.segment, s.recalled = growing.New(s.memory.floor), s.newest
 	s.segment.Advance(s.newest)
@@ -192,19 +187,61 @@ func (s *state) restore(snapshot []byte) (err error) {
 
 // Encode implements codec.Encoder.
 func (m *memory) Encode(w *codec.Writer) {
+	d := m.draft(*w)
+	d.encode(len(d.blocks))
+	*w = d.out
+}
+
+// A draft is a snapshot that is being encoded. All but its retries are encoded at once, so only those must stay as they are meanwhile.
+type draft struct {
+	out    codec.Writer
+	blocks []retryBlock // that are left
+	ending []byte
+}
+
+// retryBytes is the most that a retry without skipped keys takes in a snapshot.
+const retryBytes = 36
+
+// draft begins a snapshot, after whatever w holds.
+func (m *memory) draft(w codec.Writer) *draft {
 	w.Byte(snapshotFormat)
 	w.Uint(uint64(m.epoch))
 	w.Uint64(uint64(m.newest))
 	w.Uint64(uint64(m.floor))
-	encodeHolders(w, m.holders)
-	w.Count(len(m.retries))
-	for _, x := range m.retries {
-		w.Buf = append(w.Buf, x.id[:]...)
-		w.Uint64(uint64(x.time))
-		w.Uint64(uint64(x.expiry))
-		schema.EncodeKeys(w, x.skipped)
-		w.Bool(x.clientExpiry)
+	encodeHolders(&w, m.holders)
+	w.Count(m.retries.count)
+	// Neither table of tombstones takes over 128 KB, and growing to that by appends would allocate twenty times.
+	ending := codec.Writer{Buf: make([]byte, 0, min(m.retries.count*retryBytes, 256<<10))}
+	m.encodeEnding(&ending)
+	// Growing by appends would allocate five times as much, and the shard would stop while it helped the collector.
+	// Unlike slices.Grow, make leaves fresh pages untouched until they are filled.
+	w.Buf = append(make([]byte, 0, len(w.Buf)+m.retries.count*retryBytes+len(ending.Buf)), w.Buf...)
+	return &draft{w, m.retries.blocks, ending.Buf}
+}
+
+// encode adds up to so many blocks of retries, and reports whether that has completed the snapshot.
+func (d *draft) encode(blocks int) (complete bool) {
+	blocks = min(blocks, len(d.blocks))
+	w := &d.out
+	for _, b := range d.blocks[:blocks] {
+		for i := range b.retries {
+			x := &b.retries[i]
+			w.Buf = append(w.Buf, x.id[:]...)
+			w.Uint64(uint64(x.time))
+			w.Uint64(uint64(x.expiry))
+			schema.EncodeKeys(w, x.skipped)
+			w.Bool(x.clientExpiry)
+		}
 	}
+	d.blocks = d.blocks[blocks:]
+	if len(d.blocks) > 0 {
+		return false
+	}
+	w.Buf = append(w.Buf, d.ending...)
+	return true
+}
+
+func (m *memory) encodeEnding(w *codec.Writer) {
 	w.Uint64(uint64(m.forgottenExpiry))
 	m.tombstones.Encode(w)
 	m.calls.Encode(w)
@@ -212,6 +249,9 @@ func (m *memory) Encode(w *codec.Writer) {
 	m.gaps.Encode(w)
 	if len(m.banMarks) > 0 {
 		w.Extension(snapshotBans, func() { m.banMarks.Encode(w) })
+	}
+	if newest := m.versions.newest(); newest != 0 {
+		w.Extension(snapshotVersions, func() { w.Uint64(uint64(newest)) })
 	}
 	w.EndExtensions()
 }
@@ -221,12 +261,13 @@ func (m *memory) Decode(r *codec.Reader) {
 	version := decodeFormat(r, snapshotFormat)
 	m.epoch = catalog.Epoch(r.Uint())
 	m.newest, m.floor, m.holders = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64()), decodeHolders(r)
-	m.retries = make([]retry, r.Count(32))
-	for i := range m.retries {
-		x := &m.retries[i]
+	m.retries = retryList{}
+	for range r.Count(32) {
+		var x retry
 		copy(x.id[:], r.Take(len(x.id)))
 		x.time, x.expiry = hlc.Timestamp(r.Uint64()), hlc.Timestamp(r.Uint64())
 		x.skipped, x.clientExpiry = schema.DecodeKeys(r), r.Bool()
+		m.retries.add(x)
 	}
 	m.forgottenExpiry = hlc.Timestamp(r.Uint64())
 	m.tombstones.Decode(r)
@@ -245,10 +286,15 @@ func (m *memory) Decode(r *codec.Reader) {
 	}
 	if version >= snapshotFormat {
 		r.Extensions(func(tag codec.Tag) bool {
-			if tag == snapshotBans {
+			switch tag {
+			case snapshotBans:
 				m.banMarks.Decode(r)
+			case snapshotVersions:
+				m.versions = forgottenThrough(hlc.Timestamp(r.Uint64()))
+			default:
+				return false
 			}
-			return tag == snapshotBans
+			return true
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/storage/raftlog"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	tightRoom, tightTrimEvery = 128 << 20, 2 * time.Second
 	// largeSnapshot is the size from which making one shows in the latency of writes.
 	largeSnapshot = 1 << 20
+	// A snapshot is encoded blocksPerStep blocks of retries at a time, with a step at least every draftPause. The full load's
+	// takes 10 ms in one go, or up to 90 on a virtual machine that must fault in its pages. This is a fiftieth of that.
+	blocksPerStep, draftPause = 4, time.Millisecond
 	// keptEntries are left untrimmed, so that a follower a moment behind needs no snapshot.
 	keptEntries = 16
 )
@@ -27,10 +31,18 @@ const (
 type trimmed struct {
 	at   time.Duration
 	size int
+	// waits counts the times that the next has been due, and was left for other replicas to make theirs.
+	waits int
+}
+
+// A trim drops the first so many marks, once its snapshot is complete.
+type trim struct {
+	*draft
+	marks int
 }
 
 // worthFreeing returns how much log must go to pay for another snapshot. At full load
-// one is megabytes of retry IDs, and making it holds up the replica for 10 to 20 ms.
+// one is megabytes of retry IDs, and appends wait while it is written.
 func (t trimmed) worthFreeing() int {
 	if t.size > largeSnapshot {
 		return 10 * t.size
@@ -48,6 +60,10 @@ func (r *Replica) SetFloor(t hlc.Timestamp) {
 
 // tidy forgets what nobody can need again.
 func (r *Replica) tidy(now Now) {
+	if r.trimming != nil { // No retry may be forgotten meanwhile.
+		r.continueTrim(now)
+		return
+	}
 	if now.Elapsed < r.tidied+tidyEvery {
 		return
 	}
@@ -62,19 +78,24 @@ func (r *Replica) forget() {
 	if r.loggedWall != 0 && r.forgottenExpiry > r.loggedWall.Add(maxRetryLife) {
 		r.forgottenExpiry = 0 // See leader.expired.
 	}
-	r.retries = slices.DeleteFunc(r.retries, func(x retry) bool {
-		expired := x.expiry < r.newest
-		if x.clientExpiry {
-			expired = x.expiry < r.loggedWall
+	leaving := make([]idSlot, 0, expectedIDs)
+	remove := func() {
+		for _, x := range leaving {
+			r.ids.remove(x.id, x.time)
 		}
-		if expired && x.clientExpiry {
+		leaving = leaving[:0]
+	}
+	r.retries.expire(r.newest, r.loggedWall, func(x *retry) {
+		if x.clientExpiry {
 			r.forgottenExpiry = max(r.forgottenExpiry, x.expiry)
 		}
-		if expired && r.ids[x.id] == x.time {
-			delete(r.ids, x.id)
+		r.ids.expect(x.id)
+		leaving = append(leaving, idSlot{x.id, x.time})
+		if len(leaving) == expectedIDs {
+			remove()
 		}
-		return expired
 	})
+	remove()
 	r.recentWrites.expire(r.newest)
 }
 
@@ -93,15 +114,39 @@ func (r *Replica) trimLog(now Now) {
 	if r.room < tightRoom {
 		every = tightTrimEvery
 	}
-	if n == 0 || freed < r.trimmed.worthFreeing() && now.Elapsed < r.trimmed.at+every {
+	if n == 0 {
 		return
 	}
 	last := r.marks[n-1]
-	snapshot := codec.Marshal(r.asOf(floor, last.time))
+	// A follower that is catching up would need another snapshot, and might never finish.
+	awaited := kept > 0 && freed < r.MaxBacklog && r.Log.CatchingUpTo(last.index)
+	if (awaited || freed < r.trimmed.worthFreeing()) && now.Elapsed < r.trimmed.at+every {
+		return
+	}
+	if r.retries.count*retryBytes > largeSnapshot && r.room >= tightRoom && kept > 0 && r.trimmed.waits < r.rank() {
+		r.trimmed.waits++ // The same view makes it due everywhere. If the replicas take turns, the other two commit meanwhile.
+		return
+	}
+	r.trimming = &trim{r.asOf(floor, last.time).draft(codec.Writer{}), n}
+	r.continueTrim(now)
+}
+
+// rank returns this replica's place among the shard's members.
+func (r *Replica) rank() int {
+	return slices.IndexFunc(r.Log.Status().Members, func(m raftlog.Member) bool { return m.Addr == r.Self })
+}
+
+// continueTrim encodes a little more of the snapshot, and trims the log if that was the rest.
+func (r *Replica) continueTrim(now Now) {
+	t := r.trimming
+	if !t.encode(blocksPerStep) {
+		return
+	}
+	last := r.marks[t.marks-1]
 	r.Observer.Trimming(last.index)
-	r.Log.Trim(last.index, snapshot)
+	r.Log.Trim(last.index, t.out.Buf)
 	r.banMarks = r.banMarks.trim(last.time)
-	r.marks, r.trimmed = slices.Delete(r.marks, 0, n), trimmed{now.Elapsed, len(snapshot)}
+	r.marks, r.trimmed, r.trimming = slices.Delete(r.marks, 0, t.marks), trimmed{at: now.Elapsed, size: len(t.out.Buf)}, nil
 }
 
 // firstNeeded returns the segment's floor and the time of its first write.
