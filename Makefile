@@ -98,7 +98,7 @@ tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/o
 
 promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
 
-regression-tools: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a clients
+regression-tools: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a $(TOOLS)/tidewater-9f9d0494 clients
 clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)
 	TIDEWATER=unused test/regression/python test/regression/prebuild.py
 

@@ -180,7 +180,7 @@ func unpack(t *testing.T, release string) string {
 
 func TestTheClustersOfEarlierReleasesOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"624ed7e", "ef1d3e8", "9c5d3a5"} {
+	for _, release := range []string{"624ed7e", "ef1d3e8", "9c5d3a5", "ca3a802a", "9f9d0494"} {
 		t.Run(release, func(t *testing.T) {
 			options := onRecordedPorts(t, unpack(t, release))
 			s := valueSite{site: start(t, options)}
@@ -210,7 +210,7 @@ func TestTheClustersOfEarlierReleasesOpenWhole(t *testing.T) {
 func TestTheBackupsAndExportsOfEarlierReleasesLoadIntoANewCluster(t *testing.T) {
 	t.Parallel()
 	s := valueSite{site: start(t, small)}
-	for _, release := range []string{"5685f9e", "624ed7e", "ef1d3e8", "9c5d3a5"} {
+	for _, release := range []string{"5685f9e", "624ed7e", "ef1d3e8", "9c5d3a5", "ca3a802a", "9f9d0494"} {
 		dir := unpack(t, release)
 		s.run("restore", "listings", filepath.Join(dir, "backups"), "--as", "listings_"+release, "--accept-missing-takedowns")
 		s.expect("listings_"+release, recorded(1, 1))

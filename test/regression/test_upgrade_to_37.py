@@ -1,4 +1,4 @@
-"""A cluster of ca3a802a is upgraded one node at a time. It gains text search, bulk import, the audit log and the features of version 38 only once it is raised."""
+"""A cluster of ca3a802a or 9f9d0494 is upgraded one node at a time. It gains text search, bulk import, the audit log and the features of version 38 only once it is raised."""
 import json
 import os
 import threading
@@ -15,24 +15,27 @@ from test_every_read import NEAR, create_listings, expect, keys, listing
 from test_operators_names_finds import run_with
 from test_versioned_deletes import NEWER, create_versioned
 
-RELEASE = os.path.abspath(os.path.join(os.path.dirname(__file__), "../../.tools/tidewater-ca3a802a"))
+
+@pytest.fixture(params=["ca3a802a", "9f9d0494"])
+def release(request):
+    program = os.path.abspath(os.path.join(os.path.dirname(__file__), f"../../.tools/tidewater-{request.param}"))
+    if not os.path.exists(program):
+        pytest.skip("`make regression` builds an earlier release's program, if the checkout has its commit")
+    return program
 
 
 @pytest.fixture
-def released(up, monkeypatch):
-    """Starts a cluster of ca3a802a. Commands use the new program."""
-    if not os.path.exists(RELEASE):
-        pytest.skip("`make regression` builds the last release's program, if the checkout has its commit")
-
+def released(up, monkeypatch, release):
+    """Starts a cluster of that release. Commands use the new program."""
     def start(**counts):
         with monkeypatch.context() as patch:
-            patch.setattr(conftest, "BINARY", RELEASE)
+            patch.setattr(conftest, "BINARY", release)
             return up(**counts)
     return start
 
 
 @pytest.mark.parametrize("layout", ["local", "remote"])
-def test_old_and_new_nodes_serve_each_other(released, layout):
+def test_old_and_new_nodes_serve_each_other(released, release, layout):
     """Each role in turn has one new node. Those then go back, and every node is upgraded. A seller works throughout, through both gateways."""
     k = released(**{"read-replica": layout})
     create(k.client(), shards=2)
@@ -63,7 +66,7 @@ def test_old_and_new_nodes_serve_each_other(released, layout):
             for node in first:
                 run_with(k, BINARY, node), await_searches()
             assert eventually(lambda: attempt(k.client().flush, "c", timeout=30), 90), "the mixed cluster does not seal"
-            run_with(k, RELEASE, *first), await_searches()
+            run_with(k, release, *first), await_searches()
             run_with(k, BINARY, *k.nodes), await_searches()
         finally:
             stop.set()
