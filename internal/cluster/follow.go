@@ -346,9 +346,11 @@ func (s timedStore) ReadAt(ctx context.Context, name string, p []byte, offset in
 	return s.Store.ReadAt(ctx, name, p, offset)
 }
 
-// List gets longer, since a listing may take several requests.
-func (s timedStore) List(ctx context.Context, folder string) ([]blob.Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, 6*storePatience)
-	defer cancel()
-	return s.Store.List(ctx, folder)
+// List may have any number of pages, so it lasts for as long as they come.
+func (s timedStore) List(ctx context.Context, folder string) (objects []blob.Object, err error) {
+	err = wait.WhileProgressing(ctx, 2*storePatience, func(ctx context.Context) (err error) {
+		objects, err = s.Store.List(ctx, folder)
+		return err
+	})
+	return objects, err
 }

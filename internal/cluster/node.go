@@ -39,6 +39,8 @@ type Node struct {
 	Disk, StoreDisk *disk.Monitor
 	// Contact is nil on a node that answers no roll calls.
 	Contact *Contact
+	// Attempts is shared by the node's roles.
+	Attempts *Attempts
 }
 
 var membersMethod = protocol.Control[struct{}, []meta.Member](protocol.KindMembers)

@@ -232,6 +232,7 @@ func (n *node) assemble(ctx context.Context, p *parts, store blob.Store, network
 	p.network, p.state = network, state
 	store = peercache.NewStore(store, network, p.meta.Members, n.metrics)
 	env := cluster.Node{Name: n.Name, Net: network, Store: store, Meta: p.meta, State: state, Metrics: n.metrics, Panics: n.panics}
+	env.Attempts = cluster.ServeAttempts(network)
 	p.disks = n.openDisks()
 	env.Disk, env.StoreDisk = p.disks.own, p.disks.store
 	if n.has(meta.StreamRole) || n.has(meta.GatewayRole) || n.embedsEtcd() {

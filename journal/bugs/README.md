@@ -884,6 +884,14 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [1882](bug-1882-one-region-stops-early-compaction.md) | one waiting region stops all early compaction | fixed |
 | [1940](bug-1940-fence-is-not-immediate.md) | The guide said that a fenced primary refuses every call, though that takes a moment | fixed |
 
+## Found in 9f9d0494, and in the work since
+
+| # | What happens | State |
+|---|---|---|
+| [2100](bug-2100-old-files-stay-after-a-long-backup.md) | After a long backup, old files were never deleted again | fixed |
+| [2101](bug-2101-coordinator-cannot-start-among-many-views.md) | A new coordinator never started among many old views | fixed |
+| [2102](bug-2102-seals-on-a-store-of-limited-bandwidth.md) | On a store of limited bandwidth, seals never finished | fixed |
+
 ## What remains
 
 The work that CI refused is e5c8c0f2, which c39cd7fc took out of the tree. [It is back](../cluster/bringing-back-e5c8c0f2.md), with its fuller fixes of 339 and 347.

@@ -58,13 +58,16 @@ func (s *Server) snapshot(ctx context.Context, name string, out reply) error {
 	if err != nil {
 		return err
 	}
-	h := &hold{server: s, collection: def.ID}
+	h := &hold{server: s, collection: def.ID, holder: rand.Uint64()}
 	defer h.release(ctx)
 	if err := h.renew(ctx); err != nil {
 		return err
 	}
 	v, err := s.viewThrough(ctx, def, sealed)
 	if err != nil {
+		return err
+	}
+	if err := h.narrow(ctx, v); err != nil {
 		return err
 	}
 	// Only a definition that is read now has reserved all the auto IDs in v.
@@ -169,17 +172,31 @@ func (s *Server) sealAll(ctx context.Context, name string) (*catalog.Collection,
 type hold struct {
 	server     *Server
 	collection catalog.ID
+	holder     uint64
+	list       []byte // empty until the view is known
 	files      []string
 	renewed    time.Time
+	until      time.Time // in the last file's name
+}
+
+// narrow keeps only v's files from now on. A backup may take a day, in which the others would fill the store.
+func (h *hold) narrow(ctx context.Context, v *view.View) error {
+	h.list, h.renewed = v.ListOfFiles(), time.Time{}
+	return h.renew(ctx)
 }
 
 func (h *hold) renew(ctx context.Context) error {
 	if time.Since(h.renewed) < holdLife/5 {
 		return nil
 	}
-	file := view.WithTerm(view.HoldFile(h.collection, time.Now().Add(holdLife), rand.Uint64()), holdLife)
+	h.until = slices.MaxFunc([]time.Time{time.Now().Add(holdLife), h.until.Add(time.Second)}, time.Time.Compare) // so no name repeats
+	file := view.WithTerm(view.HoldFile(h.collection, h.until, h.holder), holdLife)
 	for began := time.Now(); ; {
-		err := h.server.Store.Put(ctx, file, nil)
+		err := h.server.Store.Put(ctx, file, h.list)
+		if blob.IsFull(err) && h.list != nil { // An empty hold needs no room. It takes a new holder, lest the last list end it.
+			h.list, h.holder = nil, rand.Uint64()
+			return h.renew(ctx)
+		}
 		if err == nil || errors.Is(err, blob.ErrExists) { // An attempt that seemed to fail may have stored it.
 			break
 		}
@@ -195,7 +212,7 @@ func (h *hold) renew(ctx context.Context) error {
 func (h *hold) release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
 	defer cancel()
-	for _, file := range h.files {
+	for _, file := range slices.Backward(h.files) {
 		_ = h.server.Store.Delete(ctx, file) // it expires in any case
 	}
 }

@@ -1,5 +1,5 @@
-// Package wait has the two ways in which the roles' outer loops wait: for a time,
-// and for word that there is work.
+// Package wait has the ways in which the roles' outer loops wait: for a time,
+// for word that there is work, and for work that is making progress.
 //
 // Invariant: no wait outlasts its context, and waking a loop never blocks.
 package wait

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 )
 
@@ -14,6 +15,7 @@ type calls struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	perform func(context.Context, planner.Call) (any, error)
+	follow  func(context.Context, planner.Call) // reports another node's progress, until the context ends
 	running sync.WaitGroup
 	open    map[planner.CallID]context.CancelFunc
 	results chan result
@@ -25,16 +27,23 @@ type result struct {
 	err   error
 }
 
-func newCalls(ctx context.Context, perform func(context.Context, planner.Call) (any, error)) *calls {
+func newCalls(ctx context.Context, perform func(context.Context, planner.Call) (any, error), follow func(context.Context, planner.Call)) *calls {
 	ctx, stop := context.WithCancel(ctx)
-	return &calls{ctx: ctx, stop: stop, perform: perform, open: map[planner.CallID]context.CancelFunc{}, results: make(chan result)}
+	return &calls{ctx: ctx, stop: stop, perform: perform, follow: follow, open: map[planner.CallID]context.CancelFunc{}, results: make(chan result)}
 }
 
 func (c *calls) start(call planner.Call) {
-	ctx, cancel := context.WithTimeout(c.ctx, call.Timeout)
+	ctx, cancel := context.WithCancel(c.ctx)
 	c.open[call.ID] = cancel
 	c.running.Go(func() {
-		reply, err := c.perform(ctx, call)
+		var reply any
+		err := wait.WhileProgressing(ctx, call.Timeout, func(ctx context.Context) (err error) {
+			if call.Attempt != "" {
+				c.running.Go(func() { c.follow(ctx, call) })
+			}
+			reply, err = c.perform(ctx, call)
+			return err
+		})
 		select {
 		case c.results <- result{call.ID, reply, err}:
 		case <-c.ctx.Done():

@@ -45,10 +45,10 @@ type driver struct {
 	health  atomic.Pointer[planner.Health] // or nil until run begins
 	damaged []string                       // the files that the last planner had yet to mend; run's own
 
-	asks           chan func(*planner.Planner) // from an importRun
+	asks           chan func(*planner.Planner) // from an importRun, or followProgress
 	importProgress atomic.Pointer[protocol.ImportProgress]
 
-	undeleted     atomic.Pointer[undeleted] // nil unless the last collection of garbage left some behind
+	undeleted     atomic.Pointer[undeleted] // nil unless the last collection of garbage failed, or left some behind
 	erasedThrough atomic.Uint64             // the last timestamp that recordErasure stored
 	erasure       erasureProgress
 	collectFailed atomic.Bool // it could not even find out what to delete
@@ -64,11 +64,13 @@ type undeleted struct {
 
 // noteCollected takes the outcome of a planner.Collect.
 func (d *driver) noteCollected(err error) {
-	d.collectFailed.Store(err != nil && !errors.Is(err, planner.ErrHeld) && !errors.Is(err, planner.ErrOrphans) && !errors.Is(err, planner.ErrUndeleted))
-	if !errors.Is(err, planner.ErrUndeleted) {
-		d.undeleted.Store(nil)
-	} else {
+	undeletable := errors.Is(err, planner.ErrUndeleted)
+	failed := err != nil && !undeletable && !errors.Is(err, planner.ErrHeld) && !errors.Is(err, planner.ErrOrphans)
+	d.collectFailed.Store(failed)
+	if failed || undeletable {
 		d.undeleted.CompareAndSwap(nil, &undeleted{err, time.Now()})
+	} else {
+		d.undeleted.Store(nil)
 	}
 }
 
@@ -132,7 +134,7 @@ func (d *driver) plan() (err error) {
 
 // drive feeds events to p until it is deposed, or the driver is stopped.
 func (d *driver) drive(p *planner.Planner) {
-	calls := newCalls(d.ctx, d.perform)
+	calls := newCalls(d.ctx, d.perform, d.followProgress)
 	defer calls.close()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -219,7 +221,7 @@ func (d *driver) perform(ctx context.Context, call planner.Call) (reply any, err
 			w.Announce = d.node.State.Published
 			work = w
 		}
-		err := work.Do(blob.Gently(ctx), d.node.Store, d.views) // A view may be megabytes, and this node may lead a shard.
+		err := work.Do(blob.Impatient(blob.Gently(ctx)), d.node.Store, d.views) // A view may be megabytes, and this node may lead a shard.
 		if collect, ok := work.(planner.Collect); ok {
 			d.noteCollected(err)
 			if err == nil {

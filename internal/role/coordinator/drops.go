@@ -55,7 +55,7 @@ func (s *Server) Problems() []protocol.Problem {
 	return problems
 }
 
-// erasureProblems reports a file that the store has kept refusing to delete.
+// erasureProblems reports that old files have kept failing to be found, or to be deleted.
 func (d *driver) erasureProblems(now time.Time) []protocol.Problem {
 	return d.undeleted.Load().problems(fmt.Sprintf("collection %q", d.collection.Name), now)
 }

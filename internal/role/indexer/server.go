@@ -161,6 +161,8 @@ func handler[Job, Result any, Pointer protocol.JobPointer[Job]](s *Server, name 
 		if err != nil {
 			return result, err
 		}
+		ctx, ended := s.node.Attempts.Track(ctx, job)
+		defer ended()
 		start, outcome := time.Now(), "done"
 		if common := Pointer(&job).Common(); common.Offer {
 			common.Prefix += s.mark

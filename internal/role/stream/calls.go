@@ -101,6 +101,8 @@ func (s *Server) seal(ctx context.Context, seal protocol.Seal) (none protocol.Se
 		return none, err
 	}
 	defer s.Panics.Recover(r.collection, "a seal", &err)
+	ctx, ended := s.Attempts.Track(ctx, seal)
+	defer ended()
 	var lending, spread time.Duration
 	if s.Net.HasUrgentWork() {
 		lending, spread = sealSpreads(seal)

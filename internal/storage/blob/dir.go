@@ -18,6 +18,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/disk"
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 const (
@@ -231,6 +232,7 @@ func (d dirStore) List(ctx context.Context, folder string) ([]Object, error) {
 			var info fs.FileInfo
 			if info, err = e.Info(); err == nil {
 				objects = append(objects, Object{name, info.Size()})
+				wait.Progress(ctx, 0)
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {

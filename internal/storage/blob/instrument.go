@@ -10,11 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // Instrument returns store with metrics, and with the failpoints "blob/read"
 // (Get, ReadAt, List) and "blob/write" (Put, Delete). "blob/write/FOLDER" strikes only the Puts
-// under one top-level folder. reg may be nil.
+// under one top-level folder. Each request that is answered counts as wait.Progress. reg may be nil.
 func Instrument(store Store, reg prometheus.Registerer) Store {
 	metrics := promauto.With(reg)
 	return &instrumented{
@@ -42,7 +43,7 @@ type instrumented struct {
 	read, written prometheus.Counter
 }
 
-func (s *instrumented) observe(op, point string, request func() error) error {
+func (s *instrumented) observe(ctx context.Context, op, point string, request func() error) error {
 	start := time.Now()
 	err := failpoint.Hit(point)
 	if err == nil {
@@ -57,13 +58,16 @@ func (s *instrumented) observe(op, point string, request func() error) error {
 	case errors.Is(err, ErrExists):
 		result = "exists"
 	}
+	if result != "error" {
+		wait.Progress(ctx, 0)
+	}
 	s.requests.WithLabelValues(op, result).Inc()
 	s.seconds.WithLabelValues(op).Observe(time.Since(start).Seconds())
 	return err
 }
 
 func (s *instrumented) Put(ctx context.Context, name string, data []byte) error {
-	err := s.observe("put", "blob/write", func() error {
+	err := s.observe(ctx, "put", "blob/write", func() error {
 		folder, _, _ := strings.Cut(name, "/")
 		if err := failpoint.Hit("blob/write/" + folder); err != nil {
 			return err
@@ -77,7 +81,7 @@ func (s *instrumented) Put(ctx context.Context, name string, data []byte) error 
 }
 
 func (s *instrumented) Get(ctx context.Context, name string) (data []byte, err error) {
-	err = s.observe("get", "blob/read", func() error {
+	err = s.observe(ctx, "get", "blob/read", func() error {
 		data, err = s.store.Get(ctx, name)
 		return err
 	})
@@ -86,7 +90,7 @@ func (s *instrumented) Get(ctx context.Context, name string) (data []byte, err e
 }
 
 func (s *instrumented) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	err := s.observe("read_at", "blob/read", func() error { return s.store.ReadAt(ctx, name, p, offset) })
+	err := s.observe(ctx, "read_at", "blob/read", func() error { return s.store.ReadAt(ctx, name, p, offset) })
 	if err == nil {
 		s.read.Add(float64(len(p)))
 	}
@@ -94,7 +98,7 @@ func (s *instrumented) ReadAt(ctx context.Context, name string, p []byte, offset
 }
 
 func (s *instrumented) List(ctx context.Context, folder string) (objects []Object, err error) {
-	err = s.observe("list", "blob/read", func() error {
+	err = s.observe(ctx, "list", "blob/read", func() error {
 		objects, err = s.store.List(ctx, folder)
 		return err
 	})
@@ -102,5 +106,5 @@ func (s *instrumented) List(ctx context.Context, folder string) (objects []Objec
 }
 
 func (s *instrumented) Delete(ctx context.Context, name string) error {
-	return s.observe("delete", "blob/write", func() error { return s.store.Delete(ctx, name) })
+	return s.observe(ctx, "delete", "blob/write", func() error { return s.store.Delete(ctx, name) })
 }

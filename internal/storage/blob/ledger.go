@@ -32,6 +32,9 @@ func (prunedError) Is(target error) bool { return target == ErrNotFound || targe
 // records kept, 63 at most, against the number of tombstones.
 const pruneBlock = 64
 
+// pruneAtMost is how many records, and how many spares, one Prune deletes. A backlog of days then holds up its caller for a minute or so at a time.
+const pruneAtMost = 16 * pruneBlock
+
 // Ledger is a chain of immutable records, numbered from 1 with no gaps. To
 // publish a number is to win it: whoever read record n and publishes n+1 has
 // made a compare-and-swap, which also fences a deposed writer.
@@ -252,7 +255,7 @@ func (l *Ledger) compareWithWinner(ctx context.Context, n uint64, data []byte) e
 }
 
 // Prune lets go of the records numbered below keep. It always keeps the
-// newest, with a spare, and works in blocks, so that up to 63 more may stay for a while.
+// newest, with a spare, and works in blocks, so that up to 63 more may stay for a while. A backlog takes several calls.
 func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 	newest, _, err := l.Latest(ctx)
 	if err != nil {
@@ -269,7 +272,7 @@ func (l *Ledger) Prune(ctx context.Context, keep uint64) error {
 		return err
 	}
 	buried := ""
-	for _, object := range objects {
+	for _, object := range objects[:min(len(objects), pruneAtMost)] {
 		n, err := strconv.ParseUint(path.Base(object.Name), 10, 64)
 		if err != nil || n >= keep {
 			continue

@@ -64,6 +64,7 @@ func (e *endpoint) dial(address, region string, keys *credentials.Credentials) (
 	if err != nil {
 		return nil, err
 	}
+	pooled.DialContext = limitingUnsent(pooled.DialContext)
 	unpooled := pooled.Clone()
 	unpooled.DisableKeepAlives = true
 	e.transport, e.unpooled = pooled, unpooled

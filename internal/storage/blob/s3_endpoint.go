@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
 
 // timeouts bound how long an attempt may go without sending or receiving a byte.
@@ -142,7 +144,7 @@ func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	attempt, _ := request.Context().Value(attemptKey{}).(int)
 	ctx, cancel := context.WithCancelCause(request.Context())
-	w := &watchdog{endpoint: e, limit: limit << attempt, cancel: cancel}
+	w := &watchdog{ctx: ctx, endpoint: e, limit: limit << attempt, cancel: cancel}
 	w.slowTimer = time.AfterFunc(e.timeouts.slow, func() {
 		w.wasSlow.Store(true)
 		e.slow.Store(true)
@@ -168,13 +170,14 @@ func (e *endpoint) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !w.wasSlow.Load() {
 		e.slow.Store(false)
 	}
-	w.progress()
+	w.progress(0)
 	reply.Body = watchedReply{watchedBody{reply.Body, w}}
 	return reply, nil
 }
 
 // watchdog times the silences of one request.
 type watchdog struct {
+	ctx                   context.Context // of the request, which hears of its progress
 	endpoint              *endpoint
 	limit                 time.Duration
 	cancel                context.CancelCauseFunc
@@ -182,8 +185,9 @@ type watchdog struct {
 	wasSlow, stopped      atomic.Bool
 }
 
-func (w *watchdog) progress() {
+func (w *watchdog) progress(bytes int) {
 	if !w.stopped.Load() {
+		wait.Progress(w.ctx, bytes)
 		w.slowTimer.Reset(w.endpoint.timeouts.slow)
 		w.limitTimer.Reset(w.limit)
 	}
@@ -202,8 +206,9 @@ type watchedBody struct {
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
-	defer b.watchdog.progress()
-	return b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p)
+	b.watchdog.progress(n)
+	return n, err
 }
 
 // watchedReply is a body whose closing ends the request.

@@ -7,9 +7,16 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/parcelbright/tidewater/internal/base/wait"
 )
+
+// A page that follows others is asked for again, each pagePause, until pagePatience has passed.
+// A listing of minutes would otherwise never end on a store that fails for a moment in each.
+const pagePause, pagePatience = 500 * time.Millisecond, 15 * time.Second
 
 // List gives each page attempts of its own, since S3 throttles single requests.
 func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, err error) {
@@ -19,10 +26,15 @@ func (s *s3Store) List(ctx context.Context, folder string) (objects []Object, er
 	action := fmt.Sprintf("listing s3://%s/%s", s.bucket, s.prefix+folder)
 	for token, more := "", true; more && err == nil; {
 		var page minio.ListBucketV2Result
-		err = s.do(reading(ctx), action, func(ctx context.Context, e *endpoint) (err error) {
-			page, err = e.listPage(ctx, s.bucket, s.prefix+folder, token)
-			return err
-		})
+		for began := time.Now(); ; {
+			err = s.do(reading(ctx), action, func(ctx context.Context, e *endpoint) (err error) {
+				page, err = e.listPage(ctx, s.bucket, s.prefix+folder, token)
+				return err
+			})
+			if err == nil || token == "" || errors.Is(err, ErrNotFound) || time.Since(began) > pagePatience || wait.Sleep(ctx, pagePause) != nil {
+				break
+			}
+		}
 		for _, o := range page.Contents {
 			if !strings.HasSuffix(o.Key, "/") { // some servers list empty folders
 				objects = append(objects, Object{strings.TrimPrefix(o.Key, s.prefix), o.Size})

@@ -72,7 +72,7 @@ func (l *Ledger) keepOneSpare(ctx context.Context, newest uint64) error {
 		return err
 	}
 	spares, err := l.store.List(ctx, l.folder+"/spares/")
-	for _, spare := range spares {
+	for _, spare := range spares[:min(len(spares), pruneAtMost)] {
 		if err == nil && spare.Name < l.spare(newest) {
 			err = l.store.Delete(ctx, spare.Name)
 		}

@@ -14,7 +14,7 @@ import (
 // CallID identifies a Call within its planner.
 type CallID uint64
 
-// Call is something to do, whose result goes to Done within Timeout.
+// Call is something to do, whose result goes to Done. It is given up once it has made no progress for Timeout.
 type Call struct {
 	ID CallID
 	// To is the node to ask, and Kind says what Request is. If To is empty,
@@ -23,6 +23,9 @@ type Call struct {
 	Kind    transport.Kind
 	Request any
 	Timeout time.Duration
+	// Attempt, unless empty, is the name under which to ask the node for a protocol.Progress, each AskEvery. See Planner.Progressed.
+	Attempt  string
+	AskEvery time.Duration
 }
 
 // Actions is what one Step decided.
@@ -42,6 +45,9 @@ const ejectionTime = 5 * time.Second
 
 // timeoutInHedgeDelays leaves a slow attempt running while three more nodes are tried.
 const timeoutInHedgeDelays = 10
+
+// asksInHedgeDelay has an attempt's progress known before its first hedge is due, even if one answer is late.
+const asksInHedgeDelay = 3
 
 // dispatcher keeps track of the calls in progress, and hedges those that several nodes could serve.
 type dispatcher struct {
@@ -104,6 +110,7 @@ type hedgedCall struct {
 	next         time.Time
 	failed       []transport.Addr
 	refusedUntil time.Time // a backup was too busy, and none is asked before then
+	movingUntil  time.Time // some attempt has made progress, and counts as moving until then
 	straggled    bool      // it has been hedged early
 }
 
@@ -129,7 +136,11 @@ func (d *dispatcher) attempt(e *hedgedCall) {
 func (d *dispatcher) attemptOn(e *hedgedCall, node transport.Addr, early bool) {
 	request, untried, began := e.request(), slices.Contains(e.nodes, node), d.now
 	var id CallID
-	id = d.call(Call{To: node, Kind: e.kind, Request: request, Timeout: timeoutInHedgeDelays * d.stretched(e, e.hedgeDelay)}, func(reply any, err error) {
+	call := Call{
+		To: node, Kind: e.kind, Request: request, Timeout: timeoutInHedgeDelays * d.stretched(e, e.hedgeDelay),
+		Attempt: protocol.AttemptOf(request), AskEvery: e.hedgeDelay / asksInHedgeDelay,
+	}
+	id = d.call(call, func(reply any, err error) {
 		overtaken := slices.Index(e.attempts, id)
 		e.attempts = slices.Delete(e.attempts, overtaken, overtaken+1)
 		switch {
@@ -179,10 +190,19 @@ func (d *dispatcher) abandon(e *hedgedCall) {
 	d.hedged = slices.DeleteFunc(d.hedged, func(other *hedgedCall) bool { return other == e })
 }
 
-// hedge takes each hedged call that has outlasted its delay to another node.
+// Progressed says that a call has moved more bytes to or from the store. A hedge would only take from its share of the store's bandwidth.
+func (p *Planner) Progressed(now time.Time, id CallID) {
+	for _, e := range p.calls.hedged {
+		if slices.Contains(e.attempts, id) {
+			e.movingUntil = now.Add(2 * e.hedgeDelay)
+		}
+	}
+}
+
+// hedge takes each hedged call that has outlasted its delay, and is not moving, to another node.
 func (d *dispatcher) hedge() {
 	for _, e := range d.hedged {
-		for len(e.nodes) > 0 && d.reachedOrWake(e.next) {
+		for len(e.nodes) > 0 && d.reachedOrWake(e.next) && d.reachedOrWake(e.movingUntil) {
 			d.attempt(e)
 		}
 		d.hedgeStraggler(e)

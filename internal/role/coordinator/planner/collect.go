@@ -124,6 +124,7 @@ func (gc *collector) collect(oldestWork view.Number) {
 	gc.calls.call(Call{Request: work, Timeout: storeTimeout}, func(_ any, err error) {
 		// Nobody reads a file that the query nodes have loaded, so its loss would otherwise show only when they restart.
 		gc.damage.report(*work.Missing)
+		gc.holds.EndRound(gc.now)
 		gc.running = false
 		if errors.Is(err, ErrOrphans) {
 			gc.orphaned = work.Keep

@@ -80,7 +80,7 @@ const (
 	copies = 2
 	// retryPause follows a failure, so that a lasting one is not a busy loop.
 	retryPause = 250 * time.Millisecond
-	// storeTimeout is the deadline of the planner's own work on the object store.
+	// storeTimeout is how long the planner's own work on the object store may make no progress.
 	storeTimeout = 30 * time.Second
 )
 

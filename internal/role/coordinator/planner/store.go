@@ -16,6 +16,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/segment"
@@ -86,13 +87,13 @@ func (w Confirm) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 //
 // It sets its own deadlines, since it reads the whole collection before it undoes a view.
 func Resume(ctx context.Context, store blob.Store, views *view.Ledger, damaged []string, stamp uint64, log *slog.Logger) (*view.View, error) {
-	looking, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	latest, err := views.Latest(looking)
-	if err != nil {
-		return nil, err
-	}
-	prev, err := revertTarget(looking, store, views, latest, damaged)
+	var latest, prev *view.View
+	err := wait.WhileProgressing(blob.Impatient(ctx), storeTimeout, func(ctx context.Context) (err error) {
+		if latest, err = views.Latest(ctx); err == nil {
+			prev, err = revertTarget(ctx, store, views, latest, damaged)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +107,7 @@ func Resume(ctx context.Context, store blob.Store, views *view.Ledger, damaged [
 			return nil, err
 		}
 	}
-	ctx, cancel = context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	// The files were checked, and jobs will write theirs, in a store that must have the view.
 	if err := views.Verify(ctx, latest.Number); err != nil || prev == nil {
@@ -248,7 +249,7 @@ func checkFiles(ctx context.Context, store blob.Store, files []string) error {
 type Collect struct {
 	Collection catalog.ID
 	Keep       view.Number
-	// Holds expire by Now, counting from when Holds first had them.
+	// Holds expire by Now. The caller of Do ends their round.
 	Now   time.Time
 	Holds *view.Holds
 	// Idle says that Keep is the newest view and no work is in progress, so that
@@ -332,9 +333,13 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	}
 	// A held view may have been undone, and would then condemn files that Keep has brought back.
 	condemned := keep.Condemns(files)
-	live, expired := w.Holds.Sort(w.Collection, files, w.Now)
-	for _, hold := range live {
-		switch from := view.HeldFrom(w.Collection, hold); {
+	held, err := w.Holds.Read(ctx, store, w.Collection, objects, w.Now)
+	if err != nil {
+		return err
+	}
+	unheld := slices.DeleteFunc(slices.Clone(condemned), held.Lists)
+	for _, from := range held.From {
+		switch {
 		case from == 0:
 			return ErrHeld
 		case from < keep.Number:
@@ -351,9 +356,9 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 		return err
 	}
 	// A file that cannot be deleted holds up nothing else.
-	err = deleteFiles(ctx, store, append(expired, keep.Condemns(condemned)...), w.AtOnce)
+	err = deleteFiles(ctx, store, append(held.Ended, keep.Condemns(unheld)...), w.AtOnce)
 	err = cmp.Or(err, views.Prune(ctx, keep.Number))
-	if keep.Number < w.Keep {
+	if keep.Number < w.Keep || len(unheld) < len(condemned) {
 		return cmp.Or(err, ErrHeld)
 	}
 	if !w.Idle {
@@ -370,7 +375,7 @@ func (w Collect) Do(ctx context.Context, store blob.Store, views *view.Ledger) e
 	return err
 }
 
-// missingFilesTimeout leaves a round of garbage collection time to finish, however many files are missing.
+// missingFilesTimeout keeps a round of garbage collection short, however many files are missing.
 const missingFilesTimeout = storeTimeout / 3
 
 // missingFiles returns some of the files that a published view names, and that are neither in a later listing nor can be read.

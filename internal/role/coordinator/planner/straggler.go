@@ -62,6 +62,10 @@ func (d *dispatcher) hedgeStraggler(e *hedgedCall) {
 	if !d.reachedOrWake(latest.Add(d.stretched(e, stragglerAfter)<<(len(e.attempts)-1))) || !d.reachedOrWake(e.refusedUntil) {
 		return
 	}
+	// A second node shows whether a moving attempt is slow by its own link. A third could show nothing more.
+	if (len(e.attempts) > 1 || d.storeIsStarved()) && !d.reachedOrWake(e.movingUntil) {
+		return
+	}
 	nodes := e.backups()
 	if len(nodes) == 0 {
 		return
