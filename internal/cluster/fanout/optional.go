@@ -23,15 +23,16 @@ func (p *Peer) TooSlow() bool { return wait.Elapsed() < p.tooSlowUntil.Load() }
 
 func (p *Peer) noteTooSlow() { p.tooSlowUntil.Store(wait.Elapsed() + int64(timeoutSuspicion)) }
 
-// CallOptional makes a call with a timeout. If the node is late, its link is measured for as long as it stays slow.
+// CallOptional makes a call with a timeout, which leaves out this process's own stalls. If the node is late, its link is measured for as long as it stays slow.
 func (c *Client) CallOptional(ctx context.Context, p *Peer, timeout time.Duration, call func(context.Context) error) error {
 	late := time.AfterFunc(optionalDelay, func() { c.checkLink(p) })
 	defer late.Stop()
-	short, cancel := context.WithTimeout(ctx, timeout)
+	short, cancel := wait.WithRunningTimeout(ctx, timeout)
 	defer cancel()
 	err := call(short)
 	if err != nil && short.Err() != nil && ctx.Err() == nil {
 		p.noteTooSlow()
+		return context.DeadlineExceeded
 	}
 	return err
 }

@@ -65,6 +65,8 @@ const (
 	// AwaitRuling asks what is to become of an attempt that cannot go ahead. It is repeated while the ruling is Undecided.
 	// With Challenge.New it records instead that a call which has passed is about to be sent back.
 	AwaitRuling
+	// Withdraw says that a gateway has given up an AwaitRuling, and answers the attempt by itself. A node of cluster version 36 ignores it.
+	Withdraw
 )
 
 // AskChallenge carries a ChallengeOp.

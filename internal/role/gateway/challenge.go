@@ -8,18 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/parcelbright/tidewater/internal/base/bounded"
-	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/net/transport"
 )
 
 const (
-	// challengeCallTimeout is how long a write waits for the gateway that keeps its client's records.
-	challengeCallTimeout = 250 * time.Millisecond
 	// maxRulingWait is how long one request for a ruling is held. It is well under challengeCallTimeout.
 	maxRulingWait = 100 * time.Millisecond
 	// maxChallengeCalls bounds the calls from other gateways that are handled at once.
@@ -32,101 +25,6 @@ const (
 	// challengeDrainPause is the time between a stopping gateway's looks at its table. It lets the last reply leave.
 	challengeDrainPause = 50 * time.Millisecond
 )
-
-// Challenge keeps and finds the records of challenged calls. One gateway, chosen by the client's hash, keeps
-// a client's records. If it refuses, as when it is stopping, the next does. If it is slow, each gateway keeps those that it made.
-func (g *Gateway) Challenge(ctx context.Context, ask protocol.AskChallenge) protocol.ChallengeFound {
-	began, key := time.Now(), challengeKey{ask.Client, ask.Request}
-	if g.challenges.has(ask, began) {
-		return g.challenges.Answer(ctx, ask)
-	}
-	homes, keeper := g.homesOf(ask.Client), g.lodged.keeper(key, began)
-	if slices.Index(homes, keeper) > 0 { // Records stay where they are when a better home joins.
-		found, err := g.askHome(ctx, keeper, ask)
-		if err == nil && (found.Found || makesRecord(ask) || ask.Op == protocol.NoteDeparture) || ctx.Err() != nil {
-			return found
-		}
-		g.lodged.forget(key)
-	}
-	for _, home := range homes {
-		if home == g.Net.Self() || g.TooSlow(home) && home != keeper || time.Since(began) >= challengeCallTimeout {
-			break
-		}
-		found, err := g.askHome(ctx, home, delayed(ask, time.Since(began)))
-		if err == nil || ctx.Err() != nil {
-			return found
-		}
-	}
-	return g.challenges.Answer(ctx, delayed(ask, time.Since(began)))
-}
-
-func (g *Gateway) askHome(ctx context.Context, home transport.Addr, ask protocol.AskChallenge) (found protocol.ChallengeFound, err error) {
-	err = g.CallPeer(ctx, home, challengeCallTimeout, func(ctx context.Context) (err error) {
-		found, err = protocol.ChallengeMethod.Call(ctx, g.Net, home, ask)
-		return err
-	})
-	if err == nil && (found.Found || makesRecord(ask)) {
-		g.lodged.add(challengeKey{ask.Client, ask.Request}, home, time.Now())
-	}
-	return found, err
-}
-
-func makesRecord(ask protocol.AskChallenge) bool {
-	return ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling
-}
-
-// delayed returns an operation as it is after a wait.
-func delayed(ask protocol.AskChallenge, by time.Duration) protocol.AskChallenge {
-	ask.Ago += by
-	ask.Challenge.Elapsed += by
-	return ask
-}
-
-// lodgedRequests remembers which requests this gateway knows to have records on another. Their
-// calls go on there even if that gateway turns slow, since a call whose record is lost may be refused.
-type lodgedRequests struct {
-	mu   sync.Mutex
-	last bounded.Map[challengeKey, lodging]
-}
-
-type lodging struct {
-	keeper transport.Addr
-	at     time.Time
-}
-
-func (l *lodgedRequests) add(key challengeKey, keeper transport.Addr, now time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.last.Put(key, lodging{keeper, now})
-}
-
-func (l *lodgedRequests) forget(key challengeKey) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.last.Take(key)
-}
-
-// keeper returns the gateway that has lately had a request's records, or "".
-func (l *lodgedRequests) keeper(key challengeKey, now time.Time) transport.Addr {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	last, ok := l.last.Get(key)
-	if !ok || now.Sub(last.at) >= protocol.ChallengeLife {
-		return ""
-	}
-	return last.keeper
-}
-
-// homesOf ranks the gateways by rendezvous hashing, so that few clients move when one comes or goes.
-func (g *Gateway) homesOf(client uint64) []transport.Addr {
-	rank := func(addr transport.Addr) uint64 { return codec.Mix(client ^ xxhash.Sum64String(string(addr))) }
-	homes := g.OtherGateways()
-	if !g.challenges.draining.Load() {
-		homes = append(homes, g.Net.Self())
-	}
-	slices.SortFunc(homes, func(a, b transport.Addr) int { return cmp.Compare(rank(b), rank(a)) })
-	return homes
-}
 
 // DrainChallenges leaves new challenges to the other gateways, and waits for the end of those whose records are here.
 func (g *Gateway) DrainChallenges() { g.challenges.drain() }
@@ -167,7 +65,8 @@ func (t *ChallengeTable) empty(now time.Time) bool {
 	for _, requests := range []map[challengeKey]*identicalCalls{t.newer, t.older} {
 		for key := range requests {
 			calls := t.find(protocol.AskChallenge{Client: key.client, Request: key.request}, now)
-			if calls.test != nil || len(calls.records)+len(calls.rulings) > 0 {
+			awaited := slices.ContainsFunc(calls.rulings, func(r ruling) bool { return !r.withdrawn })
+			if calls.test != nil || len(calls.records) > 0 || awaited {
 				return false
 			}
 		}
@@ -214,11 +113,8 @@ func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Tim
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	calls := t.find(ask, now)
-	if makesRecord(ask) {
-		if t.newer == nil || len(t.newer) == maxChallengedRequests {
-			t.newer, t.older = map[challengeKey]*identicalCalls{}, t.newer
-		}
-		t.newer[challengeKey{ask.Client, ask.Request}] = calls
+	if makesRecord(ask) || ask.Op == protocol.Withdraw {
+		t.keep(ask, calls)
 	}
 	switch ask.Op {
 	case protocol.PutChallenge:
@@ -227,10 +123,12 @@ func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Tim
 		found = calls.take(arrived)
 	case protocol.NoteArrival:
 		if calls.test != nil && calls.test.count(ask.Attempt, arrived, now) != nil {
-			found = protocol.ChallengeFound{Found: true, Challenge: calls.test.Challenge}
+			found = protocol.ChallengeFound{Found: true, Challenge: calls.test.Challenge, Absence: arrived.Sub(calls.test.answered)}
 		}
 	case protocol.NoteDeparture:
 		calls.depart(ask.Attempt)
+	case protocol.Withdraw:
+		calls.withdraw(ask.Attempt, now)
 	case protocol.AwaitRuling:
 		found, due = calls.await(ask, arrived, now)
 		if found.Ruling == protocol.Undecided {
@@ -241,6 +139,32 @@ func (t *ChallengeTable) answer(ask protocol.AskChallenge, arrived, now time.Tim
 		}
 	}
 	return found, due, changed
+}
+
+func makesRecord(ask protocol.AskChallenge) bool {
+	return ask.Op == protocol.PutChallenge || ask.Op == protocol.AwaitRuling
+}
+
+func (t *ChallengeTable) keep(ask protocol.AskChallenge, calls *identicalCalls) {
+	if t.newer == nil || len(t.newer) == maxChallengedRequests {
+		t.newer, t.older = map[challengeKey]*identicalCalls{}, t.newer
+	}
+	t.newer[challengeKey{ask.Client, ask.Request}] = calls
+}
+
+// adopt goes on with a test that another gateway began, and reports whether the attempt is to be sent back. The record counts that answer.
+func (t *ChallengeTable) adopt(ask protocol.AskChallenge, record protocol.Challenge) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	calls := t.find(ask, now)
+	if calls.test != nil {
+		return false
+	}
+	t.keep(ask, calls)
+	calls.test = newBackoffTest(record, record.Answers, ask.Attempt, now)
+	calls.test.began = now.Add(record.FirstHeld - record.Elapsed)
+	return true
 }
 
 // has reports whether the table holds anything that an operation needs.

@@ -43,13 +43,20 @@ type backoffTest struct {
 	began, answered time.Time // when the first round was sent back, and the last
 	// owed is how many attempts the last round sent back. Their calls have been sent back failures times in all.
 	owed, failures int
-	oldest         int // how often one of them has been, or less
+	oldest         int      // how often one of them has been, or less
+	sentBack       []uint64 // the attempts that the last round sent back
 	arrivals       []*heldAttempt
 	departed       int           // attempts that arrived in this round, and ended without a ruling
 	touched        time.Time     // when an attempt last arrived, or asked for its ruling
 	closing        time.Time     // when lastLook began, or zero
 	lateHold       time.Duration // see threadLateness
 	confirming     bool          // see needsConfirmation
+}
+
+// newBackoffTest returns the test of one call that is about to be sent back for the nth time.
+func newBackoffTest(record protocol.Challenge, n int, attempt uint64, now time.Time) *backoffTest {
+	record.Answers, record.Soonest = n, protocol.FirstBackoff
+	return &backoffTest{Challenge: record, began: now, answered: now, owed: 1, failures: n, oldest: n, sentBack: []uint64{attempt}}
 }
 
 // heldAttempt is an attempt that has arrived in the current round.
@@ -64,8 +71,9 @@ type heldAttempt struct {
 
 type ruling struct {
 	protocol.ChallengeFound
-	attempt uint64
-	made    time.Time
+	attempt   uint64
+	made      time.Time
+	withdrawn bool // nobody waits for it
 }
 
 // abandoned reports whether no call is left in the test. A later one must not inherit its failures.
@@ -112,6 +120,19 @@ func (c *identicalCalls) depart(attempt uint64) {
 	}
 }
 
+// withdraw carries out protocol.Withdraw, which may overtake the operation that it is about.
+func (c *identicalCalls) withdraw(attempt uint64, now time.Time) {
+	if t := c.test; t != nil && slices.Contains(t.sentBack, attempt) {
+		// Its sleep may have begun before this table answered, and would seem short. So every absence of the round counts as a retry's.
+		t.answered, t.sentBack = t.answered.Add(-protocol.Backoff(t.Answers+1)), nil
+	}
+	c.depart(attempt)
+	c.rulings = slices.DeleteFunc(c.rulings, func(r ruling) bool { return r.attempt == attempt })
+	if len(c.rulings) < maxIdenticalCalls {
+		c.rulings = append(c.rulings, ruling{protocol.ChallengeFound{Ruling: protocol.Stop}, attempt, now, true})
+	}
+}
+
 // await carries out protocol.AwaitRuling. If there is no ruling yet, it says when there may be one.
 func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time) (found protocol.ChallengeFound, due time.Time) {
 	sendBack := protocol.ChallengeFound{Ruling: protocol.SendBack}
@@ -119,8 +140,7 @@ func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time
 		t := c.test
 		switch {
 		case t == nil:
-			c.test = &backoffTest{Challenge: ask.Challenge, began: now, answered: now, owed: 1, failures: 1, oldest: 1}
-			c.test.Answers, c.test.Soonest = 1, protocol.FirstBackoff
+			c.test = newBackoffTest(ask.Challenge, 1, ask.Attempt, now)
 			return sendBack, due
 		case ask.Challenge.New:
 			t.Challenge, t.answered, t.owed = ask.Challenge, now, t.owed+1
@@ -134,9 +154,7 @@ func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time
 		}
 		if attempt.asked.IsZero() {
 			attempt.asked, attempt.record, attempt.maxHold = now, ask.Challenge, ask.MaxHold
-			t.Reason, t.Refusal = ask.Challenge.Reason, ask.Challenge.Refusal
-			t.Partial, t.Twins = t.Partial || ask.Challenge.Partial, t.Twins || ask.Challenge.Twins
-			t.PartialAttempt = cmp.Or(t.PartialAttempt, ask.Challenge.PartialAttempt)
+			addFindings(&t.Challenge, ask.Challenge)
 		}
 		var decision protocol.Ruling
 		t.lateHold = c.threads.hold(len(t.arrivals), now)
@@ -150,6 +168,13 @@ func (c *identicalCalls) await(ask protocol.AskChallenge, arrived, now time.Time
 	found = c.rulings[i].ChallengeFound
 	c.rulings = slices.Delete(c.rulings, i, i+1)
 	return found, due
+}
+
+// addFindings adds to a call's record what one of its attempts has met.
+func addFindings(record *protocol.Challenge, met protocol.Challenge) {
+	record.Reason, record.Refusal = met.Reason, met.Refusal
+	record.Partial, record.Twins = record.Partial || met.Partial, record.Twins || met.Twins
+	record.PartialAttempt = cmp.Or(record.PartialAttempt, met.PartialAttempt)
 }
 
 // judge rules on the current round, or says when to ask again.
@@ -245,9 +270,12 @@ func (t *backoffTest) oldestIsAway(absences []time.Duration) bool {
 	return t.Answers >= confirmedFrom && absences[len(absences)-1] < protocol.Backoff(t.oldest)
 }
 
+// shortestHold returns how long after its nth answer a call may pass at the soonest.
+func shortestHold(n int) time.Duration { return protocol.Backoff(n) + minHold - protocol.FirstBackoff }
+
 // hold returns how long after the answer a call that is still owed may return.
 func (t *backoffTest) hold() time.Duration {
-	shortest := protocol.Backoff(t.Answers) + minHold - protocol.FirstBackoff
+	shortest := shortestHold(t.Answers)
 	hold := shortest
 	if t.Twins {
 		hold = maxHold
@@ -274,7 +302,7 @@ func (c *identicalCalls) endRound(decision protocol.Ruling, now time.Time) {
 	c.threads.note(t, decision, record.Shared, now)
 	for _, a := range t.arrivals {
 		found := protocol.ChallengeFound{Found: true, Challenge: record, Absence: a.arrived.Sub(t.answered), Ruling: decision}
-		c.rulings = append(c.rulings, ruling{found, a.name, now})
+		c.rulings = append(c.rulings, ruling{ChallengeFound: found, attempt: a.name, made: now})
 	}
 	c.wake()
 	switch {
@@ -292,6 +320,10 @@ func (c *identicalCalls) endRound(decision protocol.Ruling, now time.Time) {
 			t.oldest = 0
 		}
 		t.oldest++
+		t.sentBack = nil
+		for _, a := range t.arrivals {
+			t.sentBack = append(t.sentBack, a.name)
+		}
 		t.Answers, t.Shared = t.Answers+1, record.Shared
 		t.answered, t.owed, t.arrivals, t.departed = now, held, nil, 0
 	default:
