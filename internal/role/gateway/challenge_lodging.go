@@ -113,7 +113,7 @@ func (l lodging) timeout(ask protocol.AskChallenge) time.Duration {
 	switch {
 	case l.continuesHere(ask):
 		return takeOverAfter
-	case l.pending:
+	case l.pending && ask.Op != protocol.PutChallenge:
 		return keeperTimeout
 	}
 	return challengeCallTimeout

@@ -189,7 +189,7 @@ func (t *Tracker) allowForPause(ctx context.Context, call *Age) {
 		call.Received = request.started
 	}
 	if began := t.pauses.justStalled(call.Arrived); !began.IsZero() {
-		call.Received = earlier(call.Received, later(began, request.notBefore))
+		call.Received = earlier(call.Received, later(began, later(request.notBefore, call.soonestArrival())))
 	}
 	began, ended := t.pauses.recent(call.Arrived)
 	if began.IsZero() {
@@ -204,6 +204,19 @@ func (t *Tracker) allowForPause(ctx context.Context, call *Age) {
 	if call.Strict {
 		call.mayDateFrom(call.Earliest)
 	}
+}
+
+// soonestArrival returns a time before which the attempt cannot have reached this machine, or zero unless its client's clock has been measured.
+// The measurement may itself have been held up, so the wall clock counts too.
+func (c *Age) soonestArrival() time.Time {
+	if !c.Client.ClockMeasured {
+		return time.Time{}
+	}
+	age := max(c.Client.SentAgo+c.Client.slack, c.Client.PossibleDelay, 0)
+	if byWallClock := c.Arrived.Sub(c.SendTime.Time()); byWallClock <= protocol.RaceWindow { // PossibleDelay has any more that is believed.
+		age = max(age, byWallClock)
+	}
+	return c.Arrived.Add(-age - TransitJitter)
 }
 
 func (c *Age) mayDateFrom(t time.Time) {

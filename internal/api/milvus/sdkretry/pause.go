@@ -20,7 +20,7 @@ const (
 	// drainBeats is how long the process must run, after a pause, to have read the requests
 	// that reached its sockets meanwhile. It counts beats so that a second pause does not use it up.
 	drainBeats = int(time.Second / beatEvery)
-	// stallDrainBeats is drainBeats for a stall, in which few requests gather. A relisting whose delete applied after the stall comes later.
+	// stallDrainBeats is drainBeats for a stall, in which few requests gather.
 	stallDrainBeats = 2
 )
 
