@@ -152,7 +152,12 @@ def test_the_slow_log_does_not_call_a_long_replys_first_round_a_queue(up):
 def test_the_slow_log_says_where_a_search_timed_out(up):
     fill(client := (k := up(gateways=1)).client(), DataType.INT32, [([0.0, 0.0], 0)])
     seal(k, client)
-    k.failpoint([name for name in k.nodes if name.startswith("query")], "query/read", "sleep 5s")
+    query_nodes = [name for name in k.nodes if name.startswith("query")]
+    # For a moment the gateway keeps the view from before the seal, which needs no query node.
+    k.failpoint(query_nodes, "query/read", "fail")
+    said = lambda: rest_call(k, "entities/search", collectionName="c", data=[[0, 0]], limit=8).get("message", "")
+    assert eventually(lambda: "injected failure" in said()), "set-up: a search needs no query node"
+    k.failpoint(query_nodes, "query/read", "sleep 5s")
     assert not attempt(client.search, "c", [[0.0, 0.0]], limit=7, timeout=1.5), "set-up: the search was answered"
     q = slow_queries(k, [7])[7]
     assert q.get("query nodes", 0) >= 100, f"the wait is under the wrong stage: {q}"
