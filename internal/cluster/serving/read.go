@@ -90,7 +90,9 @@ func (c *Collection) readOrForward(ctx context.Context, q Query) (answer Answer,
 	}
 	answer, err = c.read(ctx, q)
 	if errors.Is(err, readreplica.ErrNeedsMirrors) {
-		return c.forward(ctx, c.remote, q)
+		tried := answer.Timing
+		answer, err = c.forward(ctx, c.remote, q)
+		answer.Timing.Add(tried)
 	}
 	return answer, err
 }
@@ -228,7 +230,7 @@ func giveUp(err error) error {
 }
 
 // answer tries the views that the gateway holds, newest first. A read by key first
-// tries just the regions that the directory names.
+// tries just the regions that the directory names. The answer's timing covers every try.
 func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (answer Answer, err error) {
 	if q.first != nil && !fanout.Retryable(q.first.err) {
 		return q.first.answer, q.first.err
@@ -236,11 +238,24 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 	if q.Page != nil {
 		return c.answerPinned(ctx, at.Snapshot, q)
 	}
+	var timing reader.Timing
+	defer func() { answer.Timing = timing }()
+	if q.first != nil { // It counts even if its view has since been released.
+		timing = q.first.answer.Timing
+	}
+	try := func(v *heldView, q Query) (Answer, error) {
+		if q.first != nil && q.first.view == v {
+			return q.first.answer, q.first.err
+		}
+		answer, err := c.answerFrom(ctx, v, at, q)
+		timing.Add(answer.Timing)
+		return answer, err
+	}
 	if keys, limited := q.keys(); limited {
 		narrowed := q
 		var v *heldView
 		if v, narrowed.located = c.locate(ctx, keys); v != nil {
-			if answer, err = c.answerFrom(ctx, v, at, narrowed); !fanout.Retryable(err) {
+			if answer, err = try(v, narrowed); !fanout.Retryable(err) {
 				c.host.metrics.located.Inc()
 				return answer, err
 			}
@@ -262,7 +277,7 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 			}
 			v, triedNewer = held[0], true
 		}
-		answer, err = c.answerFrom(ctx, v, at, q)
+		answer, err = try(v, q)
 		if !fanout.Retryable(err) {
 			return answer, err
 		}
@@ -274,9 +289,6 @@ func (c *Collection) answer(ctx context.Context, at *reader.Snapshot, q Query) (
 }
 
 func (c *Collection) answerFrom(ctx context.Context, v *heldView, at *reader.Snapshot, q Query) (Answer, error) {
-	if q.first != nil && q.first.view == v {
-		return q.first.answer, q.first.err
-	}
 	if c.mayLackImport(v) {
 		return Answer{}, errViewPredatesImport
 	}

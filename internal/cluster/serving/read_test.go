@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/failure"
@@ -87,12 +88,43 @@ func TestAReadDoesNotFallBackOnAReleasedView(t *testing.T) {
 			})
 
 			q := Query{Requests: []read.Request{{Source: read.Source{Vector: make([]float32, dim), Exact: true}, Collector: read.Collector{Limit: 10}}}}
-			_, err = coll.answer(t.Context(), reader.SnapshotAt(4, mirror), q)
+			answer, err := coll.answer(t.Context(), reader.SnapshotAt(4, mirror), q)
 			mu.Lock()
 			defer mu.Unlock()
 			if !errors.Is(err, c.wantErr) || !slices.Equal(slices.Compact(asked), c.wantAsked) {
 				t.Errorf("it asked in views %v and got %v, want %v and %v", asked, err, c.wantAsked, c.wantErr)
 			}
+			if answer.Timing.Rounds != len(c.wantAsked) { // Bug 2020.
+				t.Errorf("its timing covers %d rounds, of %d", answer.Timing.Rounds, len(c.wantAsked))
+			}
 		})
+	}
+}
+
+// Bug 2020. A search's first attempt waits for silent query nodes, and its view is released meanwhile.
+func TestAFirstAttemptIsTimedOnceWhetherOrNotItsViewIsStillHeld(t *testing.T) {
+	const dim, waited = 32, time.Hour
+	cells, err := cellmap.NewCache(blob.NewMemory()).Open(t.Context(), nil, dim, vector.L2)
+	must(t, err)
+	for _, released := range []bool{false, true} {
+		coll, def := newCollection(t), &catalog.Collection{Schema: schema.Schema{Dim: dim}}
+		coll.def.Store(def)
+		coll.Logs = logsAtEpoch{}
+		tried, other := coll.hold(&view.View{Number: 1, Frontier: 1}, def, cells), coll.hold(&view.View{Number: 2}, def, cells)
+		held := []*heldView{tried, other}
+		if released {
+			held = held[1:]
+		}
+		coll.held.Store(&held)
+		mirror := growing.New(0)
+		mirror.Append(&growing.Change{Time: 6})
+
+		q := Query{Requests: []read.Request{{Source: read.Source{Vector: make([]float32, dim), Exact: true}, Collector: read.Collector{Limit: 10}}}}
+		q.first = &firstAttempt{view: tried, answer: Answer{Timing: reader.Timing{Sealed: waited}}, err: failure.Unavailable.Errorf("the node is silent")}
+		answer, err := coll.answer(t.Context(), reader.SnapshotAt(4, mirror), q)
+		must(t, err)
+		if got := answer.Timing.Sealed.Round(waited); got != waited {
+			t.Errorf("released=%v: the wait for query nodes is given as %v, want %v", released, got, waited)
+		}
 	}
 }
