@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from pymilvus import DataType
 
+from challenges import ChallengeFilter
 from conftest import attempt, eventually
 from programs import GO_MODULES, PROGRAMS, REPO, go_program, java_program
 from test_clients_finds import create_from
@@ -102,29 +103,17 @@ def start(k, sdk, address):
     return call
 
 
-def is_challenge(replies):
-    """Whether some HTTP/2 frames end a call without a message. The gateway thus sends back a write that was held up, unapplied, for its SDK to resend."""
-    data, headers, end_stream, ended = 0, 1, 1, False
-    while len(replies) >= (size := 9 + int.from_bytes(replies[:3], "big")) and replies[3] != data:
-        ended, replies = ended or replies[3] == headers and bool(replies[4] & end_stream), replies[size:]
-    return ended and not replies
-
-
 class WriteRelay(Relay):
     """Once armed, it withholds the replies of the connection that carries the next write, but for challenges. Some SDKs describe the collection first."""
     armed, muted = False, ()
 
     def pump(self, source, sink, replies):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        withheld = b""
+        challenges = ChallengeFilter()
         while data := source.recv(65536):
             if self.armed and not replies and re.search(rb"extra|title|longs|id in", data):
                 self.armed, self.muted = False, (source, sink)
-            if not (replies and source in self.muted):
-                sink.sendall(data)
-            elif is_challenge(withheld := withheld + data):
-                sink.sendall(withheld)
-                withheld = b""
+            sink.sendall(challenges.passing(data) if replies and source in self.muted else data)
 
     def cut(self):
         for s in self.muted:

@@ -47,7 +47,13 @@ def test_resent_load_after_a_release(up, before):
     relay, sender, operator = clients(up())
     if before == "released":
         operator.release_collection("c")
-    relay.lose_reply(lambda: sender.load_collection("c", timeout=20), lambda: (time.sleep(1), operator.release_collection("c")))
+
+    def release():
+        assert relay.lost.wait(20), "set-up: the gateway did not answer"
+        time.sleep(1)
+        operator.release_collection("c")
+
+    relay.lose_reply(lambda: sender.load_collection("c", timeout=20), release, even_a_challenge=before == "released")
     assert not attempt(ids, operator), "a resent load undid a later release"
     sender.load_collection("c")
     assert ids(operator) == [1]

@@ -11,6 +11,7 @@ from pymilvus import Collection, DataType, connections, utility
 from pymilvus.client.grpc_handler import GrpcHandler
 from pymilvus.grpc_gen import milvus_pb2, milvus_pb2 as milvus, milvus_pb2_grpc
 
+from challenges import ChallengeFilter
 from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import background, live_keys, metric, node_sdk, rows_within, stub_of, upsert_request
 
@@ -30,11 +31,12 @@ def reconnecting_surely(register=GrpcHandler._internal_register):
 
 
 class Relay:
-    """Stands before a gateway like a load balancer, and can die between a request and its reply."""
+    """Stands before a gateway like a load balancer, and can die between a request and its reply. `mute` loses challenges too."""
 
     def __init__(self, gateway):
-        self.listener, self.sockets, self.mute = socket.create_server(("127.0.0.1", 0)), [], False
+        self.listener, self.sockets, self.mute, self.losing = socket.create_server(("127.0.0.1", 0)), [], False, False
         self.address = "127.0.0.1:%d" % self.listener.getsockname()[1]
+        self.lost = threading.Event()  # set once lose_reply has withheld a reply
         threading.Thread(target=self.accept, args=[gateway.split(":")], daemon=True).start()
 
     def accept(self, gateway):
@@ -46,18 +48,24 @@ class Relay:
 
     def pump(self, source, sink, replies):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        challenges = ChallengeFilter()
         while data := source.recv(65536):
+            if replies and self.losing:
+                data = challenges.passing(data)
+                if challenges.has_final_reply() or data and self.mute:
+                    self.lost.set()
             if not (replies and self.mute):
                 sink.sendall(data)
 
-    def lose_reply(self, call, meanwhile):
-        """Makes the call, withholds its reply during `meanwhile`, then breaks the connection: the SDK resends."""
-        self.mute = True
+    def lose_reply(self, call, meanwhile, even_a_challenge=False):
+        """Makes the call, withholds its final reply during `meanwhile`, then breaks the connection: the SDK resends."""
+        self.lost.clear()
+        self.losing, self.mute = True, even_a_challenge
         with reconnecting_surely(), ThreadPoolExecutor() as pool:
             pending = pool.submit(attempt, call)
             meanwhile()
             assert not pending.done(), "set-up: the call ended before its connection broke"
-            broken, self.sockets, self.mute = self.sockets, [], False
+            broken, self.sockets, self.losing, self.mute = self.sockets, [], False, False
             for s in broken:
                 attempt(s.shutdown, socket.SHUT_RDWR)
 
@@ -227,11 +235,11 @@ def test_clock_jump(up):
 
 
 class Balancer:
-    """A TCP load balancer. New connections go to `gateway`. Requests take `delay` seconds to cross it, and `mute` loses replies."""
+    """A TCP load balancer. New connections go to `gateway`. Requests take `delay` seconds to cross it, and `losing` loses final replies."""
 
     def __init__(self, gateway):
         self.listener, self.gateway, self.sockets = socket.create_server(("127.0.0.1", 0)), gateway, []
-        self.address, self.delay, self.mute = "127.0.0.1:%d" % self.listener.getsockname()[1], 0, False
+        self.address, self.delay, self.losing = "127.0.0.1:%d" % self.listener.getsockname()[1], 0, False
         self.url = "http://" + self.address
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -246,9 +254,11 @@ class Balancer:
                         threading.Thread(target=attempt, args=job, daemon=True).start()
 
     def read(self, source, pieces, requests):
+        challenges = ChallengeFilter()
         while data := source.recv(1 << 20):
-            if requests or not self.mute:
-                pieces.put((time.monotonic() + self.delay * requests, data))
+            if not requests and self.losing:
+                data = challenges.passing(data)
+            pieces.put((time.monotonic() + self.delay * requests, data))
 
     def write(self, sink, pieces):
         while piece := pieces.get():
@@ -256,13 +266,13 @@ class Balancer:
             sink.sendall(piece[1])
 
     def cut(self):
-        broken, self.sockets, self.mute, self.delay = self.sockets, [], False, 0
+        broken, self.sockets, self.losing, self.delay = self.sockets, [], False, 0
         for s in broken:
             attempt(s.shutdown, socket.SHUT_RDWR)
 
     def lose_reply(self, call, meanwhile):
-        """Makes the call, withholds its reply during `meanwhile`, then breaks the connection: the SDK resends."""
-        self.mute = True
+        """Makes the call, withholds its final reply during `meanwhile`, then breaks the connection: the SDK resends."""
+        self.losing = True
         pending = background(call)
         meanwhile()
         assert not pending.done(), "set-up: the call ended before its connection broke"
@@ -332,14 +342,19 @@ class CallProxy(grpc.GenericRpcHandler):
             headers = [h for h in details.invocation_metadata if h[0] != "user-agent"]
             left = context.time_remaining()
             fate = details.method.endswith(("Insert", "Upsert", "Delete", "DropCollection")) and attempt(self.fates.get_nowait)
-            reply = self.channels[self.turn].unary_unary(details.method)(request, metadata=headers, timeout=left if left < 1e6 else None)
+            try:
+                reply = self.channels[self.turn].unary_unary(details.method)(request, metadata=headers, timeout=left if left < 1e6 else None)
+            except grpc.RpcError:
+                if fate:  # The gateway challenged this attempt, so the fate is for the next.
+                    self.fates.put(fate)
+                raise
             if fate:
                 context.abort(fate(), "upstream reset")
             return reply
         return grpc.unary_unary_rpc_method_handler(forward)
 
     def lose_reply(self, call, meanwhile, code=grpc.StatusCode.UNAVAILABLE):
-        """Forwards the call, withholds its reply during `meanwhile`, then fails that one call: the SDK resends."""
+        """Forwards the call, withholds its final reply during `meanwhile`, then fails that one call: the SDK resends."""
         applied, fail = threading.Event(), threading.Event()
         self.fates.put(lambda: (applied.set(), fail.wait(), code)[2])
         pending = background(call)
@@ -904,10 +919,10 @@ class HoldingRelay:
 
     def pump(self, source, sink, flowing):
         sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        challenges = ChallengeFilter()
         while data := source.recv(1 << 20):
             flowing.wait()
-            if sink not in self.deaf:
-                sink.sendall(data)
+            sink.sendall(challenges.passing(data) if sink in self.deaf else data)
         time.sleep(0.2)
         if sink not in self.deaf:
             sink.shutdown(socket.SHUT_RDWR)
@@ -924,7 +939,7 @@ class HoldingRelay:
             flowing.set()
 
     def lose_reply(self, call, meanwhile):
-        """Makes the call, withholds its reply during `meanwhile`, then breaks the connection, so that the SDK resends it."""
+        """Makes the call, withholds its final reply during `meanwhile`, then breaks the connection, so that the SDK resends it."""
         self.deaf = [near for near, _ in self.connections]
         with ThreadPoolExecutor() as pool:
             pending = pool.submit(attempt, call)
