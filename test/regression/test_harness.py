@@ -55,7 +55,7 @@ def test_a_relay_that_loses_a_reply_lets_a_challenge_through(kind):
 
     methods = grpc.method_handlers_generic_handler("gateway", {"Delete": grpc.unary_unary_rpc_method_handler(delete)})
     gateway = grpc.server(ThreadPoolExecutor(1), handlers=[methods])
-    address = "127.0.0.1:%d" % gateway.add_insecure_port("127.0.0.1:0")
+    address = f"127.0.0.1:{gateway.add_insecure_port('127.0.0.1:0')}"
     gateway.start()
     relay = kind([address] if kind is CallProxy else address)
     send = grpc.insecure_channel(relay.address if kind is Relay else relay.url.removeprefix("http://")).unary_unary("/gateway/Delete")
