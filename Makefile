@@ -39,12 +39,13 @@ race: ## the tests again under the race detector, less the long ones
 regression: ## each known bug's test on a real cluster
 	tools/ci/run regression $(SCHEDULE)
 
-BUSY ?= 3
+BUSY ?= 0
+STALLS ?= 1
 repeat: REPEAT = 20
 repeat: STAGES = test regression
-repeat: ## the tests that ONLY names, 20 times each, beside BUSY busy loops
+repeat: ## the tests that ONLY names, 20 times each; those that share cores are stalled, unless STALLS=0, and BUSY adds busy loops
 	$(if $(ONLY),,$(error name some tests, as in ONLY="TestName test_name 41"))
-	tools/ci/run $(STAGES) --busy $(BUSY) $(SCHEDULE)
+	tools/ci/run $(STAGES) --busy $(BUSY) $(if $(filter 0,$(STALLS)),,--stalls) $(SCHEDULE)
 
 RESULTS ?= bin/results.jsonl
 durations: ## record the last run's durations, by which the scheduler orders and packs jobs
@@ -97,6 +98,7 @@ tools: $(if $(CI),$(TOOLS)/helm) $(TOOLS)/weed $(TOOLS)/goclient.test $(TOOLS)/o
 	$(if $(HAS_JAVA),,@echo "A JDK or Maven is missing. The tests of the Java SDK will be skipped.")
 
 promises-tools: $(TOOLS)/weed $(TOOLS)/goclient.test test/sdk/node_modules/installed
+	test/promises/run install
 
 regression-tools: $(TOOLS)/goclient.test $(TOOLS)/tidewater-9c5d3a5 $(TOOLS)/tidewater-ca3a802a clients
 clients: test/sdk/node_modules/installed $(if $(HAS_JAVA),$(TOOLS)/java/Driver.class)

@@ -13,8 +13,9 @@ from job import ROOT, Job
 
 FOLDER = Path(os.environ.get("REGRESSION_FOLDER", ROOT / "test/regression"))
 USUAL_CORES = 3
-# A case is taken to depend on timing if it reads a stopwatch, sleeps for under half a second, or delays a failpoint by milliseconds.
-TIMING = re.compile(r"monotonic|perf_counter|sleep\(0\.[0-4]|sleep \d+ms")
+# A case is taken to depend on timing if it reads a stopwatch, sleeps for under half a second, delays a failpoint,
+# gives a call 3 s or less, or pauses a node.
+TIMING = re.compile(r"monotonic|perf_counter|sleep\(0\.[0-4]|sleep \d+m?s|timeout=(?:[0-2](?:\.\d+)?|3)(?![\d.])|SIGSTOP")
 
 
 @functools.cache

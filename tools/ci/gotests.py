@@ -11,6 +11,8 @@ from job import ROOT, Disk, Job
 SPLIT = ("test/model", "test/operations")
 # These start clusters of real processes. The other packages keep their files on a real disk, which is what some of them test.
 IN_MEMORY = ("test/", "cmd/", "internal/lab/demo")
+# It compiles, and so fills Go's cache on the disk wherever its own files are.
+COMPILES = "test/mutants"
 
 
 @dataclass
@@ -57,7 +59,7 @@ class GoTests:
         """A package's jobs. If one of the words names a test in it, that test can be chosen by itself."""
         race = stage == "race"
         argv = [*self.command(package.path, race), "-test.timeout=20m", *(["-test.short"] if race else [])]
-        disk = Disk.AVOIDED if package.path.startswith(IN_MEMORY) else Disk.USED
+        disk = Disk.AVOIDED if package.path.startswith(IN_MEMORY) and package.path != COMPILES else Disk.USED
         if package.path == "test/soak" and not race:
             disk = Disk.TIMED
         named = any(re.search(r"(^|:)(Test|Fuzz|Example)", word) and word in f"{stage}:{package.path}:{test}" for word in words for test in package.tests)

@@ -52,3 +52,4 @@ class Result:
     cpu: float
     cores: list[int]
     folder: Path  # Its output.txt is gone unless the job failed, or outputs are kept.
+    stolen: list[float]  # if it failed, the percentage of its cores that a virtual machine's host took in each second

@@ -11,9 +11,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import disk
 from job import Disk, Job, Result
 from placement import Placement
 from pressure import Pressure
+from stalls import Stalls
 
 CAN_PIN = hasattr(os, "sched_getaffinity")  # macOS cannot.
 # After its timeout a job is interrupted, and has this many seconds to stop its cluster.
@@ -48,8 +50,9 @@ class Running:
 
 
 class Runner:
-    def __init__(self, keep: bool, busy_loops: int) -> None:
-        self.keep, self.busy_loops = keep, busy_loops
+    def __init__(self, keep: bool, busy_loops: int, stalled: bool = False) -> None:
+        self.keep, self.busy_loops, self.stalled = keep, busy_loops, stalled
+        self.stalls = Stalls()
         self.on_disk = Path(tempfile.mkdtemp(prefix="ci-"))
         self.in_memory = Path(tempfile.mkdtemp(prefix="ci-", dir=memory_folder()))
         self.programs = self.in_memory / "programs"
@@ -65,9 +68,15 @@ class Runner:
 
     def run_placed(self, jobs: list[Job]) -> Iterator[Result]:
         os.sync()  # The syncs of the clusters must not wait behind the files that were written before.
+        if any(job.disk == Disk.TIMED for job in jobs):
+            print(disk.await_quiet(lambda: disk.time_sync(self.on_disk)), flush=True)
         placement = Placement(jobs, usable_cores())
         while placement.waiting or self.running:
             for job, cores in placement.start():
+                if self.stalled and job.shares:
+                    self.stalls.begin(cores)
+                else:
+                    self.stalls.end(cores)
                 self.start(job, cores, self.busy_loops)
             result = self.wait()
             placement.finish(result.job)
@@ -121,15 +130,18 @@ class Runner:
             outcome, remark = "failed", f"exit status {ended.process.returncode}"
         else:
             outcome, remark = ended.job.judge((ended.folder / "output.txt").read_text(errors="replace"))
+        stolen = []
         if outcome == "failed":
+            stolen = [second.stolen for second in self.pressure.seconds(ended.began, ended.cores)]
             neighbours = "".join(f"On the same cores: {name}\n" for name in ended.neighbours)
             (ended.folder / "pressure.txt").write_text(neighbours + self.pressure.table(ended.began, ended.cores))
         else:
             shutil.rmtree(ended.folder / "tmp" if self.keep else ended.folder, ignore_errors=True)
-        return Result(ended.job, outcome, remark, ended.began, seconds, cpu, ended.cores, ended.folder)
+        return Result(ended.job, outcome, remark, ended.began, seconds, cpu, ended.cores, ended.folder, stolen)
 
     def close(self) -> None:
         """Ends what still runs, and removes all but the folders of failed or kept jobs."""
+        self.stalls.end(usable_cores())
         for each in self.running.values():
             signal_group(each.process, signal.SIGKILL)
             each.process.wait()

@@ -3,13 +3,17 @@ import os
 import random
 import shutil
 import unittest
+from unittest import mock
 
 import cases
+import disk
 import gotests
 import records
+import report
+import stalls
 from job import Disk, Job, Result
 from placement import MAX_UTILIZATION, Placement, load
-from runner import Runner
+from runner import Runner, usable_cores
 
 
 class PlacementTest(unittest.TestCase):
@@ -65,12 +69,47 @@ class RunnerTest(unittest.TestCase):
                 self.assertEqual(result.outcome, "failed")
                 self.assertCountEqual(os.listdir(result.folder), ["output.txt", "pressure.txt", "tmp"])
 
+    def test_a_failure_gives_its_assertion_and_the_stolen_time_first(self) -> None:
+        output = ["=" * 245 + " FAILURES " + "=" * 245, *(f"helper.py:{line}: in helper" for line in range(20)), "E   AssertionError: a row is back"]
+        result = self.run_one(Job("test", "fails", ["sh", "-c", 'echo "$OUTPUT"; false'], env={"OUTPUT": "\n".join(output)}))
+        result.stolen = [0, 50, 10]
+        self.assertEqual(report.diagnosis(result).splitlines()[:2],
+                         ["    E   AssertionError: a row is back", "    Stolen time: 20% of its cores, and 50% in the worst second."])
+        self.assertIn("\n=== FAILURES ===\n", report.output_of(result))
+
+    def test_only_jobs_that_share_are_stalled(self) -> None:
+        runner = Runner(keep=False, busy_loops=0, stalled=True)
+        self.addCleanup(runner.close)
+        runner.stalls = spy = mock.create_autospec(stalls.Stalls, instance=True)
+        for shares, call in (True, spy.begin), (False, spy.end):
+            spy.reset_mock()
+            with mock.patch("os.sync"):
+                list(runner.run_placed([Job("test", "true", ["true"], cores=1, shares=shares)]))
+            call.assert_called_once_with(usable_cores()[:1])
+            self.assertEqual(len(spy.method_calls), 1)
+
+
+class DiskTest(unittest.TestCase):
+    def test_one_slow_sync_begins_the_wait_again(self) -> None:
+        syncs = iter([0.127] * 5 + [0.001] * (disk.QUIET_PROBES - 1) + [0.2] + [0.001] * disk.QUIET_PROBES + [99])
+        self.assertIn("is quiet", disk.await_quiet(lambda: next(syncs), sleep=lambda _: None))
+        self.assertEqual(list(syncs), [99])
+
+    def test_a_disk_that_stays_slow_is_reported(self) -> None:
+        self.assertIn("NOT QUIET", disk.await_quiet(lambda: 0.1, sleep=lambda _: None))
+
 
 class SharingTest(unittest.TestCase):
     def test_timing_is_found_through_helpers(self) -> None:
         self.assertTrue(cases.is_timed("test_slow_election.py::test_failover_while_every_sync_is_slow"))
         self.assertTrue(cases.is_timed("test_late_calls.py::test_pymilvus_dated_id_on_a_slow_link[x]"))
         self.assertFalse(cases.is_timed("test_harness.py::test_ports_of_a_new_address_are_claimed"))
+
+    def test_short_timeouts_failpoints_and_pauses_count_as_timing(self) -> None:
+        for code in "f(timeout=3)", "f(timeout=0.5)", "'sleep 2s'", "'sleep 300ms'", "k.signal(node, SIGSTOP)":
+            self.assertRegex(code, cases.TIMING)
+        for code in "f(timeout=30)", "f(timeout=3.5)", "f(timeout=20)", "sleep(1)":
+            self.assertNotRegex(code, cases.TIMING)
 
     def test_every_rule_names_a_job(self) -> None:
         """A renamed test would otherwise lose its cores unnoticed."""
