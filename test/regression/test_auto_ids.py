@@ -1,4 +1,5 @@
 """Auto IDs never touch a row that is not their own."""
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,6 +64,12 @@ def test_restore_keeps_rows_whose_auto_ids_a_relative_also_gave_out(up):
     assert ids(first, "again") == ids(first, "copy"), done.stdout
 
 
+def reserved_blocks(k):
+    """How many blocks of 2^28 auto IDs the catalog has given out, by its records' spare copies, which are stored last."""
+    ends = [int(end) for file in (k.dir / "store/catalog/spares").glob("[0-9]" * 20) for end in re.findall(rb'"NextAutoID":(\d+)', file.read_bytes())]
+    return max(ends, default=0) % 2**32 >> 28
+
+
 @bug(122)
 def test_auto_id_inserts_go_on_without_the_store(up):
     """P58. A collection with auto IDs has taken inserts through one gateway. The object store then fails for every node.
@@ -70,6 +77,7 @@ def test_auto_id_inserts_go_on_without_the_store(up):
     k = up()
     first, second = k.client(0), k.client(1)
     first.create_collection("c", dimension=4, metric_type="L2", auto_id=True, num_shards=1)
+    assert eventually(lambda: reserved_blocks(k) >= 2), "set-up: the gateways did not reserve their spare blocks"
     insert = lambda client: client.insert("c", [{"vector": [1.0, 0, 0, 0]}], timeout=10)
     insert(first)
     assert len(ids(second)) == 1, "set-up: the second gateway does not serve the collection"
