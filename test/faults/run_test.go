@@ -47,6 +47,8 @@ type run struct {
 	goesOn []string
 	// prompt names the faults through which promise 14's limits on latency must hold.
 	prompt []string
+	// slowFailovers names the faults that may break promise 9 while bug 184 is open.
+	slowFailovers []string
 
 	current checker.Fault
 	undo    []func()

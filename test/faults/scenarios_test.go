@@ -78,6 +78,7 @@ func scenarios() []scenario {
 		{name: "one-of-each", quick: true, play: inTurn(kill.to(leader), cutOff.to(leader), pause.to(queryNode), kill.to(coordinator), kill.to(gateway))},
 		{name: "spare-replica", quick: true, options: local.Options{Stream: 4}, play: spareReplica},
 		{name: "old-disk-majority", quick: true, play: oldDiskMajority},
+		{name: "slow-syncs", quick: true, play: slowSyncs},
 		{name: "late-retries", quick: true, play: lateRetries},
 		{name: "old-disk-majority-unsealed", seal: rareSeals, play: oldDiskMajority},
 		{name: "random-short", quick: true, play: overlapping(3, stops...)},

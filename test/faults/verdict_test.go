@@ -39,6 +39,7 @@ func (r *run) check(s scenario, totals *totals) {
 	r.checkOthers()
 	r.checkCoverage(s.workloads, report.Coverage)
 	r.checkLatency(h)
+	r.checkSlowFailovers(*h)
 	r.checkLogs()
 	if r.Failed() {
 		r.must(h.Save(filepath.Join(r.dir, "history.json.gz")))
