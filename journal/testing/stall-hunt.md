@@ -1,0 +1,1 @@
+# What fails when cores are taken away
