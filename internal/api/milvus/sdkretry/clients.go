@@ -56,6 +56,7 @@ type clientClock struct {
 // ClientFacts is what the table can say about one request.
 type ClientFacts struct {
 	Key           uint64
+	identity      uint64 // Key, unless that is only its connection's address, which a proxy's copy need not share
 	ClockMeasured bool
 	delay         time.Duration // if ClockMeasured
 	// PossibleDelay is at least delay. It also has whatever could be due to a slow clock or to a slow link.
@@ -201,6 +202,9 @@ func (t *clientTable) observe(ctx context.Context, identifier string, sent hlc.T
 		identifier = from.String()
 	}
 	facts := ClientFacts{Key: xxhash.Sum64String(identifier), Sent: correctSendTime(identifier, sent, now)}
+	if !byAddress {
+		facts.identity = facts.Key
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	state, _ := t.clients.Take(facts.Key)

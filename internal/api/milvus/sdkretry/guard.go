@@ -60,7 +60,7 @@ func (c *Age) HashSending() uint32 {
 	if c.SendTime == 0 || c.Expiry != 0 || c.SDK == Node {
 		return 0
 	}
-	return max(uint32(codec.Mix(codec.Mix(c.Client.Key+uint64(c.Retries))+uint64(c.SendTime)+c.nonce)), 1)
+	return max(uint32(codec.Mix(codec.Mix(c.Client.identity+uint64(c.Retries))+uint64(c.SendTime)+c.nonce)), 1)
 }
 
 // sentAgo returns the best estimate of how long ago the call's send time was, or zero if it has none.
