@@ -49,10 +49,10 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return nil
 	}
 	renamed := slices.Contains(c.FormerKeys, name)
-	if !renamed && name != c.key.Name {
-		return nil
-	}
 	list = strings.TrimSuffix(list, "]")
+	if !renamed && name != c.key.Name {
+		return s.checkPastedValues(ctx, c, name, list, which, freshness)
+	}
 	quote := `"`
 	if sdkretry.IsPython(ctx) || strings.HasPrefix(list, `'`) {
 		quote = `'`
@@ -86,6 +86,35 @@ func (s *server) checkIDs(ctx context.Context, c *collection, source string, whi
 		return invalid("%s was the key of an earlier collection named %q, and an SDK may keep that name for lists of ids until its process restarts; %s", name, c.Name, advice)
 	}
 	return invalid("the SDK does not escape a list of ids, and a backslash in this one is part of a live key but would be read as an escape; %s", advice)
+}
+
+// checkPastedValues is checkIDs for a field other than the key. LlamaIndex pastes documents' IDs into such a list to find their rows.
+func (s *server) checkPastedValues(ctx context.Context, c *collection, name, list string, which *filter.Expr, freshness shardclient.Freshness) error {
+	f := c.field(name)
+	holdsText := f != nil && f.Type == schema.String || f == nil && schema.CheckName("field", name) == nil // It may be dynamic.
+	if !holdsText || !hasEscape(list) || len(list) < 2 || list[0] != list[len(list)-1] {
+		return nil
+	}
+	if err := ops.From(ctx).Reserve(int64(len(list) + min(strings.Count(list, ",")+1, filter.MaxValues)*2*filter.ValueBytes)); err != nil {
+		return err
+	}
+	var pasted []schema.Value
+	quote := list[:1]
+	for value := range strings.SplitSeq(list[1:len(list)-1], quote+","+quote) {
+		if hasEscape(value) && len(pasted) < filter.MaxValues {
+			pasted = append(pasted, stringValue(value))
+		}
+	}
+	meant, err := filter.Parse(name+" in {values}", &c.Schema, map[string]filter.Template{"values": {Values: pasted, List: true}})
+	if err != nil {
+		return err
+	}
+	advice := "give the values in a template, as in \"" + name + " in {values}\", or escape them and put the filter in parentheses"
+	missed, err := s.anyMatch(ctx, c, meant.And(c.scope).And(which.Not()), freshness, advice)
+	if missed {
+		return invalid("a backslash in this list is part of a live row's %s, but would be read as an escape, as when a framework pastes an ID into a filter; %s", name, advice)
+	}
+	return err
 }
 
 func (c *collection) templateAdvice() string {
@@ -148,6 +177,11 @@ func (s *server) anyLive(ctx context.Context, c *collection, keys []schema.Value
 	if err != nil {
 		return false, err
 	}
+	return s.anyMatch(ctx, c, meant, freshness, advice)
+}
+
+// anyMatch is anyLive for the rows that pass a filter.
+func (s *server) anyMatch(ctx context.Context, c *collection, meant *filter.Expr, freshness shardclient.Freshness, advice string) (bool, error) {
 	answer, err := s.gateway.Read(ctx, c.ID, gateway.Query{Freshness: freshness, Requests: []read.Request{read.Scan(meant, 1)}})
 	switch {
 	case failure.CodeOf(err) == failure.Overloaded, errors.Is(err, shardclient.ErrDropped), errors.Is(err, gateway.ErrDropped):
