@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The entries of a Status's extra_info that list keys.
@@ -41,8 +42,12 @@ func (c *Collection[K]) DeleteIfUnchanged(ctx context.Context, since Timestamp, 
 	return c.observePartial(c.Delete(ifUnchanged(ctx, since), keys...))
 }
 
+// ifUnchanged gives the condition as the request ID, since nginx drops metadata that has an underscore in its name.
+// It goes before any ID of the caller's, because a gateway of 9f9d0494 reads only the first.
 func ifUnchanged(ctx context.Context, since Timestamp) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, "if_unchanged_since", strconv.FormatUint(uint64(since), 10))
+	sent, _ := metadata.FromOutgoingContext(ctx)
+	condition := metadata.Pairs("client-request-id", "if_unchanged_since:"+strconv.FormatUint(uint64(since), 10))
+	return metadata.NewOutgoingContext(ctx, metadata.Join(condition, sent))
 }
 
 // observePartial makes the session reflect the part of a write that met its condition.
@@ -65,11 +70,16 @@ type Version struct {
 
 // DeleteVersioned deletes the rows whose versions are lower, and spares the others. Within the cluster's horizon, an Edit
 // with InsertMissing then lists one of the keys again only with a higher version. It is safe to repeat at any time.
-// It needs cluster version 38. A gateway of an earlier release takes it for a Delete.
+// It needs cluster version 38. A gateway of an earlier release refuses it.
 func (c *Collection[K]) DeleteVersioned(ctx context.Context, version Version, keys ...K) (Timestamp, error) {
 	op := "gt"
 	if version.OrEqual {
 		op = "gte"
 	}
-	return c.Delete(metadata.AppendToOutgoingContext(ctx, "write_condition", version.Field+":"+op+":"+strconv.FormatInt(version.Value, 10)), keys...)
+	// In the request itself, no proxy can drop it and no older gateway can overlook it.
+	const versionField = 1001
+	condition := version.Field + ":" + op + ":" + strconv.FormatInt(version.Value, 10)
+	request := c.deleteRequest(keys)
+	request.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, versionField, protowire.BytesType), condition))
+	return c.write(c.client.identified(byKey(ctx)), "Delete", repeatable, request)
 }

@@ -72,9 +72,13 @@ func (c *Collection[K]) InsertNew(ctx context.Context, rows ...Row[K]) ([]K, Tim
 // Delete removes rows. Once it has succeeded no later read returns them, through
 // any gateway, unless that read opts for more staleness than the default.
 func (c *Collection[K]) Delete(ctx context.Context, keys ...K) (Timestamp, error) {
+	return c.write(c.client.identified(byKey(ctx)), "Delete", repeatable, c.deleteRequest(keys))
+}
+
+func (c *Collection[K]) deleteRequest(keys []K) *milvuspb.DeleteRequest {
 	request := &milvuspb.DeleteRequest{CollectionName: c.name, PartitionName: c.partition}
 	request.Expr, request.ExprTemplateValues = c.keyFilter(keys)
-	return c.write(c.client.identified(byKey(ctx)), "Delete", repeatable, request)
+	return request
 }
 
 // DeleteWhere removes the rows that pass a filter. It is not retried once an

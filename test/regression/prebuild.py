@@ -15,6 +15,7 @@ def go_programs(sdk: str) -> None:
     go_program(sdk, "scenario_main.go", f"scenario_{sdk}.go")
     if sdk == "own":
         go_program(sdk, "own_json_array.go")
+        go_program(sdk, "conditions_own.go")
         go_program(sdk, "../ownclient")
         go_program(sdk, "clients_own.go", flags=["-race"])
     else:

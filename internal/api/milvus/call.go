@@ -82,6 +82,9 @@ func perform[Request, Reply any](ctx context.Context, request Request, handle fu
 	if err := c.setTarget(request); err != nil {
 		return reply, err
 	}
+	if err := checkConditions(ctx, c.Op); err != nil {
+		return reply, err
+	}
 	if c.Op.Attributed() {
 		c.Reasons, err = reasonsOf(ctx)
 		if err != nil {

@@ -26,15 +26,13 @@ import (
 // A write with a condition applies, key by key, only if the key has been neither written nor deleted since a read's session_ts.
 // A late or resent attempt cannot meet that, so such a write needs no guard and is never challenged.
 
-// conditionKey names the metadata, and the field of a REST request, that holds the session_ts.
+// conditionKey names the part of a request ID, the metadata, and the field of a REST request that hold the session_ts.
+// Only the first and the last get through nginx, which drops metadata that has an underscore in its name.
 const conditionKey = ops.ConditionName
 
 // conditionOf returns the snapshot on which a call is conditional, or zero.
 func conditionOf(ctx context.Context) (hlc.Timestamp, error) {
-	values := metadata.ValueFromIncomingContext(ctx, conditionKey)
-	if text, ok := strings.CutPrefix(sdkretry.RequestID(ctx), conditionKey+":"); ok {
-		values = append(values, text)
-	}
+	values := sdkretry.Conditions(ctx, conditionKey)
 	if len(values) == 0 {
 		return 0, nil
 	}
@@ -43,6 +41,21 @@ func conditionOf(ctx context.Context) (hlc.Timestamp, error) {
 		return 0, invalid("%s must be given once, as the session_ts of a read, and not as %.40q", conditionKey, strings.Join(values, ","))
 	}
 	return hlc.Timestamp(since), nil
+}
+
+// checkConditions refuses a change that has a condition which it would not obey.
+func checkConditions(ctx context.Context, op *ops.Op) error {
+	if !op.Changes || sdkretry.Has(ctx, sdkretry.KeepsRequestID) { // That SDK's may be left over from an earlier call.
+		return nil
+	}
+	deletes := op.Name == "Delete" || op.Name == "Ban"
+	if !deletes && len(sdkretry.Conditions(ctx, deleteVersionKey)) > 0 {
+		return unsupported("a %s in the request ID or the metadata of %s", deleteVersionKey, op.Name)
+	}
+	if !deletes && op.Name != "Insert" && op.Name != "Upsert" && len(sdkretry.Conditions(ctx, conditionKey)) > 0 {
+		return unsupported("%s with %s", conditionKey, op.Name)
+	}
+	return nil
 }
 
 // restCondition is a part of the REST requests that write.

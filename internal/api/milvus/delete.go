@@ -23,7 +23,7 @@ func (s *server) deleteRows(ctx context.Context, c *collection, call writeCall, 
 	if err != nil {
 		return nil, err
 	}
-	version, err := c.deleteVersionOf(ctx)
+	version, err := c.deleteVersionOf(ctx, r)
 	if err != nil {
 		return nil, markUnfit(err)
 	}

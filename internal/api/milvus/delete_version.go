@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
@@ -13,8 +14,8 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
-// Milvus's DeleteRequest has no write_condition, so a versioned delete gives one as "FIELD:OP:VALUE". That is in
-// its metadata, or else in its request ID, which is the only metadata that pymilvus lets a call set.
+// Milvus's DeleteRequest has no write_condition, so a versioned delete gives one as "FIELD:OP:VALUE". That is in its request ID,
+// which is the only metadata that pymilvus lets a call set, or in deleteVersionField. REST passes it on as metadata.
 
 // deleteVersionKey names that metadata, and begins that request ID.
 //
@@ -23,15 +24,18 @@ import (
 // a stream of events that may be reordered or replayed. See journal/log/versioned-deletes.md.
 const deleteVersionKey = "write_condition"
 
+// deleteVersionField is the number of Tidewater's own field in a DeleteRequest. A gateway that does not know it refuses the call.
+const deleteVersionField = 1001
+
 // deleteVersionOf returns the version of a delete, or nil if it has none.
-func (c *collection) deleteVersionOf(ctx context.Context) (*ops.DeleteVersion, error) {
-	values := metadata.ValueFromIncomingContext(ctx, deleteVersionKey)
-	if text, ok := strings.CutPrefix(sdkretry.RequestID(ctx), deleteVersionKey+":"); ok {
-		if sdkretry.Has(ctx, sdkretry.KeepsRequestID) {
-			return nil, invalid("this SDK sends its last request ID with every later call, so it cannot give a delete a write_condition; " +
-				"use pymilvus 2.5 or later, and connect anew")
-		}
-		values = append(values, text)
+func (c *collection) deleteVersionOf(ctx context.Context, r *milvuspb.DeleteRequest) (*ops.DeleteVersion, error) {
+	values := sdkretry.Conditions(ctx, deleteVersionKey)
+	if len(values) > 0 && sdkretry.Has(ctx, sdkretry.KeepsRequestID) {
+		return nil, invalid("this SDK sends its last request ID with every later call, so it cannot give a delete a write_condition; " +
+			"use pymilvus 2.5 or later, and connect anew")
+	}
+	for body := range writeConditionsIn(r) {
+		values = append(values, string(body))
 	}
 	if len(values) == 0 {
 		return nil, nil

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -33,25 +34,41 @@ var (
 
 // isWriteCondition reports whether a field that the generated package does not know is a write_condition.
 func isWriteCondition(m proto.Message, number protowire.Number, kind protowire.Type) bool {
-	_, isUpsert := m.(*milvuspb.UpsertRequest)
-	return isUpsert && number == writeConditionField && kind == protowire.BytesType
+	switch m.(type) {
+	case *milvuspb.UpsertRequest:
+		return number == writeConditionField && kind == protowire.BytesType
+	case *milvuspb.DeleteRequest:
+		return number == deleteVersionField && kind == protowire.BytesType
+	}
+	return false
+}
+
+// writeConditionsIn yields the body of each such field of a request.
+func writeConditionsIn(m proto.Message) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := []byte(m.ProtoReflect().GetUnknown()); len(rest) > 0; {
+			number, kind, size := protowire.ConsumeField(rest)
+			_, _, tagSize := protowire.ConsumeTag(rest)
+			if isWriteCondition(m, number, kind) {
+				body, _ := protowire.ConsumeBytes(rest[tagSize:])
+				if !yield(body) {
+					return
+				}
+			}
+			rest = rest[size:]
+		}
+	}
 }
 
 // writeConditionOf returns a request's condition, or nil.
 func writeConditionOf(r *milvuspb.UpsertRequest) (condition *writeCondition, _ error) {
-	for rest := []byte(r.ProtoReflect().GetUnknown()); len(rest) > 0; {
-		number, kind, size := protowire.ConsumeField(rest)
-		_, _, tagSize := protowire.ConsumeTag(rest)
-		if isWriteCondition(r, number, kind) {
-			if condition == nil {
-				condition = &writeCondition{onMissing: schema.InsertMissing}
-			}
-			body, _ := protowire.ConsumeBytes(rest[tagSize:])
-			if err := condition.decode(body); err != nil {
-				return nil, err
-			}
+	for body := range writeConditionsIn(r) {
+		if condition == nil {
+			condition = &writeCondition{onMissing: schema.InsertMissing}
 		}
-		rest = rest[size:]
+		if err := condition.decode(body); err != nil {
+			return nil, err
+		}
 	}
 	return condition, nil
 }

@@ -39,7 +39,7 @@ const RequestIDPrefix = "tidewater-retry:"
 
 // ownRetryID returns the fields of the retry ID in a request ID, unless that may be left over from an earlier call.
 func ownRetryID(ctx context.Context) (fields string, ok bool) {
-	fields, ok = strings.CutPrefix(RequestID(ctx), RequestIDPrefix)
+	fields, ok = requestIDOf(ctx).retryID()
 	return fields, ok && !Has(ctx, KeepsRequestID)
 }
 
