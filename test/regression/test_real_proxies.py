@@ -4,6 +4,8 @@ import os
 import shutil
 import socket
 import subprocess
+import time
+import uuid
 
 import grpc
 import pytest
@@ -14,7 +16,11 @@ from programs import go_program
 from scenarios import bare_schema, rest_call
 from test_older_sdks import python_with
 from test_retries import CallProxy
-from test_sdk_finds import retry_id
+
+
+def retry_id():
+    now = int(time.time() * 1000)
+    return f"tidewater-retry:{uuid.uuid4().hex}:{now + 100_000}:{now}"
 
 
 def start_proxy(k, name):
@@ -71,12 +77,12 @@ def test_conditions_get_through_a_real_proxy(up, proxy):
     assert ids(other) == [2] and "have changed" in reply["error"], f"InsertIfUnchanged undid a takedown: {reply}"
 
     for form in ("{since}", "{once} {since}", "{since} {once}", "{once} reason:sold {since}"):
-        request_id = form.format(since=f"if_unchanged_since:{snapshot}", once=retry_id()["client_request_id"])
+        request_id = form.format(since=f"if_unchanged_since:{snapshot}", once=retry_id())
         with pytest.raises(MilvusException, match="have changed"):
             python.upsert("c", [row(1, version=7)], client_request_id=request_id)
 
     assert "result" in seller("delete_versioned", key=2, version=4), "a versioned delete failed"
-    python.delete("c", ids=[2], client_request_id=retry_id()["client_request_id"] + " write_condition:version:gt:4")
+    python.delete("c", ids=[2], client_request_id=retry_id() + " write_condition:version:gt:4")
     assert ids(other) == [2], "a delete of an older version erased a row"
     assert "result" in seller("delete_versioned", key=2, version=6) and ids(other) == [], "a delete of a newer version spared a row"
 
