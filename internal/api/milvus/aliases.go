@@ -215,7 +215,8 @@ func (s *server) writeTo(ctx context.Context, to writeTarget, write func(context
 	if code := failure.CodeOf(err); partly && code != failure.Unknown && code != failure.Internal {
 		err = failure.Unknown.Errorf("some of the write may have applied before %q was altered or passed to another collection, and then: %v", to.name, err)
 	}
-	return nil, s.refuseUnlessApplied(ctx, to, call.Age, err)
+	call.onRecord = call.onRecord || s.appliedWhileItFitted(ctx, to, call.Age, err)
+	return nil, err
 }
 
 // checkCurrent returns ops.ErrRedefined if c has been replaced. It is for a refusal, which never reaches the logs.

@@ -16,8 +16,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/codec"
 	"github.com/parcelbright/tidewater/internal/base/compat"
 	"github.com/parcelbright/tidewater/internal/base/failure"
-	"github.com/parcelbright/tidewater/internal/cluster/protocol"
-	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
@@ -159,21 +157,18 @@ func (s *server) sentDelete(ctx context.Context, options deleteOptions, request 
 // askTimeout bounds the wait of a call that will fail anyway.
 const askTimeout = time.Second
 
-// refuseUnlessApplied is given the refusal of a write that does not fit its collection, or that has none.
-// It returns an unknown outcome if an attempt at the same call may have applied while they did.
-func (s *server) refuseUnlessApplied(ctx context.Context, to writeTarget, age sdkretry.Age, refusal error) error {
-	mayBeRetry := age.SDK != sdkretry.None && (age.SDK != sdkretry.Go || age.Retries > 0) || age.Expiry != 0 || !age.ResentSince.IsZero()
-	if !mayBeRetry || !dependsOnDefinition(refusal) {
-		return refusal
+// appliedWhileItFitted is for the refusal of a write that does not fit its collection, or that has none.
+// It reports whether an attempt at the same call may have applied while they did.
+func (s *server) appliedWhileItFitted(ctx context.Context, to writeTarget, age sdkretry.Age, refusal error) bool {
+	worthAsking := age.SDK != sdkretry.None && (age.SDK != sdkretry.Go || age.Retries > 0) || age.Expiry != 0 || !age.ResentSince.IsZero()
+	if !worthAsking || !dependsOnDefinition(refusal) {
+		return false
 	}
 	name := fullName(ctx, to.name)
-	for _, def := range alteredHolders(s.gateway.Catalog(ctx), name) {
+	return slices.ContainsFunc(alteredHolders(s.gateway.Catalog(ctx), name), func(def *catalog.Collection) bool {
 		holder, err := s.holderOf(def, name, to.partition)
-		if err == nil && s.mayHaveApplied(ctx, holder, age, to.rows) {
-			return errResent(refusal.Error())
-		}
-	}
-	return refusal
+		return err == nil && s.mayHaveApplied(ctx, holder, age, to.rows)
+	})
 }
 
 // mayHaveApplied reports whether c's logs have a record of a call that has yet to be identified, or cannot say.
@@ -186,9 +181,7 @@ func (s *server) mayHaveApplied(ctx context.Context, c *collection, age sdkretry
 	age.Identify(sent.kind(c), hash)
 	ctx, cancel := context.WithTimeout(gateway.Decoded(ctx, "", c.Collection), askTimeout)
 	defer cancel()
-	ask := shardclient.Retry{Fingerprint: age.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
-	_, err = s.gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ask})
-	return err != nil
+	return s.resolved(c).MayHaveApplied(ctx, age.Fingerprint)
 }
 
 // mayBeReencoded is for rows that were made for an earlier schema, and no longer fit. It reports whether they may have applied

@@ -37,10 +37,12 @@ func (*stub) ListBans(context.Context, string, ban.Digest, int) ([]ban.Ban, ban.
 }
 
 func TestABanThatStopsAPartlyAppliedCallListsItsKeys(t *testing.T) {
-	call := writeCall{progress: &progress{}}
-	call.challenge.Partial = true
+	_, s := newStub(t)
+	call := newCall(t.Context(), s, "Insert")
+	call.write = &progress{}
+	call.write.challenge.Partial = true
 	refusal := failure.Invalid.Errorf("%w", &shardclient.BannedError{Keys: []schema.Key{{Int: 7}}})
-	info := statusOf(call.report(t.Context(), refusal), true).ExtraInfo
+	info := statusOf(call.settle(refusal), true).ExtraInfo
 	if info["outcome"] != "unknown" || info[infoBannedKeys] != "[7]" {
 		t.Errorf("the reply says %v", info)
 	}

@@ -33,6 +33,7 @@ type call struct {
 	read    readNote
 	writes  shardclient.WriteTimer
 	age     *sdkretry.Age // of an action, until date takes it
+	write   *progress     // of a change, once it has been dated
 	pooled  *[]byte       // the request's first buffer, or nil
 }
 

@@ -81,7 +81,7 @@ type changedError struct {
 	keyType schema.Type
 	applied int // how many others it wrote or deleted
 	at      hlc.Timestamp
-	// resent says that the call's own earlier attempt may be what changed the keys.
+	// resent says that the call's own earlier attempt may be what changed the keys. Only settle sets it.
 	resent bool
 	// sticky says that the condition may be left over from an earlier call.
 	sticky bool
@@ -129,10 +129,11 @@ func (c *writeCall) reportChanged(ctx context.Context, keyType schema.Type, skip
 		return nil
 	}
 	slices.SortFunc(skipped, schema.Key.Compare)
-	return &changedError{
-		keys: slices.Compact(skipped), keyType: keyType, applied: applied, at: at,
-		resent: c.ID == [16]byte{} && usesSDK(ctx), sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID),
+	changed := &changedError{keys: slices.Compact(skipped), keyType: keyType, applied: applied, at: at, sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID)}
+	if c.ID == [16]byte{} { // With an ID, the shards would have given an earlier attempt's answer.
+		return untimely{changed}
 	}
+	return changed
 }
 
 // unguarded returns the Retry of a write that is safe however late it is. The call must have been identified.
@@ -151,6 +152,9 @@ func (s *server) writeIfUnchanged(ctx context.Context, c *collection, call *writ
 	at, skipped, err := s.resolved(c).WriteIf(ctx, m, upsert && c.target == nil, protocol.Condition{UnchangedSince: since, FromClient: true})
 	if err == nil && len(skipped) == 0 {
 		s.stickyIDs.Wrote(&call.Age, m.Rows.Keys)
+	}
+	if sparesOtherRows(err, m.Rows.Len()) { // The logs keep no record of a conditional call, so they cannot be asked.
+		err = untimely{err}
 	}
 	return at, cmp.Or(s.explainDrop(ctx, c, err), call.reportChanged(ctx, c.Schema.Key.Type, skipped, len(m.Deletes)+m.Rows.Len()-len(skipped), at))
 }

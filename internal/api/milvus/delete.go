@@ -140,10 +140,7 @@ func (d *deletion) byFilter(ctx context.Context) (done ops.Deleted, _ error) {
 	err = call.submit(ctx, func(retry shardclient.Retry) (err error) {
 		done, err = s.resolved(c).DeleteMatching(ctx, d.which, d.options.DeleteOptions, retry, race)
 		if len(done.Spared) > 0 {
-			return &changedError{
-				keys: done.Spared, keyType: c.Schema.Key.Type, applied: int(done.Count), at: done.At,
-				resent: usesSDK(ctx), sticky: sdkretry.Has(ctx, sdkretry.KeepsRequestID),
-			}
+			return call.reportChanged(ctx, c.Schema.Key.Type, done.Spared, int(done.Count), done.At)
 		}
 		done.Count = call.countDeleted(c.Collection, done.Count)
 		return s.explainDrop(ctx, c, err)

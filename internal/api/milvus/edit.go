@@ -118,6 +118,7 @@ func (s *server) editIn(ctx context.Context, c *collection, call writeCall, r *m
 			paced = true
 		}
 		at, skipped, err := s.resolved(c).Edit(ctx, edit, !r.PartialUpdate, retry)
+		call.askAfterBan(ctx, c, edit.Patches.Len(), retry, err)
 		if err == nil {
 			result = c.editResult(&edit, skipped)
 			result.Timestamp = uint64(at)

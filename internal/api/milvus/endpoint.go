@@ -114,9 +114,7 @@ func (e *endpoint) conclude(c *grpcCall, request []byte, reply proto.Message, er
 		return
 	}
 	if err != nil {
-		if e.Changes && e.Bulky {
-			err = reportUnread(ctx, err)
-		}
+		err = c.settle(err)
 		reply = e.failed(err)
 	}
 	e.first.Do(func() { e.latency = e.server.latency.WithLabelValues(e.Name) })

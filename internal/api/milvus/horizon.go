@@ -3,7 +3,6 @@ package milvus
 import (
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 )
 
@@ -17,10 +16,6 @@ func (c *writeCall) applyHorizon(horizon time.Duration) error {
 		}
 		return nil
 	}
-	err := invalid("this call says that it was made %v ago, and the cluster's horizon for remembering deletes is %v; "+
-		"if the write is still wanted, make a new call, and if it was new, set the client's clock", age.Round(time.Second), horizon)
-	if c.SDK != sdkretry.None || c.Expiry != 0 {
-		return errResent(err.Error())
-	}
-	return err
+	return untimely{invalid("this call says that it was made %v ago, and the cluster's horizon for remembering deletes is %v; "+
+		"if the write is still wanted, make a new call, and if it was new, set the client's clock", age.Round(time.Second), horizon)}
 }

@@ -286,6 +286,7 @@ func (e *restEndpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (e *restEndpoint) answer(w http.ResponseWriter, r *http.Request) (_ []byte, err error) {
 	defer e.server.panics.Recover("", e.rpc, &err)
 	c := &call{Call: ops.Call{Context: r.Context(), Op: e.Op, Opened: time.Now(), Peer: ops.Address(r.RemoteAddr)}, server: e.server}
+	defer func() { err = c.settle(err) }()
 	err = e.server.layer.Admit(&c.Call, strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 	if c.Principal.Known() {
 		conn := connlimit.FromRequest(r)

@@ -1,6 +1,7 @@
 package milvus
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -63,6 +64,10 @@ type progress struct {
 	absence   time.Duration       // from the last answer until arrived
 	deleted   int64               // the rows that a delete by filter has removed
 	deletedIn *catalog.Collection // where it last ran
+
+	// These are for settle.
+	mayBeRetry bool // see sdkretry.Age.MayBeRetry
+	onRecord   bool // the logs have a record of an identical call, or cannot say
 }
 
 // countDeleted adds to the rows that a delete by filter has removed from def, and returns their number.
@@ -86,7 +91,10 @@ func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 	if s.gateway.Allows(compat.Stamped) {
 		age.Sending = age.HashSending()
 	}
-	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{}}
+	call := writeCall{Age: age, server: s, opened: age.Arrived, attempt: rand.Uint64(), progress: &progress{mayBeRetry: age.MayBeRetry(ctx)}}
+	if c := callOf(ctx); c != nil {
+		c.write = call.progress
+	}
 	if c := ops.From(ctx); c != nil && !c.Opened.IsZero() {
 		call.opened = c.Opened
 	}
@@ -131,7 +139,7 @@ func (c *writeCall) takeSteps(ctx context.Context, write func(shardclient.Retry)
 		first.Name = c.nameOf(c.attempt)
 		err := write(first)
 		if !errors.Is(err, shardclient.ErrSuperseded) {
-			return c.report(ctx, err)
+			return c.testRefusal(ctx, err)
 		}
 		if errors.Is(err, shardclient.ErrCopied) {
 			return c.refuseCopy()
@@ -147,7 +155,7 @@ func (c *writeCall) takeSteps(ctx context.Context, write func(shardclient.Retry)
 		c.challenge.Twins = errors.Is(err, shardclient.ErrTwins)
 	}
 	if err := c.verify(ctx); err != nil {
-		return judged{err}
+		return err
 	}
 	c.passed = true
 	return c.writeVerified(ctx, write)
@@ -172,15 +180,18 @@ func (c *writeCall) writeVerified(ctx context.Context, write func(shardclient.Re
 	case c.stopped && c.SDK == sdkretry.Unknown:
 		err = fmt.Errorf("a new call of this kind looks like a retry, and needs a retry ID that says when it was made: %w", err)
 	}
+	if c.stopped {
+		return errResent(err.Error())
+	}
 	c.challenge.Reason = ""
-	return c.report(ctx, err)
+	return c.testRefusal(ctx, err)
 }
 
 // refuseCopy returns the reply to a copy of an attempt that has applied. Its client saw no failure, and would pass a challenge.
 func (c *writeCall) refuseCopy() error {
 	c.stopped = true
-	return judged{errResent("the same client has sent the same write with the same send time, as when a proxy resends it; " +
-		"if the call is new, make it again")}
+	return errResent("the same client has sent the same write with the same send time, as when a proxy resends it; " +
+		"if the call is new, make it again")
 }
 
 // verify is the second step. It returns the reply to the attempt, or nil if the write may go on.
@@ -199,9 +210,6 @@ func (c *writeCall) verify(ctx context.Context) error {
 	}
 	if c.challenge.Refusal == failure.Invalid {
 		return nil
-	}
-	if c.challenge.Shared || c.challenge.Partial {
-		return errResent(c.challenge.Reason)
 	}
 	return c.challenge.Refusal.With(c.challenge.Reason)
 }
@@ -242,82 +250,20 @@ func (c *writeCall) verified() shardclient.Retry {
 	return retry
 }
 
-// judged is an error that already allows for the other attempts that its call may have had.
-type judged struct{ error }
-
-func (e judged) Unwrap() error { return e.error }
-
-// dependsOnTiming reports whether a refusal leaves it possible that another attempt at the same call applied.
-func dependsOnTiming(err error) bool {
-	code := failure.CodeOf(err)
-	return code == failure.Overloaded || code == failure.Unavailable || code == failure.NotServed || errors.Is(err, shardclient.ErrSuperseded)
-}
-
-// report returns the error for an attempt that ended with err. It is a refusal only if no attempt at the call can have applied.
-func (c *writeCall) report(ctx context.Context, err error) error {
-	if decodesAgain(err) {
+// testRefusal has a pymilvus or Java call that ended with err show whether it is new, if its outcome depends on that. It returns the attempt's error.
+func (c *writeCall) testRefusal(ctx context.Context, err error) error {
+	_, changed := errors.AsType[*changedError](err) // Some of the write may have applied, so it must not be sent back.
+	if changed || decodesAgain(err) || !dependsOnTiming(err) || !c.SDK.BacksOff() || ctx.Err() != nil {
 		return err
 	}
-	if !dependsOnTiming(err) {
-		if err != nil && c.challenge.Partial {
-			return inDoubt(err)
-		}
-		return err
-	}
-	overloaded := failure.CodeOf(err) == failure.Overloaded
-	if c.SDK.BacksOff() && ctx.Err() == nil {
-		c.recall(ctx)
-		if overloaded {
-			c.followOverload(ctx)
-		} else if !c.challenge.New {
-			c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.CodeOf(err)
-			if reply := c.testBackoff(ctx); reply != nil {
-				return judged{reply}
-			}
-		}
-	}
-	resent := !c.MayBeResentSince.IsZero() && (!c.challenge.New || c.challenge.Shared) || c.SDK == sdkretry.Node && c.Client.SentAgo >= sdkretry.NodeBackoff
-	if resent || c.SDK == sdkretry.Unknown || c.stopped || c.challenge.Partial {
-		err = inDoubt(err)
-	}
-	return judged{err}
-}
-
-// reportUnread is report for a write that was turned away before it reached submit.
-func reportUnread(ctx context.Context, err error) error {
-	if _, done := errors.AsType[judged](err); done || !dependsOnTiming(err) {
-		return err
-	}
-	if retry, _ := sdkretry.RetryIDOf(ctx); retry.Expiry != 0 {
-		return err
-	}
-	switch sdkretry.Of(ctx) {
-	case sdkretry.None:
-		return err
-	case sdkretry.Go:
-		if sdkretry.GoRetries(ctx) == 0 {
-			return err
-		}
-	}
-	return inDoubt(err)
-}
-
-// inDoubt turns a refusal of one attempt into an unknown outcome of its call. A rate limit keeps its code, and a ban its keys.
-func inDoubt(err error) error {
-	if banned, ok := errors.AsType[*shardclient.BannedError](err); ok {
-		return failure.Unknown.Errorf("%s: %w", resentText, banned)
-	}
+	c.recall(ctx)
 	if failure.CodeOf(err) == failure.Overloaded {
-		return coded{errResent(err.Error()), milvusCodes[failure.Overloaded]}
+		c.followOverload(ctx)
+	} else if !c.challenge.New {
+		c.challenge.Reason, c.challenge.Refusal = err.Error(), failure.CodeOf(err)
+		return cmp.Or(c.testBackoff(ctx), err)
 	}
-	return errResent(err.Error())
-}
-
-const resentText = "an earlier attempt at this call may have been applied, and this one was stopped"
-
-// errResent reports an attempt that was turned down. It is no refusal, since another may have applied.
-func errResent(reason string) error {
-	return failure.Unknown.Errorf("%s: %s", resentText, reason)
+	return err
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -57,7 +57,7 @@ func pymilvusResends(err error) bool {
 func playPymilvus(t *testing.T, s *server, lost int, delay time.Duration) error {
 	attempt := sdkCall(t, s, sdkretry.Python)
 	for failures := lost + 1; ; failures++ {
-		_, err := s.insert(attempt(0), validInsert(nil))
+		err := settledInsert(attempt(0), s)
 		if !pymilvusResends(err) {
 			return err
 		}
@@ -201,10 +201,7 @@ func TestOnlyACallWithNoOtherAttemptIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, s := newStub(t)
 		g.onWrite = func(gateway.Mutation) error { return failure.Unavailable }
-		insert := func(ctx context.Context) error {
-			_, err := s.insert(ctx, validInsert(nil))
-			return err
-		}
+		insert := func(ctx context.Context) error { return settledInsert(ctx, s) }
 		for name, c := range map[string]struct {
 			err  error
 			want string
@@ -215,8 +212,8 @@ func TestOnlyACallWithNoOtherAttemptIsRefused(t *testing.T) {
 			"a Go retry":               {insert(sdkCall(t, s, sdkretry.Go)(0, "x-retry-attempty", "1")), "unknown"},
 			"a new Node call":          {insert(sdkCall(t, s, sdkretry.Node)(0)), "refused"},
 			"a Node retry":             {insert(sdkCall(t, s, sdkretry.Node)(20 * time.Millisecond)), "unknown"},
-			"an unread pymilvus write": {reportUnread(sdkCall(t, s, sdkretry.Python)(0), failure.Overloaded), "unknown"},
-			"any other client's":       {reportUnread(t.Context(), insert(t.Context())), "refused"},
+			"an unread pymilvus write": {newCall(sdkCall(t, s, sdkretry.Python)(0), s, "Insert").settle(failure.Overloaded), "unknown"},
+			"any other client's":       {insert(t.Context()), "refused"},
 		} {
 			if got := statusOf(c.err, true).ExtraInfo["outcome"]; got != c.want {
 				t.Errorf("%s: the outcome is %s, want %s: %v", name, got, c.want, c.err)

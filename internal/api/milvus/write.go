@@ -174,6 +174,7 @@ func (s *server) putIn(ctx context.Context, c *collection, call writeCall, r put
 		}
 		t, err := s.resolved(c).Put(ctx, rows, upsert && c.target == nil, retry)
 		result.Timestamp = uint64(t)
+		call.askAfterBan(ctx, c, rows.Len(), retry, err)
 		return s.explainDrop(ctx, c, err)
 	})
 	return result, err

@@ -2,10 +2,8 @@ package ops
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -51,27 +49,19 @@ func (c Collection) WriteIf(ctx context.Context, m gateway.Mutation, keepPartiti
 // Put writes rows, each replacing any with its key.
 func (c Collection) Put(ctx context.Context, rows schema.Rows, keepPartitions bool, retry shardclient.Retry) (hlc.Timestamp, error) {
 	at, _, err := c.WriteIf(ctx, gateway.Mutation{Rows: rows, Retry: retry}, keepPartitions, protocol.Condition{})
-	return at, c.explainBanned(ctx, rows.Len(), retry, err)
+	return at, err
 }
 
 // Edit applies a partial update, or whole rows under a version's test. It returns the keys that it skipped.
 func (c Collection) Edit(ctx context.Context, edit schema.Edit, whole bool, retry shardclient.Retry) (hlc.Timestamp, []schema.Key, error) {
 	// The gateway holds each row as it was read and as it is to be written.
 	reserve := func(read int64) error { return From(ctx).ReserveScratch(2 * read) }
-	at, skipped, err := c.Gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Whole: whole, Retry: retry, Reserve: reserve})
-	return at, skipped, c.explainBanned(ctx, edit.Patches.Len(), retry, err)
+	return c.Gateway.Edit(ctx, c.ID, gateway.Edit{Edit: edit, Whole: whole, Retry: retry, Reserve: reserve})
 }
 
-// explainBanned keeps a batch with a banned key from being called refused if an earlier attempt at it may have
-// applied before the ban, since its other rows would then be stored. Retry is the guard with which it failed.
-func (c Collection) explainBanned(ctx context.Context, rows int, retry shardclient.Retry, err error) error {
-	banned, ok := errors.AsType[*shardclient.BannedError](err)
-	if !ok || errors.Is(err, failure.Unknown) || len(banned.Keys) == rows || retry.ResentSince.IsZero() && !retry.Unique {
-		return err
-	}
-	ask := shardclient.Retry{Fingerprint: retry.Fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
-	if _, repeated := c.Gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ask}); repeated != nil {
-		return failure.Unknown.Errorf("an identical call may have been applied before the ban, and this one was stopped: %w", banned)
-	}
-	return err
+// MayHaveApplied reports whether the logs have a record of a call with a fingerprint, or cannot say.
+func (c Collection) MayHaveApplied(ctx context.Context, fingerprint uint64) bool {
+	ask := shardclient.Retry{Fingerprint: fingerprint, GuardFlags: protocol.GuardFlags{Unique: true, DryRun: true}}
+	_, err := c.Gateway.Write(ctx, c.ID, gateway.Mutation{Confirm: true, Retry: ask})
+	return err != nil
 }
