@@ -2,6 +2,7 @@ package milvus
 
 import (
 	"context"
+	"slices"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/schemapb"
 
@@ -62,6 +63,10 @@ func (b *replyBuilder) vectors(ctx context.Context, hits []read.Hit) (*schemapb.
 
 // furtherVectors builds the column of a vector field that does not place rows.
 func (b *replyBuilder) furtherVectors(ctx context.Context, f *schema.Field, values []schema.Value) (*schemapb.FieldData, error) {
+	if f.Nullable && sdkretry.Has(ctx, sdkretry.IgnoresVectorValidity) && slices.ContainsFunc(values, schema.Value.Null) {
+		return nil, invalid("this SDK cannot read the vector field %q, which has nulls, and would give a row another row's vector; "+
+			"leave it out of the output fields, or use pymilvus 3, the Node or Java SDK, REST or Tidewater's Go client", f.Name)
+	}
 	for _, v := range values {
 		size := textBytes + int64(len(v.Bytes))
 		if f.Type == schema.Dense && !v.Null() { // It is unpacked on the way.

@@ -44,6 +44,8 @@ const (
 	IgnoresArrayValidityInHits
 	// ReadsJSONAsText gives a JSON string with its quotes to a caller who asks for a string.
 	ReadsJSONAsText
+	// IgnoresVectorValidity takes a column of vectors to have one for every row, and so gives a row another's if one is null.
+	IgnoresVectorValidity
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -62,10 +64,10 @@ const (
 
 var quirks = map[release]Quirk{
 	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes |
-		RejectsTimestampFields | RejectsGeometryFields,
-	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits,
-	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText,
-	go26:     IntegerTimestamps | UnstampedRows,
+		RejectsTimestampFields | RejectsGeometryFields | IgnoresVectorValidity,
+	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits | IgnoresVectorValidity,
+	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity,
+	go26:     IntegerTimestamps | UnstampedRows | IgnoresVectorValidity,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
 	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
 }
