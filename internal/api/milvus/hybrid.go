@@ -9,6 +9,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/fusion"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -75,6 +77,9 @@ func (s *server) prepareHybrid(ctx context.Context, r *milvuspb.HybridSearchRequ
 		}
 	}
 	p.query.Freshness, err = c.freshness(r, p.options)
+	if sdkretry.Has(ctx, sdkretry.DropsHybridLevel) {
+		p.query.Freshness.Level = shardclient.Strong
+	}
 	return p, err
 }
 

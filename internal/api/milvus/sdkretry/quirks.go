@@ -46,6 +46,8 @@ const (
 	ReadsJSONAsText
 	// IgnoresVectorValidity takes a column of vectors to have one for every row, and so gives a row another's if one is null.
 	IgnoresVectorValidity
+	// DropsHybridLevel sends the collection's consistency level with a hybrid search, whichever its caller chose.
+	DropsHybridLevel
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -66,7 +68,7 @@ var quirks = map[release]Quirk{
 	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes |
 		RejectsTimestampFields | RejectsGeometryFields | IgnoresVectorValidity,
 	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits | IgnoresVectorValidity,
-	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity,
+	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity | DropsHybridLevel,
 	go26:     IntegerTimestamps | UnstampedRows | IgnoresVectorValidity,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
 	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
