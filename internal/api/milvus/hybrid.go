@@ -59,7 +59,7 @@ func (s *server) prepareHybrid(ctx context.Context, r *milvuspb.HybridSearchRequ
 	if len(r.Requests) < 1 || len(r.Requests) > maxBranches {
 		return nil, invalid("the hybrid search has %d searches; it must have 1 to %d", len(r.Requests), maxBranches)
 	}
-	c, err := s.readableIn(ctx, r, r.RankParams)
+	c, err := s.readableIn(ctx, r, append(s.sharedZone(r.Requests), r.RankParams...))
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +81,23 @@ func (s *server) prepareHybrid(ctx context.Context, r *milvuspb.HybridSearchRequ
 		p.query.Freshness.Level = shardclient.Strong
 	}
 	return p, err
+}
+
+// sharedZone returns the timezone parameter that all of some searches have, if any. pymilvus gives the call's zone only there.
+func (s *server) sharedZone(searches []*milvuspb.SearchRequest) []*commonpb.KeyValuePair {
+	zones := convert(searches, func(r *milvuspb.SearchRequest) (zone string) {
+		_ = s.eachParam(r.SearchParams, func(p param) error { // addBranch reports any error.
+			if p.key == timezoneKey {
+				zone = p.value
+			}
+			return nil
+		})
+		return zone
+	})
+	if len(slices.Compact(zones)) > 1 || zones[0] == "" {
+		return nil
+	}
+	return []*commonpb.KeyValuePair{{Key: timezoneKey, Value: zones[0]}}
 }
 
 // rankOptions reads a hybrid search's rank_params, which hold its ranker among the usual options.
