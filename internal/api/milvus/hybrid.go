@@ -167,7 +167,7 @@ func (s *server) addBranch(ctx context.Context, p *preparedSearch, r *milvuspb.S
 	if o.offset != 0 && o.offset != whole.offset || len(o.groupBy) > 0 && !slices.Equal(o.groupBy, whole.groupBy) || len(o.orderBy) > 0 {
 		return unsupported("an offset, a grouping or an order for one search of a hybrid one")
 	}
-	if o.limit == unset {
+	if o.limit == unset || o.limit == whole.limit && sdkretry.Has(ctx, sdkretry.CopiesLimitToSearches) {
 		o.limit = whole.limit + whole.offset
 	}
 	o.offset, o.pageOptions = 0, whole.pageOptions

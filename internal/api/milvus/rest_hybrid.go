@@ -163,7 +163,7 @@ func (b *restBranch) translate(c *collection) (_ *milvuspb.SearchRequest, err er
 		return nil, unsupported("an offset for one search of a hybrid one")
 	}
 	named := []*commonpb.KeyValuePair{{Key: "anns_field", Value: b.AnnsField}, {Key: "metric_type", Value: b.MetricType}}
-	request := &milvuspb.SearchRequest{Dsl: b.Filter, SearchParams: slices.Concat(b.pairs(restLimit), b.Params.pairs(), b.SearchParams.pairs(), named)}
+	request := &milvuspb.SearchRequest{Dsl: b.Filter, SearchParams: slices.Concat(b.pairs(unset), b.Params.pairs(), b.SearchParams.pairs(), named)}
 	request.ExprTemplateValues, err = b.templates()
 	if err != nil {
 		return nil, err

@@ -48,6 +48,8 @@ const (
 	IgnoresVectorValidity
 	// DropsHybridLevel sends the collection's consistency level with a hybrid search, whichever its caller chose.
 	DropsHybridLevel
+	// CopiesLimitToSearches gives each search of a hybrid one that has no limit the call's own, which leaves no rows for the call's offset.
+	CopiesLimitToSearches
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -71,7 +73,7 @@ var quirks = map[release]Quirk{
 	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity | DropsHybridLevel,
 	go26:     IntegerTimestamps | UnstampedRows | IgnoresVectorValidity,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
-	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
+	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages | CopiesLimitToSearches,
 }
 
 // Has reports whether the SDK that made a call has a quirk.
