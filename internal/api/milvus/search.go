@@ -148,6 +148,9 @@ func (s *server) preparePage(ctx context.Context, r *milvuspb.SearchRequest, p *
 	}
 	p.byRange = o.pagesByRange(ctx)
 	if p.byRange {
+		if o.decimals != unset {
+			return invalid("the SDK's iterator goes on from its last score, and would skip rows if that were rounded; leave out round_decimal, or %s", searchPagingAdvice)
+		}
 		if err := c.checkExcludedKeys(r.Dsl, o); err != nil {
 			return err
 		}
