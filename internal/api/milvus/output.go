@@ -71,6 +71,11 @@ func (out *output) add(f *field) {
 	}
 }
 
+// has reports whether a reply will name a field.
+func (out *output) has(name string) bool {
+	return slices.Contains(out.members, name) || slices.ContainsFunc(out.columns, func(f *field) bool { return f.Name == name })
+}
+
 // names returns the fields as clients look for them in a reply.
 func (out *output) names() []string {
 	var names []string

@@ -186,6 +186,9 @@ func (p *preparedSearch) chooseOutput(ctx context.Context, c *collection, fields
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
 		p.out.add(c.key) // that SDK reads only columns, and would show scores with no keys
 	}
+	if p.out.has("score") && sdkretry.Has(ctx, sdkretry.WritesFieldsOverScore) {
+		return invalid(`this SDK would write the field "score" over each hit's score; list the other fields in output_fields, and read that one with get`)
+	}
 	p.order, err = c.order(p.options.orderBy)
 	p.out.wantAttrs = p.out.wantAttrs || p.order != nil || len(p.options.groupBy) > 0 || p.rerank != nil && p.rerank.Decay != nil
 	return err

@@ -50,6 +50,8 @@ const (
 	DropsHybridLevel
 	// CopiesLimitToSearches gives each search of a hybrid one that has no limit the call's own, which leaves no rows for the call's offset.
 	CopiesLimitToSearches
+	// WritesFieldsOverScore puts a hit's fields in the same object as its "score".
+	WritesFieldsOverScore
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -73,7 +75,7 @@ var quirks = map[release]Quirk{
 	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity | DropsHybridLevel,
 	go26:     IntegerTimestamps | UnstampedRows | IgnoresVectorValidity,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
-	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages | CopiesLimitToSearches,
+	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages | CopiesLimitToSearches | WritesFieldsOverScore,
 }
 
 // Has reports whether the SDK that made a call has a quirk.
