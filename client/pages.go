@@ -30,6 +30,9 @@ func (c *Collection[K]) SearchLike(ctx context.Context, key K, k int, o Options)
 	}
 	request := c.searchRequest(k, o)
 	request.SearchInput = &milvuspb.SearchRequest_Ids{Ids: ids}
+	if c.annsField != "" {
+		request.SearchParams = append(request.SearchParams, pairs("anns_field", c.annsField)...)
+	}
 	return c.search(ctx, "Search", request)
 }
 
