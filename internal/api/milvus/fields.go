@@ -146,6 +146,9 @@ func (s *server) alterCollectionField(ctx context.Context, r *milvuspb.AlterColl
 	})
 }
 
+// isAlterable reports whether a field's type parameter may be set or dropped once the field exists.
+func isAlterable(key string) bool { return key == "max_length" || key == "max_capacity" || isHint(key) }
+
 func (c *collection) alterField(r *milvuspb.AlterCollectionFieldRequest) error {
 	declared, f := c.declaredField(r.FieldName), c.field(r.FieldName)
 	if declared == nil {
@@ -158,10 +161,15 @@ func (c *collection) alterField(r *milvuspb.AlterCollectionFieldRequest) error {
 			declared.Description = p.Value
 		case p.Key == "max_length" && f.MaxLength == 0 || p.Key == "max_capacity" && f.MaxCapacity == 0:
 			return invalid("field %q has type %v, which has no %s", f.Name, f.dataType, p.Key)
-		case p.Key == "max_length" || p.Key == "max_capacity" || isHint(p.Key):
+		case isAlterable(p.Key):
 			params = append(params, p)
 		default:
 			return unsupported("altering the property %.80q of a field", p.Key)
+		}
+	}
+	for _, p := range declared.TypeParams {
+		if !isAlterable(p.Key) && slices.Contains(r.DeleteKeys, p.Key) {
+			return unsupported("dropping the property %.80q of a field", p.Key)
 		}
 	}
 	declared.TypeParams = withPairs(declared.TypeParams, params, r.DeleteKeys)
