@@ -243,6 +243,14 @@ func (e *callError) Is(target error) bool {
 
 func (e *callError) Unwrap() error { return e.cancelled }
 
+// afterChange returns the error of a call's later step. It is no refusal, since an earlier step may have changed something.
+func afterChange(err error) error {
+	if failed, ok := errors.AsType[*callError](err); ok {
+		failed.doubt = true
+	}
+	return err
+}
+
 // refuse reports a mistake that was found before anything was sent.
 func refuse(format string, args ...any) error {
 	return &callError{reason: fmt.Sprintf(format, args...)}

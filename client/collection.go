@@ -95,13 +95,16 @@ func Create[K Key](ctx context.Context, c *Client, spec Spec) (*Collection[K], e
 			CollectionName: spec.Name, Schema: schema, ShardsNum: int32(spec.Shards), ConsistencyLevel: commonpb.ConsistencyLevel_Bounded,
 		}, &commonpb.Status{})
 	}
-	for i := 0; i < len(fields) && err == nil; i++ {
-		err = c.setMetric(ctx, spec.Name, fields[i])
-	}
 	if err != nil {
 		return nil, err
 	}
-	return Open[K](ctx, c, spec.Name)
+	for _, f := range fields {
+		if err := c.setMetric(ctx, spec.Name, f); err != nil {
+			return nil, afterChange(err)
+		}
+	}
+	collection, err := Open[K](ctx, c, spec.Name)
+	return collection, afterChange(err)
 }
 
 // Open starts a session with a collection, however it was created.

@@ -102,7 +102,7 @@ func (c *Client) AddField(ctx context.Context, collection string, f Field) error
 	if err != nil {
 		return err
 	}
-	return c.setMetric(ctx, collection, f)
+	return afterChange(c.setMetric(ctx, collection, f))
 }
 
 // SetProperties sets properties of the collection, such as "collection.ttl.seconds".
