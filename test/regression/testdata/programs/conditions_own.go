@@ -43,9 +43,6 @@ func call(ctx context.Context, c *client.Client, a ask) (any, error) {
 		return listings.DeleteWhere(ctx, a.Filter)
 	case "truncate":
 		return true, c.Truncate(ctx, a.Name)
-	case "search_like":
-		found, err := listings.SearchLike(ctx, a.Key, 2, client.Options{Level: client.Strong})
-		return len(found.Hits), err
 	}
 	return nil, errors.New("no such op")
 }
