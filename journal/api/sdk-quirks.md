@@ -19,6 +19,9 @@ An independent test of the clients found a dozen silent losses and wrong answers
 | `RejectsGeometryFields` | pymilvus 2.4 | Seen in tests |
 | `IgnoresArrayValidityInHits` | pymilvus 2.5 to 2.6.2 | `HybridHits` in `search_result.py` |
 | `ReadsJSONAsText` | Go 2.4 | `GetAsString` in `columns_json.go` |
+| `IgnoresVectorValidity` | pymilvus up to 2.6.2, Go 2.4 and 2.6.2 | Seen in tests |
+| `DropsHybridLevel` | Go 2.4 | Seen in tests |
+| `CopiesLimitToSearches`, `WritesFieldsOverScore` | Node | Seen in tests |
 
 ## Options
 
