@@ -148,6 +148,9 @@ func (s *server) preparePage(ctx context.Context, r *milvuspb.SearchRequest, p *
 	}
 	p.byRange = o.pagesByRange(ctx)
 	if p.byRange {
+		if o.decimals != unset {
+			return invalid("the SDK's iterator goes on from its last score, and would skip rows if that were rounded; leave out round_decimal, or %s", searchPagingAdvice)
+		}
 		if err := c.checkExcludedKeys(r.Dsl, o); err != nil {
 			return err
 		}
@@ -182,6 +185,9 @@ func (p *preparedSearch) chooseOutput(ctx context.Context, c *collection, fields
 	}
 	if strings.Contains(header(ctx, "user-agent"), "grpc-node") {
 		p.out.add(c.key) // that SDK reads only columns, and would show scores with no keys
+	}
+	if p.out.has("score") && sdkretry.Has(ctx, sdkretry.WritesFieldsOverScore) {
+		return invalid(`this SDK would write the field "score" over each hit's score; list the other fields in output_fields, and read that one with get`)
 	}
 	p.order, err = c.order(p.options.orderBy)
 	p.out.wantAttrs = p.out.wantAttrs || p.order != nil || len(p.options.groupBy) > 0 || p.rerank != nil && p.rerank.Decay != nil

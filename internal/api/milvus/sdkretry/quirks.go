@@ -44,6 +44,14 @@ const (
 	IgnoresArrayValidityInHits
 	// ReadsJSONAsText gives a JSON string with its quotes to a caller who asks for a string.
 	ReadsJSONAsText
+	// IgnoresVectorValidity takes a column of vectors to have one for every row, and so gives a row another's if one is null.
+	IgnoresVectorValidity
+	// DropsHybridLevel sends the collection's consistency level with a hybrid search, whichever its caller chose.
+	DropsHybridLevel
+	// CopiesLimitToSearches gives each search of a hybrid one that has no limit the call's own, which leaves no rows for the call's offset.
+	CopiesLimitToSearches
+	// WritesFieldsOverScore puts a hit's fields in the same object as its "score".
+	WritesFieldsOverScore
 )
 
 // release is a range of one SDK's versions that have the same quirks.
@@ -62,12 +70,12 @@ const (
 
 var quirks = map[release]Quirk{
 	python24: KeepsRequestID | PagesFromLastWrite | NeverResendsAsync | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes |
-		RejectsTimestampFields | RejectsGeometryFields,
-	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits,
-	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText,
-	go26:     IntegerTimestamps | UnstampedRows,
+		RejectsTimestampFields | RejectsGeometryFields | IgnoresVectorValidity,
+	python25: NeverResendsAsync | LacksTextTypes | RejectsTimestampFields | IgnoresArrayValidityInHits | IgnoresVectorValidity,
+	go24:     PagesFromLastWrite | IgnoresJSONValidity | IgnoresValidity | LacksTextTypes | ReadsJSONAsText | IgnoresVectorValidity | DropsHybridLevel,
+	go26:     IntegerTimestamps | UnstampedRows | IgnoresVectorValidity,
 	anyJava:  DropsUnknownFields | IgnoresJSONValidity,
-	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages,
+	anyNode:  PadsEditsWithNulls | TruncatesScores | UnmarkedPages | CopiesLimitToSearches | WritesFieldsOverScore,
 }
 
 // Has reports whether the SDK that made a call has a quirk.
