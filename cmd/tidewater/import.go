@@ -41,10 +41,10 @@ func importCommand() *cobra.Command {
 	flags.StringVar(&reading.Delimiter, "delimiter", "", "the character between the cells of a CSV file, or tab (default a comma)")
 	flags.StringVar(&reading.Encoding, "encoding", "", "the encoding of text files, such as windows-1252 (default UTF-8)")
 	create := flags.Bool("create", false, "create a missing collection, with a field for each column")
-	flags.StringVar(&creation.Key, "key", "id", "with --create: the key's column")
+	flags.StringVar(&creation.Key, "key", "", "with --create: the key's column (default id)")
 	flags.BoolVar(&creation.AutoID, "auto-id", false, "with --create: have the collection choose the keys")
 	flags.StringVar(&creation.Vector, "vector", "", "with --create: the vector's column, if several could be")
-	flags.StringVar(&creation.Metric, "metric", "COSINE", "with --create: COSINE, L2 or IP")
+	flags.StringVar(&creation.Metric, "metric", "", "with --create: COSINE, L2 or IP (default COSINE)")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedName() == "new" {
 			return errors.New("--new has become --as-of now; better still, give the time at which the data was read")

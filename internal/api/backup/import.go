@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/admin"
@@ -47,7 +48,19 @@ var ErrNameMoved = errors.New("import all the rows again")
 // Creation is what files cannot say about a new collection.
 type Creation struct {
 	record.Choices
+	// Metric is COSINE if empty.
 	Metric string
+}
+
+// checkAgrees refuses a choice that an export's own definition would overrule.
+func (c *Creation) checkAgrees(exported *catalog.Collection) error {
+	s, metric := &exported.Schema, exported.Metric.String()
+	if c == nil || cmp.Or(c.Key, s.Key.Name) == s.Key.Name && cmp.Or(c.Vector, s.Vector) == s.Vector &&
+		strings.EqualFold(cmp.Or(c.Metric, metric), metric) && (s.AutoID || !c.AutoID) {
+		return nil
+	}
+	return fmt.Errorf("an export creates its own collection, which has the key %q, the vector %q, the metric %s and auto IDs %t; "+
+		"leave out the options that differ, or create the collection first", s.Key.Name, s.Vector, metric, s.AutoID)
 }
 
 // Run returns the point up to which the rows are certainly done, which is where to resume after an error.
@@ -141,6 +154,9 @@ func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew b
 	case !errors.Is(err, failure.NotFound):
 		return def, false, err
 	case x.Data.Collection != nil:
+		if err := x.Create.checkAgrees(x.Data.Collection); err != nil {
+			return nil, false, err
+		}
 		like := x.Data.Collection.ImportedAt(hlc.At(time.Now()))
 		err = like.SkipImportedKeys(x.Data.Keys)
 		return &like, true, err
@@ -153,7 +169,7 @@ func (x Import) destination(ctx context.Context) (_ *catalog.Collection, isNew b
 	if err != nil {
 		return nil, false, err
 	}
-	def, err = milvus.Declare(x.Collection, inferred, x.Create.Metric)
+	def, err = milvus.Declare(x.Collection, inferred, cmp.Or(x.Create.Metric, "COSINE"))
 	return def, true, err
 }
 

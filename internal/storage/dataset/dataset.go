@@ -57,7 +57,7 @@ func Open(paths []string, options Options) (*Dataset, error) {
 			d.tables = append(d.tables, f)
 		}
 	}
-	return d, d.eachParquet(func(p *parquetio.File) error {
+	return d, d.eachParquet(func(_ file, p *parquetio.File) error {
 		if len(files) == 1 {
 			d.Collection = p.Collection
 		}
@@ -84,12 +84,12 @@ func (d *Dataset) OldestExport() Export {
 	return slices.MinFunc(d.exports, func(a, b Export) int { return cmp.Compare(a.Time, b.Time) })
 }
 
-func (d *Dataset) eachParquet(use func(*parquetio.File) error) error {
+func (d *Dataset) eachParquet(use func(file, *parquetio.File) error) error {
 	for _, f := range d.tables {
 		if f.format != formatParquet {
 			continue
 		}
-		if err := f.withParquet(use); err != nil {
+		if err := f.withParquet(func(p *parquetio.File) error { return use(f, p) }); err != nil {
 			return err
 		}
 	}
@@ -124,10 +124,26 @@ func (d *Dataset) Columns() (names []string, err error) {
 	return nil, err
 }
 
-// Verify finds the faults that must stop an import before its first row: a Parquet file whose columns
-// do not fit the schema, a damaged archive, and arrays whose length differs from the tables'.
+// Verify finds the faults that must stop an import before its first row: a Parquet file whose columns, with those
+// of its folders and the arrays, do not fit the schema, a damaged archive, and arrays whose length differs from the tables'.
 func (d *Dataset) Verify(s *schema.Schema, options record.Options) error {
-	if err := d.eachParquet(func(p *parquetio.File) error { return p.CheckColumns(s, options) }); err != nil {
+	arrays, err := openColumns(d.arrays)
+	arrays.close()
+	if err != nil {
+		return err
+	}
+	check := func(r record.Record, _ float64) error {
+		r.Names, r.Values = slices.Concat(r.Names, arrays.names), slices.Concat(r.Values, make([]any, len(arrays.names)))
+		return record.CheckColumns(r, s, options)
+	}
+	err = d.eachParquet(func(f file, p *parquetio.File) error {
+		sample, err := p.Sample()
+		if err != nil {
+			return err
+		}
+		return f.addingPartition(check)(sample, 0)
+	})
+	if err != nil {
 		return err
 	}
 	if len(d.arrays) == 0 || len(d.tables) == 0 && !hasArchive(d.arrays) {

@@ -3,15 +3,11 @@ package dataset
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/collate"
-	"golang.org/x/text/language"
 
 	"github.com/parcelbright/tidewater/internal/data/record"
 )
@@ -74,17 +70,22 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		if !slices.ContainsFunc(parts, func(f file) bool { return f.size > 0 }) { // Spark leaves empty parts beside the others.
 			return nil, fmt.Errorf("the folder %s has no data files, or only empty ones", path)
 		}
+		sortParts(parts, filepath.Clean(path)+string(filepath.Separator), func(f file) string { return f.path })
 		files = append(files, parts...)
 	}
 	return files, nil
 }
 
-// tableLogs are folders that say which of a table's files are current. The others hold rows that have been deleted.
-var tableLogs = map[string]string{"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+// tableLogs are folders that say which of a table's files are current. The others hold rows that must not be read.
+var tableLogs = map[string]string{
+	"_delta_log":      "a Delta Lake table, whose files include deleted rows",
+	".hoodie":         "a Hudi table, whose files include deleted rows",
+	"_spark_metadata": "the output of a Spark stream, whose files include batches that were never committed",
+}
 
 func refuseTableLog(folder, name string) error {
 	if kind := tableLogs[name]; kind != "" {
-		return fmt.Errorf("%s is a %s table, whose files include deleted rows; write its current rows as plain Parquet", folder, kind)
+		return fmt.Errorf("%s is %s; write its current rows as plain Parquet", folder, kind)
 	}
 	return nil
 }
@@ -94,17 +95,12 @@ func passedOver(name string) bool {
 	return name == "" || name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") && formatOf(name) != formatNPY
 }
 
-// partOrder puts part-2 before part-10.
-func partOrder() *collate.Collator { return collate.New(language.Und, collate.Numeric) }
-
 // findParts lists the files in and below a folder.
 func findParts(folder string, chosen format, partition record.Record) (parts []file, err error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}
-	order := partOrder()
-	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return order.CompareString(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		name, path := entry.Name(), filepath.Join(folder, entry.Name())
 		if err := refuseTableLog(folder, name); err != nil {

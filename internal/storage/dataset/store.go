@@ -89,8 +89,7 @@ func storedParts(folder string, objects []blob.Object) (parts []blob.Object, _ e
 		}
 		parts = append(parts, object)
 	}
-	order := partOrder()
-	slices.SortStableFunc(parts, func(a, b blob.Object) int { return order.CompareString(a.Name, b.Name) })
+	sortParts(parts, folder, func(o blob.Object) string { return o.Name })
 	return parts, nil
 }
 

@@ -17,6 +17,7 @@ type assembler struct {
 	vectors []any             // those leaves that have been read as vectors; see leafReader.next
 	isList  []bool            // see leafReader
 	columns []func() any      // each takes its next value from leaves
+	row     int64             // the position in the file of the row in hand
 	record  record.Record
 	sample  record.Record // see record.CheckColumns
 }
@@ -34,7 +35,7 @@ func newAssembler(file *parquet.File) (*assembler, error) {
 		a.addColumn(f.Name(), read, sampleOf(f))
 	}
 	if index, found := namedRangeIndex(file); found && !slices.Contains(a.sample.Names, index.Name) {
-		a.addColumn(index.Name, index.reader(), nil)
+		a.addColumn(index.Name, func() any { return index.Start + a.row*index.Step }, nil)
 	}
 	a.record = record.Record{Names: a.sample.Names, Values: make([]any, len(a.columns))}
 	return a, nil

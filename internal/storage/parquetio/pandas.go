@@ -28,12 +28,3 @@ func namedRangeIndex(file *parquet.File) (index rangeIndex, found bool) {
 	rows := math.Ceil(float64(index.Stop-index.Start) / float64(index.Step))
 	return index, index.Kind == "range" && index.Name != "" && rows == float64(file.NumRows())
 }
-
-// reader returns a function that gives the index's values in turn.
-func (x rangeIndex) reader() func() any {
-	value := x.Start - x.Step
-	return func() any {
-		value += x.Step
-		return value
-	}
-}

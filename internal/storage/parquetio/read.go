@@ -1,15 +1,12 @@
 package parquetio
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/record"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -17,7 +14,7 @@ import (
 
 // File is a Parquet file, written by any program.
 type File struct {
-	// Collection is the one that the file was exported from, or nil.
+	// Collection is the one that the file was exported from. It is nil if another program has written any of the file.
 	Collection *catalog.Collection
 	// Snapshot is zero unless the file is an export that says when it was made.
 	Snapshot Snapshot
@@ -25,6 +22,8 @@ type File struct {
 	file     *parquet.File
 	split    Split
 	verify   func() error // checks every page, the first time that it is called
+	// hasExportColumns is also set for a file that was made from an export. See record.Record.Exported.
+	hasExportColumns bool
 }
 
 // Open reads a file's footer.
@@ -40,21 +39,7 @@ func Open(r io.ReaderAt, size int64) (_ *File, err error) {
 	}
 	f := &File{file: file}
 	f.limit(Split{To: len(file.RowGroups()), Rows: file.NumRows()})
-	if v, ours := file.Lookup(versionKey); !ours {
-		return f, nil
-	} else if v != version && v != firstVersion {
-		return nil, fmt.Errorf("the file has version %s, and this program reads only up to %s", v, version)
-	}
-	if text, dated := file.Lookup(timeKey); dated {
-		at, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("the export's time is damaged: %w", err)
-		}
-		f.Snapshot.Time = hlc.Timestamp(at)
-		f.Snapshot.Cluster, _ = file.Lookup(clusterKey)
-	}
-	text, _ := file.Lookup(collectionKey)
-	return f, json.Unmarshal([]byte(text), &f.Collection)
+	return f, f.readExport()
 }
 
 // Keys passes to visit the key of each row of an exported file.
@@ -113,12 +98,21 @@ func (f *File) Read(s *schema.Schema, visit func(*schema.Rows) error) error {
 
 // CheckColumns says why the file's columns do not fit a schema.
 func (f *File) CheckColumns(s *schema.Schema, options record.Options) error {
-	a, err := newAssembler(f.file)
+	sample, err := f.Sample()
 	if err != nil {
 		return err
 	}
-	a.sample.Exported = f.Collection != nil
-	return record.CheckColumns(a.sample, s, options)
+	return record.CheckColumns(sample, s, options)
+}
+
+// Sample returns the file's columns, in the form that record.CheckColumns takes.
+func (f *File) Sample() (record.Record, error) {
+	a, err := newAssembler(f.file)
+	if err != nil {
+		return record.Record{}, err
+	}
+	a.sample.Exported = f.hasExportColumns
+	return a.sample, nil
 }
 
 // VerifyPages checks that no page is damaged.
@@ -130,42 +124,40 @@ func (f *File) Records(visit func(record.Record) error) error {
 	if err != nil {
 		return err
 	}
-	number := int64(0)
 	for i, group := range f.file.RowGroups() {
 		if !f.split.has(i) {
-			number += group.NumRows()
+			a.row += group.NumRows()
 			continue
 		}
-		read, err := readGroup(a, group, func(r record.Record) error {
-			r.Exported = f.Collection != nil
+		err := readGroup(a, group, func(r record.Record) error {
+			r.Exported = f.hasExportColumns
 			return visit(r)
 		})
-		number += read
 		if err != nil {
-			return fmt.Errorf("row %d: %w", number+1, err)
+			return fmt.Errorf("row %d: %w", a.row+1, err)
 		}
 	}
 	return nil
 }
 
-// readGroup passes a row group's records to visit, and returns how many that has taken.
-func readGroup(a *assembler, group parquet.RowGroup, visit func(record.Record) error) (read int64, _ error) {
+// readGroup passes a row group's records to visit. After an error, a.row is the row at fault.
+func readGroup(a *assembler, group parquet.RowGroup, visit func(record.Record) error) error {
 	if group.NumRows() == 0 {
-		return 0, nil
+		return nil
 	}
 	readers := make([]leafReader, len(a.leaves))
 	for leaf, chunk := range group.ColumnChunks() {
 		readers[leaf] = leafReader{pages: chunk.Pages(), isList: a.isList[leaf]}
 		defer readers[leaf].close()
 	}
-	for ; read < group.NumRows(); read++ {
+	for end := a.row + group.NumRows(); a.row < end; a.row++ {
 		r, err := a.assemble(readers)
 		if err == nil {
 			err = visit(r)
 		}
 		if err != nil {
-			return read, err
+			return err
 		}
 	}
-	return read, nil
+	return nil
 }

@@ -25,6 +25,8 @@ const (
 	collectionKey = "tidewater.collection"
 	// An export has these two as well, unless it is from ca3a802a or earlier.
 	clusterKey, timeKey = "tidewater.cluster", "tidewater.timestamp"
+	// An export has its count of rows, unless it is from 9f9d0494 or earlier.
+	rowsKey = "tidewater.rows"
 	// Version 1 kept most of the definition in its notes. See catalog.Collection.UnmarshalJSON.
 	firstVersion, version = "1", "2"
 )
@@ -43,6 +45,8 @@ var nodes = map[schema.Type]parquet.Node{
 type Writer struct {
 	file   *parquet.GenericWriter[any]
 	schema *schema.Schema
+	rows   int64
+	dated  bool
 }
 
 // NewWriter begins a file, which carries the collection's definition.
@@ -85,6 +89,7 @@ type Snapshot struct {
 
 // SetSnapshot adds that to the file.
 func (w *Writer) SetSnapshot(s Snapshot) {
+	w.dated = true
 	w.file.SetKeyValueMetadata(clusterKey, s.Cluster)
 	w.file.SetKeyValueMetadata(timeKey, strconv.FormatUint(uint64(s.Time), 10))
 }
@@ -114,6 +119,7 @@ func (w *Writer) Write(rows *schema.Rows) error {
 			return err
 		}
 	}
+	w.rows += int64(rows.Len())
 	return w.file.Flush()
 }
 
@@ -185,4 +191,9 @@ func valueOf(v schema.Value, kind parquet.Kind) parquet.Value {
 }
 
 // Close finishes the file.
-func (w *Writer) Close() error { return w.file.Close() }
+func (w *Writer) Close() error {
+	if w.dated {
+		w.file.SetKeyValueMetadata(rowsKey, strconv.FormatInt(w.rows, 10))
+	}
+	return w.file.Close()
+}
