@@ -7,11 +7,13 @@ import (
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/role/coordinator/planner"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/dataset"
+	"github.com/parcelbright/tidewater/internal/storage/parquetio"
 	"github.com/parcelbright/tidewater/internal/storage/view"
 )
 
@@ -99,6 +101,9 @@ func (b *importBuild) inspect(ctx context.Context) ([]protocol.ImportSplit, erro
 	}
 	for _, split := range found.Splits {
 		b.counts.Read += split.Rows
+		if b.counts.Read > parquetio.MaxRows {
+			return nil, failure.Invalid.Errorf("the files count more than %d rows, which is the limit", int64(parquetio.MaxRows))
+		}
 	}
 	b.progress.Rows = b.counts.Read
 	if !b.def.Schema.AutoID {

@@ -29,6 +29,9 @@ type File struct {
 // Open reads a file's footer.
 func Open(r io.ReaderAt, size int64) (_ *File, err error) {
 	defer reportPanic(&err)
+	if err := checkFooterLimits(r, size); err != nil {
+		return nil, fmt.Errorf("not a readable Parquet file: %w", err)
+	}
 	file, err := parquet.OpenFile(r, size,
 		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.FileCompressionCodecs(snappyCodec{&parquet.Snappy}))
 	if err != nil {

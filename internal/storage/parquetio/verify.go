@@ -2,6 +2,7 @@ package parquetio
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,11 +14,24 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/parcelbright/tidewater/internal/data/schema"
 )
 
 // maxPageBytes limits a page, compressed or not, and so the memory that a damaged size can claim. Most writers
 // make pages of 1 MiB. DuckDB's are the largest, at 100 MiB.
 const maxPageBytes = 256 << 20
+
+// A page can hold any number of equal values in a few bytes, and each takes memory once it is read.
+const (
+	// maxPageValues is more than DuckDB's largest pages have, at a byte for each value.
+	maxPageValues = 1 << 27
+	// maxRowValues bounds one row of one column. It is twice what any field can take.
+	maxRowValues = 2 * schema.MaxSparseElements
+)
+
+// MaxRows bounds the rows of a file, and of a bulk import. Their counts are acted on before the pages bear them out.
+const MaxRows = 1 << 35
 
 // reportPanic, when deferred, turns a panic of the library over a damaged file into an error.
 func reportPanic(err *error) {
@@ -42,6 +56,9 @@ func verifyFooter(file *parquet.File) error {
 	for i, group := range file.Metadata().RowGroups {
 		if group.NumRows < 0 || len(group.Columns) != len(paths) || len(types) != len(paths) {
 			return fmt.Errorf("row group %d has %d rows and %d of the %d columns", i, group.NumRows, len(group.Columns), len(paths))
+		}
+		if group.NumRows > MaxRows-rows {
+			return fmt.Errorf("it counts more than %d rows, which is the limit", int64(MaxRows))
 		}
 		rows += group.NumRows
 		for j, path := range paths {
@@ -106,6 +123,7 @@ type chunkVerifier struct {
 	decoded parquet.Pages
 
 	values, rows int64 // in the pages so far
+	rowValues    int   // in the last of those rows
 }
 
 func (v *chunkVerifier) verify(file io.ReaderAt, wantRows int64) error {
@@ -122,6 +140,9 @@ func (v *chunkVerifier) verify(file io.ReaderAt, wantRows int64) error {
 	for left() > 0 {
 		offset := s.start + s.length - left()
 		foundData = foundData || v.values == 0 && offset == v.chunk.DataPageOffset
+		if err := checkThriftLimits(io.NewSectionReader(file, offset, min(left(), maxHeaderBytes))); err != nil {
+			return fmt.Errorf("%w: %v", errDamagedPage, err)
+		}
 		var header format.PageHeader
 		if err := headers.Decode(&header); err != nil {
 			return fmt.Errorf("%w: %v", errDamagedPage, err)
@@ -132,6 +153,9 @@ func (v *chunkVerifier) verify(file io.ReaderAt, wantRows int64) error {
 		}
 		if largest := max(size, int(header.UncompressedPageSize)); largest > maxPageBytes {
 			return fmt.Errorf("a page claims %d bytes, and the limit is %d; if the file is not damaged, write it with smaller pages", largest, maxPageBytes)
+		}
+		if most := max(header.DataPageHeader.V.NumValues, header.DataPageHeaderV2.V.NumValues, header.DictionaryPageHeader.V.NumValues); most > maxPageValues {
+			return fmt.Errorf("a page claims %d values, and the limit is %d; if the file is not damaged, write it with smaller pages", most, maxPageValues)
 		}
 		page = slices.Grow(page[:0], size)[:size]
 		if _, err := io.ReadFull(stored, page); err != nil {
@@ -173,10 +197,31 @@ func (v *chunkVerifier) verifyData(header *format.PageHeader, stored []byte) err
 	if levels := page.RepetitionLevels(); v.values == 0 && len(levels) > 0 && levels[0] != 0 {
 		return fmt.Errorf("%w: its column begins within a list", errDamagedPage)
 	}
+	if err := v.checkRowLengths(page.RepetitionLevels()); err != nil {
+		return err
+	}
 	v.values += values
 	v.rows += page.NumRows()
 	if v.chunk.Type == format.Int32 {
 		return checkDeltas(header, stored, v.chunk.Codec, v.leaf)
+	}
+	return nil
+}
+
+// checkRowLengths takes the repetition levels of the next page. A row begins at each zero, and may go on in the page after.
+func (v *chunkVerifier) checkRowLengths(levels []byte) error {
+	for row := v.rows; len(levels) > 0; {
+		if levels[0] == 0 {
+			row, v.rowValues = row+1, 0
+		}
+		length := 1 + bytes.IndexByte(levels[1:], 0)
+		if length == 0 {
+			length = len(levels)
+		}
+		levels, v.rowValues = levels[length:], v.rowValues+length
+		if v.rowValues > maxRowValues {
+			return fmt.Errorf("row %d of the group has more than %d values, which no field can take", row, maxRowValues)
+		}
 	}
 	return nil
 }
