@@ -154,6 +154,9 @@ func (s *Server) changes(ctx context.Context, r takedownsRequest, out reply) err
 			}
 		}
 	}
+	if err := s.sendImportedKeys(ctx, def.ID, r.After, send); err != nil {
+		return err
+	}
 	return out.answer(recent.Through)
 }
 

@@ -123,6 +123,14 @@ func (g *Gateway) ImportProgress(ctx context.Context, id catalog.ID, job int64) 
 	return *state.Import
 }
 
+// EachImportedKey visits the keys of a bulk import's rows that are still there, among those of any later rows. It fails while a job runs.
+func (g *Gateway) EachImportedKey(ctx context.Context, def *catalog.Collection, visit func([]schema.Key) error) error {
+	if def.Importing() {
+		return failure.Unavailable.Errorf("a bulk import is filling collection %q", def.Name)
+	}
+	return g.eachKeyPage(ctx, def, visit)
+}
+
 // refuseRowsIfImporting lets a write through during a bulk import only if it has no rows.
 func (g *Gateway) refuseRowsIfImporting(ctx context.Context, def *catalog.Collection, parts []schema.Write) error {
 	if !def.Importing() || !slices.ContainsFunc(parts, func(part schema.Write) bool { return part.Rows.Len() > 0 }) {

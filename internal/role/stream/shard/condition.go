@@ -38,6 +38,11 @@ func isFilterStep(a *protocol.Attempt) bool {
 	return a.Takedown && a.Guard.Unkeyed && a.Condition.Set()
 }
 
+// precedesImport reports whether a snapshot lacks a bulk import's rows. No log has their keys, so any key may have changed.
+func (c *lateCheck) precedesImport(snapshot hlc.Timestamp) bool {
+	return c.flags.Imported != 0 && snapshot <= c.flags.Imported
+}
+
 // applyCondition removes from w the keys that do not meet a condition, and records them in w.skipped.
 // It returns the work done, counted in keys.
 func (c *lateCheck) applyCondition(w *write, condition *protocol.Condition) (work int) {
@@ -46,7 +51,7 @@ func (c *lateCheck) applyCondition(w *write, condition *protocol.Condition) (wor
 		return c.checkAutoIDs(w, since)
 	}
 	later, work, ok := c.lastChanges(since, maxCheckedKeys, w.Deletes, w.Rows.Keys)
-	if !ok {
+	if !ok || c.precedesImport(since) && !condition.AutoIDs {
 		w.Write, w.skipped = partition(&w.Write, func(schema.Key) bool { return false })
 		return 0
 	}
@@ -80,7 +85,7 @@ func (c *lateCheck) applyCondition(w *write, condition *protocol.Condition) (wor
 // reach further back than the log does, and a collision of their hashes only skips a key.
 func (c *lateCheck) applyClientCondition(w *write, condition *protocol.Condition) (work int) {
 	since := condition.UnchangedSince
-	ours := c.leader.firstEntry() <= since && since < w.Time
+	ours := c.leader.firstEntry() <= since && since < w.Time && !c.precedesImport(since)
 	if ours && max(c.mark(insertedKeys), c.mark(deletedKeys)) > since {
 		return c.applyCondition(w, condition)
 	}
