@@ -195,7 +195,7 @@ func (b *builder) fill(r Record) error {
 	}
 	for i, value := range r.Values {
 		if err := b.take(i, value); err != nil {
-			return fmt.Errorf("column %q: %w", r.Names[i], err)
+			return errInColumn(r.Names[i], err)
 		}
 	}
 	return nil
@@ -243,12 +243,11 @@ func (b *builder) check() error {
 	if len(b.vector) != s.Dim {
 		return fmt.Errorf("field %q has dimension %d, but was given %d floats", s.Vector, s.Dim, len(b.vector))
 	}
-	err := schema.CheckVector(b.vector)
-	if err == nil {
-		err = s.Precision.Round(b.vector)
-	}
-	if err != nil {
+	if err := schema.CheckVector(b.vector); err != nil {
 		return fmt.Errorf("field %q: %w", s.Vector, err)
+	}
+	if err := s.Precision.Round(b.vector); err != nil {
+		return errInField(s.Vector, err)
 	}
 	if err := b.checkValue(&s.Key, b.key); err != nil && !b.WithoutKeys {
 		return fmt.Errorf("field %q: %w", s.Key.Name, err)
@@ -258,8 +257,12 @@ func (b *builder) check() error {
 		if b.attrs[i].Null() && !b.exports(f.Name) {
 			b.attrs[i] = b.Defaults[f.Name]
 		}
-		if err := b.checkValue(f, b.attrs[i]); err != nil {
+		switch err := b.checkValue(f, b.attrs[i]); {
+		case err == nil:
+		case f.Type == schema.String || b.attrs[i].Null(): // These faults are told without the value.
 			return fmt.Errorf("field %q: %w", f.Name, err)
+		default:
+			return errInField(f.Name, err)
 		}
 	}
 	return nil
@@ -310,9 +313,15 @@ func (b *builder) addExtras() error {
 		text = bytes.Clone(bytes.TrimSpace(dynamic.Bytes))
 		text[len(text)-1] = ','
 	}
-	text, err := appendMembers(text, b.extras)
-	if err != nil {
-		return fmt.Errorf("column %w", err)
+	for i, name := range b.extras.Names {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		var err error
+		text, err = appendMember(text, name, b.extras.Values[i])
+		if err != nil {
+			return errInColumn(name, err)
+		}
 	}
 	*dynamic = schema.Value{Type: schema.JSON, Bytes: append(text, '}')}
 	return nil

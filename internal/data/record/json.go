@@ -95,13 +95,18 @@ func appendMembers(out []byte, object Record) (_ []byte, err error) {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		out, err = appendJSON(out, name)
-		if err == nil {
-			out, err = appendJSON(append(out, ':'), object.Values[i])
-		}
+		out, err = appendMember(out, name, object.Values[i])
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", name, err)
 		}
 	}
 	return out, nil
+}
+
+func appendMember(out []byte, name string, value any) ([]byte, error) {
+	out, err := appendJSON(out, name)
+	if err != nil {
+		return nil, err
+	}
+	return appendJSON(append(out, ':'), value)
 }

@@ -3,6 +3,7 @@ package indexer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -60,7 +61,23 @@ func recordOptions(def *catalog.Collection) record.Options {
 			options.Defaults[field.Name] = value
 		}
 	}
+	if def.Metric != vector.Cosine {
+		options.Check = func(row schema.Row) error { return schema.CheckMagnitude(row.Vector) }
+	}
 	return options
+}
+
+// withoutValues keeps a row's values out of a source's errors. A job's reason stays in the catalog, where erasure does not reach.
+func withoutValues(source record.Source) record.Source {
+	return func(visit func(record.Record) error) error {
+		return source(func(r record.Record) error {
+			err := visit(r)
+			if bad, ok := errors.AsType[*record.ValueError](err); ok {
+				return fmt.Errorf("%s has a value that the collection cannot take; 'tidewater import --dry-run' shows it, and says why", bad.Place)
+			}
+			return err
+		})
+	}
 }
 
 // scanSplit checks a split's rows, and stores them as chunks. No later stage reads the input.
@@ -99,7 +116,7 @@ func (w *Worker) scanSplit(ctx context.Context, task protocol.ImportTask) (resul
 		if err := file.VerifyPages(); err != nil {
 			return err
 		}
-		return record.Rows(file.Records, &def.Schema, recordOptions(def), add)
+		return record.Rows(withoutValues(file.Records), &def.Schema, recordOptions(def), add)
 	})
 	if err == nil && chunk.Len() > 0 {
 		flush()
@@ -113,12 +130,6 @@ func completeRows(def *catalog.Collection, rows *schema.Rows, firstAutoID int64,
 	for i := range rows.Keys {
 		if s.AutoID {
 			rows.Keys[i] = def.AutoKey(firstAutoID + int64(i))
-		}
-		if def.Metric == vector.Cosine {
-			continue
-		}
-		if err := schema.CheckMagnitude(rows.Row(i).Vector); err != nil {
-			return fmt.Errorf("the row with the key %.200v: %w", rows.Keys[i].Spell(s.Key.Type), err)
 		}
 	}
 	if attr := s.Attr(schema.WrittenField); attr >= 0 {
