@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,9 +25,11 @@ var importPercents = map[protocol.ImportStage][2]int{
 
 // runningTask is an attempt at one of a stage's tasks.
 type runningTask struct {
-	index  int
-	node   transport.Addr
-	cancel context.CancelFunc
+	index int
+	node  transport.Addr
+	// process is the node's, as the attempt began.
+	process process
+	cancel  context.CancelFunc
 
 	// These are set when it ends.
 	result   protocol.ImportResult
@@ -52,7 +55,7 @@ func (b *importBuild) indexNodes() map[transport.Addr]int {
 	return slots
 }
 
-// stage runs n tasks on the index nodes. It repeats any that fails, unless its input is at fault.
+// stage runs n tasks on the index nodes. It repeats any that fails, unless its input is at fault, or may be; see taskLosses.
 func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n int, task func(int) protocol.ImportTask) (none protocol.ImportResult, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -62,16 +65,22 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 		waiting[i] = i
 	}
 	var running []*runningTask
+	losses := map[int]*taskLosses{}
 	restUntil := map[transport.Addr]time.Time{}
 	ended := make(chan *runningTask, n)
 	for len(waiting)+len(running) > 0 {
-		for _, node := range freeSlots(b.indexNodes(), running, restUntil, len(waiting)) {
-			i := waiting[0]
+		members := b.node.Meta.Members()
+		ready, err := readyTasks(waiting, losses, members)
+		if err != nil {
+			return none, err
+		}
+		for j, node := range freeSlots(b.indexNodes(), running, restUntil, len(ready)) {
+			i, at := ready[j], slices.Index(waiting, ready[j])
 			request := task(i)
 			request.Stage = stage
-			t := &runningTask{index: i, node: node}
+			t := &runningTask{index: i, node: node, process: processAt(members, node)}
 			b.start(ctx, t, request, importTaskTimeout<<timeouts[i], ended)
-			waiting, running = waiting[1:], append(running, t)
+			waiting, running = slices.Delete(waiting, at, at+1), append(running, t)
 		}
 		var t *runningTask
 		select {
@@ -94,6 +103,10 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 		if code != failure.Overloaded {
 			b.noteObstacle(fmt.Errorf("stage %s on %s: %w", stage, t.node, t.err))
 		}
+		if file := task(t.index).Split.File.Name; file != "" && hungUp(t.err) && !b.node.State.Catalog().Drains(t.node) {
+			losses[t.index] = cmp.Or(losses[t.index], &taskLosses{file: file})
+			losses[t.index].add(t.process, time.Now())
+		}
 		if t.timedOut {
 			timeouts[t.index]++
 		}
@@ -101,6 +114,23 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 	}
 	b.log.Info("finished a stage of a bulk import", "job", b.id, "stage", stage, "tasks", n, "ms", time.Since(began).Milliseconds())
 	return combine(results), nil
+}
+
+// readyTasks returns those of the waiting tasks that are not waiting for nodes which they have lost.
+func readyTasks(waiting []int, losses map[int]*taskLosses, members []meta.Member) (ready []int, _ error) {
+	for _, i := range waiting {
+		if lost := losses[i]; lost != nil {
+			mayRetry, err := lost.mayRetry(members, time.Now())
+			if err != nil {
+				return nil, err
+			}
+			if !mayRetry {
+				continue
+			}
+		}
+		ready = append(ready, i)
+	}
+	return ready, nil
 }
 
 // freeSlots returns a node for each of up to n more tasks, the idlest first. It also cancels the tasks of nodes that have gone.
