@@ -62,10 +62,15 @@ func sampleOf(n parquet.Node) any {
 // assemble reads the next row of each leaf, and returns a record that is valid until the next call.
 func (a *assembler) assemble(readers []leafReader) (_ record.Record, err error) {
 	defer reportPanic(&err) // Leaves that disagree about a list's length run out of values.
+	size := 0
 	for leaf := range readers {
 		a.leaves[leaf], a.vectors[leaf], err = readers[leaf].next()
 		if err != nil {
 			return a.record, err
+		}
+		size += sizeOf(a.leaves[leaf])
+		if size > maxRowBytes {
+			return a.record, fmt.Errorf("it has more than %d bytes, which no collection can take", maxRowBytes)
 		}
 	}
 	for i, read := range a.columns {
@@ -77,6 +82,17 @@ func (a *assembler) assemble(readers []leafReader) (_ record.Record, err error) 
 		}
 	}
 	return a.record, nil
+}
+
+// sizeOf returns about how much memory some values will take in a record.
+func sizeOf(values []parquet.Value) int {
+	size := 8 * len(values)
+	for i := range values {
+		if kind := values[i].Kind(); kind == parquet.ByteArray || kind == parquet.FixedLenByteArray {
+			size += len(values[i].ByteArray())
+		}
+	}
+	return size
 }
 
 // node returns the reader of a node whose parent is at some levels. Nodes must be visited in the schema's order.

@@ -10,6 +10,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/parcelbright/tidewater/internal/data/record"
 )
 
 func withFooter(body, footer []byte) []byte {
@@ -97,5 +99,22 @@ func TestARowsLengthIsCountedAcrossPages(t *testing.T) {
 		if err := v.checkRowLengths(page); (err != nil) != (i == 5) {
 			t.Errorf("page %d: the error is %v", i, err)
 		}
+	}
+}
+
+func TestAListThatRepeatsALongStringIsRefusedBeforeItIsCopied(t *testing.T) {
+	type row struct {
+		Tags []string `parquet:"tags,dict"`
+	}
+	var out bytes.Buffer
+	if err := parquet.Write(&out, []row{{slices.Repeat([]string{strings.Repeat("x", 1<<20)}, 65)}}); err != nil {
+		t.Fatal(err)
+	}
+	f, err := Open(bytes.NewReader(out.Bytes()), int64(out.Len()))
+	if err == nil {
+		err = f.Records(func(record.Record) error { return nil })
+	}
+	if err == nil || !strings.Contains(err.Error(), "row 1: it has more than") {
+		t.Errorf("the error is %v", err)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxPageValues = 1 << 27
 	// maxRowValues bounds one row of one column. It is twice what any field can take.
 	maxRowValues = 2 * schema.MaxSparseElements
+	// maxRowBytes bounds all a row's columns. A list can repeat one long string of a dictionary, and each becomes a copy.
+	maxRowBytes = 64 << 20
 )
 
 // MaxRows bounds the rows of a file, and of a bulk import. Their counts are acted on before the pages bear them out.
