@@ -58,6 +58,19 @@ func (x *Importer) Insert(ctx context.Context, def *catalog.Collection, rows *sc
 	return left, persist(ctx, func(ctx context.Context) error { return x.Client.call(ctx, "insert-named", request, nil, nil) })
 }
 
+// MayHaveWhole reports whether a batch is on record as a whole, or the cluster is one that records nothing else.
+func (x *Importer) MayHaveWhole(ctx context.Context, def *catalog.Collection, batch Batch) (bool, error) {
+	batch.Rows = []uint64{max(batch.Whole%protocol.FingerprintLimit, 1)} // No row has this name, so it is new unless the whole is known.
+	var answer newRowsAnswer
+	err := persist(ctx, func(ctx context.Context) error {
+		return x.Client.call(ctx, "new-rows", namedRequest{Collection: def.ID, Batch: batch}, &answer, nil)
+	})
+	if errors.Is(err, errNoRoute) {
+		return true, nil
+	}
+	return len(answer.New) == 0, err
+}
+
 // rowsAt returns a copy of the rows at some positions, and their names.
 func rowsAt(rows *schema.Rows, names []uint64, positions []int) (selected *schema.Rows, theirs []uint64) {
 	selected = new(schema.Rows)

@@ -94,6 +94,12 @@ func (x Import) Run(ctx context.Context) (ResumePoint, error) {
 			return x.Skip, err
 		}
 	}
+	if options.WithoutKeys && !x.DryRun {
+		x.Data, err = x.inRecordedOrder(ctx, importer, def, options)
+		if err != nil {
+			return x.Skip, err
+		}
+	}
 	done, err := x.write(ctx, importer, def, options)
 	for err != nil && !x.DryRun {
 		changed, lookup := x.Gateway.Describe(ctx, x.Collection)

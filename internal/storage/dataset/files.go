@@ -34,6 +34,8 @@ type file struct {
 	path   string
 	size   int64
 	format format
+	// argument is the position of the path that was given for the file, or for its folder.
+	argument int
 	// partition has a column for each folder named COLUMN=VALUE, between the file and the folder that was given.
 	partition record.Record
 }
@@ -50,7 +52,7 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 	if formatName != "" && chosen == "" {
 		return nil, fmt.Errorf("the format %q is not %s", formatName, formatNames)
 	}
-	for _, path := range paths {
+	for argument, path := range paths {
 		info, err := os.Stat(path)
 		switch {
 		case err != nil:
@@ -58,7 +60,7 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		case info.Mode().IsRegular() && info.Size() == 0:
 			return nil, fmt.Errorf("%s has no bytes, as when the program that wrote it has failed", path)
 		case info.Mode().IsRegular():
-			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet)})
+			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet), argument: argument})
 			continue
 		case !info.IsDir():
 			return nil, fmt.Errorf("%s is a pipe or a device, and an import must read its input more than once; save it to a file", path)
@@ -71,7 +73,10 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 			return nil, fmt.Errorf("the folder %s has no data files, or only empty ones", path)
 		}
 		sortParts(parts, filepath.Clean(path)+string(filepath.Separator), func(f file) string { return f.path })
-		files = append(files, parts...)
+		for _, part := range parts {
+			part.argument = argument
+			files = append(files, part)
+		}
 	}
 	return files, nil
 }
@@ -113,7 +118,7 @@ func findParts(folder string, chosen format, partition record.Record) (parts []f
 		if err != nil {
 			return nil, err
 		}
-		found := []file{{path, info.Size(), cmp.Or(chosen, formatOf(name)), partition}}
+		found := []file{{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(name)), partition: partition}}
 		if info.IsDir() {
 			found, err = findParts(path, chosen, withPartition(partition, name))
 		} else if found[0].format == "" || !info.Mode().IsRegular() {

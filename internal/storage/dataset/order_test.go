@@ -56,3 +56,18 @@ func TestASparkStreamsFolderIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFormerOrderHasPartZeroLastInEachFolder(t *testing.T) {
+	folder := folderOf(t, map[string]string{"b/part-0.csv": "x", "b/part-1.csv": "x", "a/part-0.csv": "x", "a/part-2.csv": "x", "a/part-10.csv": "x"})
+	d, err := Open([]string{filepath.Join(folder, "b"), filepath.Join(folder, "a")}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, f := range d.InFormerOrder().tables {
+		got = append(got, strings.TrimPrefix(f.path, folder))
+	}
+	if want := []string{"/b/part-1.csv", "/b/part-0.csv", "/a/part-2.csv", "/a/part-10.csv", "/a/part-0.csv"}; !slices.Equal(got, want) {
+		t.Errorf("the order is %q, want %q", got, want)
+	}
+}
