@@ -165,7 +165,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer network.Close()
-	store := blob.Instrument(bound, n.metrics)
+	store := blob.Patient(blob.Instrument(bound, n.metrics))
 
 	p := &parts{store: bound}
 	if n.embedsEtcd() {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -107,10 +108,10 @@ func isTransient(reply minio.ErrorResponse) bool {
 // expiredToken is S3's code for keys that have run out. The file or role that they came from may have new ones.
 const expiredToken = "ExpiredToken"
 
-// isThrottled reports whether the store is up, but asks for fewer requests.
+// isThrottled reports whether the store is up, but asks for fewer requests. MinIO says SlowDownRead or SlowDownWrite.
 func isThrottled(err error) bool {
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
-	return reply.Code == "SlowDown" || reply.StatusCode == http.StatusTooManyRequests
+	return strings.HasPrefix(reply.Code, "SlowDown") || reply.StatusCode == http.StatusTooManyRequests
 }
 
 // isConflict reports whether the store itself refused a write because another was in progress.
