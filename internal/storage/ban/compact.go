@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/parcelbright/tidewater/internal/base/panics"
 )
 
 const (
@@ -69,15 +71,15 @@ func (l Ledger) merge(ctx context.Context, inputs []file) error {
 	if err != nil {
 		return err
 	}
+	var deletes panics.Group // They go together, since a reader must list again for as long as files are going.
+	deletes.SetLimit(partsAtOnce)
 	for _, f := range inputs {
 		if f.name == output { // It already held all that the others did.
 			continue
 		}
 		for _, suffix := range copySuffixes {
-			if err := l.store.Delete(ctx, l.folder+f.name+suffix); err != nil {
-				return err
-			}
+			deletes.Go(func() error { return l.store.Delete(ctx, l.folder+f.name+suffix) })
 		}
 	}
-	return nil
+	return deletes.Wait()
 }

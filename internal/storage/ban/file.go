@@ -2,6 +2,7 @@ package ban
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,6 +26,8 @@ const (
 
 	nameFormat = "%010d-%016x-%016x-%s"
 )
+
+var errVersion = errors.New("it is damaged or has version")
 
 // file is what a listing says of one file.
 type file struct {
@@ -75,7 +78,7 @@ func decodeHead(data []byte, size int64) ([]block, error) {
 	r := codec.NewReader(data)
 	version, count := r.Byte(), int(r.Uint32())
 	if r.Err() == nil && version != fileVersion {
-		return nil, fmt.Errorf("it is damaged or has version %d, and this program reads only %d", version, fileVersion)
+		return nil, fmt.Errorf("%w %d, and this program reads only %d", errVersion, version, fileVersion)
 	}
 	blocks := make([]block, min(count, maxBlocks))
 	offset := 1 + 4 + len(blocks)*blockEntryBytes + 4

@@ -20,9 +20,6 @@ const Folder = "bans/"
 // A ledger cannot be recomputed, so each of its files is stored under both of these suffixes.
 var copySuffixes = [...]string{".a", ".b"}
 
-// maxListings bounds the times that one operation starts again because files were merged under it.
-const maxListings = 20
-
 // A look-up reads a little of many files, and so waits mostly for round trips. A load is bounded by memory.
 const partsAtOnce, wholeFilesAtOnce = 32, 4
 
@@ -80,27 +77,7 @@ func (l Ledger) add(ctx context.Context, records []Record) (string, error) {
 	return name, puts.Wait()
 }
 
-// list returns the files that overlap a range. A listing is not atomic, so it may miss both the inputs and the output
-// of a merge that runs meanwhile. The next one has the output, and counts if no file has gone between the two.
-func (l Ledger) list(ctx context.Context, within Range) ([]file, error) {
-	last, err := l.listOnce(ctx, within)
-	if err != nil {
-		return nil, err
-	}
-	for range maxListings {
-		files, err := l.listOnce(ctx, within)
-		gone := func(old file) bool {
-			_, found := slices.BinarySearchFunc(files, old, func(a, b file) int { return strings.Compare(a.name, b.name) })
-			return !found
-		}
-		if err != nil || !slices.ContainsFunc(last, gone) {
-			return files, err
-		}
-		last = files
-	}
-	return nil, fmt.Errorf("the files in %s keep changing", l.folder)
-}
-
+// listOnce returns the files that overlap a range. It may miss both the inputs and the output of a merge that runs meanwhile.
 func (l Ledger) listOnce(ctx context.Context, within Range) ([]file, error) {
 	objects, err := l.store.List(ctx, l.folder)
 	if err != nil {
@@ -125,7 +102,7 @@ func (l Ledger) filesAmong(objects []blob.Object, within Range) (files []file) {
 	return files
 }
 
-// Empty reports whether the ledger is sure never to have had a record in a range. It lists twice, for list's reason.
+// Empty reports whether the ledger is sure never to have had a record in a range. It lists twice, for eachFile's reason.
 func (l Ledger) Empty(ctx context.Context, within Range) (bool, error) {
 	for range 2 {
 		objects, err := l.store.List(ctx, l.folder)
@@ -136,51 +113,10 @@ func (l Ledger) Empty(ctx context.Context, within Range) (bool, error) {
 	return true, nil
 }
 
-// eachFile visits, so many at once, files that between them hold every record in a range that was stored before the call.
-// If visit finds that a file has gone, the file that it was merged into is visited.
-func (l Ledger) eachFile(ctx context.Context, within Range, atOnce int, visit func(file) error) error {
-	visited := map[string]bool{}
-	var missing error
-	for range maxListings {
-		files, err := l.list(ctx, within)
-		if err != nil {
-			return err
-		}
-		files = slices.DeleteFunc(files, func(f file) bool { return visited[f.name] })
-		errs, slots := make([]error, len(files)), make(chan struct{}, atOnce)
-		var visits panics.Group
-		for i, f := range files { // Small files come first, and they are the ones that are soon merged.
-			slots <- struct{}{}
-			visits.Go(func() error {
-				defer func() { <-slots }()
-				errs[i] = visit(f)
-				return nil
-			})
-		}
-		if err := visits.Wait(); err != nil {
-			return err
-		}
-		missing = nil
-		for i, err := range errs {
-			visited[files[i].name] = err == nil
-			if errors.Is(err, errGone) {
-				missing = err
-			} else if err != nil {
-				return err
-			}
-		}
-		if missing == nil {
-			break
-		}
-	}
-	return missing
-}
-
-var errGone = errors.New("a file of bans was listed, and is not there")
-
 // fromEitherCopy calls read with the name of each copy of a file in turn, until one call succeeds.
 func (l Ledger) fromEitherCopy(f file, read func(object string) error) error {
 	var problems []error
+	var unread error // A copy that the store failed to read may be whole, so the file is not known to be damaged.
 	for _, suffix := range copySuffixes {
 		object := l.folder + f.name + suffix
 		err := read(object)
@@ -190,6 +126,12 @@ func (l Ledger) fromEitherCopy(f file, read func(object string) error) error {
 		if !errors.Is(err, blob.ErrNotFound) {
 			problems = append(problems, fmt.Errorf("%s: %w", object, err))
 		}
+		if !blob.IsLost(err) && !errors.Is(err, errVersion) {
+			unread = errors.Join(unread, fmt.Errorf("%s: %w", object, err))
+		}
+	}
+	if unread != nil {
+		return unread
 	}
 	if problems == nil {
 		return fmt.Errorf("%w: %s", errGone, l.folder+f.name)
