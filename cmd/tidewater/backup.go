@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/backup"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
@@ -15,7 +16,7 @@ func backupCommand() *cobra.Command {
 			"of the deletes since the one before, so that earlier ones can be restored without those rows.",
 	}
 	transfer(cmd, func(job backup.Job, place string) error {
-		store, err := blob.OpenPlace(place)
+		store, err := openPlace(cmd, place)
 		if err != nil {
 			return err
 		}
@@ -34,6 +35,16 @@ func backupCommand() *cobra.Command {
 	return cmd
 }
 
+// openPlace opens a place for backups, and makes the command a long job.
+func openPlace(cmd *cobra.Command, place string) (blob.Store, error) {
+	store, err := blob.OpenPlace(place)
+	if err != nil {
+		return nil, err
+	}
+	cmd.SetContext(admin.LongJob(cmd.Context()))
+	return blob.Patient(store), nil
+}
+
 func retireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire COLLECTION PLACE --cluster ID",
@@ -43,7 +54,7 @@ func retireCommand() *cobra.Command {
 	}
 	cluster := cmd.Flags().String("cluster", "", "the cluster's ID, as a restore's warning gives it")
 	transfer(cmd, func(job backup.Job, place string) error {
-		store, err := blob.OpenPlace(place)
+		store, err := openPlace(cmd, place)
 		if err == nil {
 			err = backup.Retire(cmd.Context(), store, job.Collection, *cluster)
 		}

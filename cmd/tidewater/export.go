@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/parcelbright/tidewater/internal/api/admin"
 	"github.com/parcelbright/tidewater/internal/api/backup"
 )
 
@@ -20,7 +21,7 @@ func exportCommand() *cobra.Command {
 			return err
 		}
 		defer os.Remove(draft.Name())
-		at, rows, err := job.Export(cmd.Context(), draft)
+		at, rows, err := job.Export(admin.LongJob(cmd.Context()), draft)
 		if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 			return err
 		}

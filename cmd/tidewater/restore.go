@@ -14,7 +14,6 @@ import (
 	"github.com/parcelbright/tidewater/internal/api/backup"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/data/schema"
-	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -51,7 +50,7 @@ func restoreCommand() *cobra.Command {
 		if err := held.check(cmd); err != nil {
 			return err
 		}
-		store, err := blob.OpenPlace(place)
+		store, err := openPlace(cmd, place)
 		if err != nil {
 			return err
 		}

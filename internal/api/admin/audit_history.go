@@ -3,9 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/parcelbright/tidewater/internal/storage/audit"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -27,9 +29,13 @@ func (s *Server) historyOf(ctx context.Context, name string) (*nameHistory, erro
 		return nil, err
 	}
 	h := &nameHistory{name: name, log: audit.Log{Store: s.Store}, catalog: s.State.Catalog(), outlines: map[catalog.ID]*catalog.Collection{}}
-	outlines, err := s.history.Readable(ctx, s.Store, h.catalog.Version)
+	reading, failedRead := blob.WatchReads(ctx)
+	outlines, err := s.history.Readable(reading, s.Store, h.catalog.Version)
 	if err != nil {
 		return nil, err
+	}
+	if err := failedRead(); err != nil {
+		h.warnings = append(h.warnings, fmt.Sprintf("an earlier catalog cannot be read, so actions under other names may be missing: %v", err))
 	}
 	for _, def := range outlines {
 		h.outlines[def.ID] = def

@@ -18,6 +18,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/net/auth"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
 
 // errNoRoute is matched by the error of a call that the node's release lacks.
@@ -79,6 +80,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, read
 		return err
 	}
 	request.Header.Set(versionHeader, fmt.Sprint(compat.Newest))
+	if blob.WaitReporter(ctx) != nil {
+		request.Header.Set(patientHeader, "1")
+	}
 	response, err := c.web.Do(request)
 	if err != nil {
 		return failure.Unavailable.Errorf("%w: %w", ErrNodeLost, err)
@@ -110,6 +114,10 @@ func (c Client) callOnce(ctx context.Context, route string, request, answer any,
 				return next.Code.With(next.Err)
 			case next.End:
 				return nil
+			case next.Waiting != "":
+				if report := blob.WaitReporter(ctx); report != nil {
+					report(fmt.Errorf("at the gateway, %s", next.Waiting))
+				}
 			case next.Answer:
 				err = json.Unmarshal(next.Data, answer)
 			case visit != nil:

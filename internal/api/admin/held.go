@@ -15,6 +15,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/data/filter"
 	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -47,6 +48,9 @@ func (s *Server) settled(ctx context.Context, id catalog.ID, out reply) error {
 	damaged := 0
 	for _, object := range objects {
 		file, err := s.Store.Get(ctx, object.Name)
+		if err != nil && !blob.IsLost(err) {
+			return failure.Unavailable.Errorf("cannot read the list of held rows: %w", err)
+		}
 		if err != nil || gateway.SettledName(id, file) != object.Name {
 			damaged++
 		} else if err := out.data(file, 0); err != nil {
@@ -110,7 +114,11 @@ func (s *Server) filters(ctx context.Context, id catalog.ID, out reply) error {
 	}
 	collected := s.Gateway.CollectFilters(ctx, id)
 	var unsent error
-	erased, err := s.Gateway.EachDeleteByFilter(ctx, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
+	reading, failedRead := blob.WatchReads(ctx)
+	erased, err := s.Gateway.EachDeleteByFilter(reading, all[i], func(call gateway.DeleteByFilter) { unsent = cmp.Or(unsent, out.data(codec.Marshal(&call), 0)) })
+	if err != nil && failedRead() != nil { // Filters that are said to have expired are still read, as far as they are left.
+		return failure.Unavailable.Errorf("cannot read the filters of the deletes in %q: %w", all[i].Name, failedRead())
+	}
 	if err != nil && !errors.Is(err, failure.Invalid) {
 		return err
 	}

@@ -54,6 +54,8 @@ type chunk struct {
 	End    bool
 	Code   failure.Code
 	Err    string
+	// Waiting says which request to the store keeps failing. Such a chunk has nothing else.
+	Waiting string
 }
 
 type reply struct{ out *gob.Encoder }
@@ -75,13 +77,15 @@ func (s *Server) Handler() http.Handler {
 	}
 	route := func(name string, here bool, serve func(context.Context, *json.Decoder, reply) error) {
 		handle(http.MethodPost, name, func(w http.ResponseWriter, r *http.Request) {
-			out, err := reply{gob.NewEncoder(w)}, failure.NotServed.Errorf("%s is not a gateway", s.Name)
+			stream := &replyStream{w: w}
+			defer stream.end()
+			out, err := reply{gob.NewEncoder(stream)}, failure.NotServed.Errorf("%s is not a gateway", s.Name)
 			if here {
 				err = s.checkCaller(name, r)
 			}
 			if err == nil {
 				body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
-				err = s.run(r.Context(), body, func(ctx context.Context, body *json.Decoder) error { return serve(ctx, body, out) })
+				err = s.run(contextOf(name, r, out, stream), body, func(ctx context.Context, body *json.Decoder) error { return serve(ctx, body, out) })
 			}
 			end := chunk{End: true}
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/role/gateway"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 	"github.com/parcelbright/tidewater/internal/storage/view"
@@ -227,7 +228,8 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 
 func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sendEntries) (Reading, error) {
 	// The unsealed deletes come first. Whatever is sealed meanwhile is then in the store.
-	recent, unreachable := s.recentDeletes(ctx, r.ID, r.After)
+	asking, failedRead := blob.WatchReads(ctx)
+	recent, unreachable := s.recentDeletes(asking, r.ID, r.After)
 	current, all, err := s.allCollections(ctx)
 	if err != nil {
 		return Reading{}, err
@@ -239,7 +241,7 @@ func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sen
 	dropped := current.Dropped(r.ID)
 	if def := current.Get(r.ID); def != nil && def.Dropping() {
 		// Its last deletes are in the record once the drop has finished. If it cannot, the logs are stalled.
-		unreachable = s.FinishDrop(ctx, def)
+		unreachable = s.FinishDrop(asking, def)
 		dropped = unreachable == nil
 	}
 	var reading Reading
@@ -247,6 +249,8 @@ func (s *Server) readTakedowns(ctx context.Context, r takedownsRequest, send sen
 	case dropped:
 		reading.Through, reading.DroppedAt = hlc.Max, all[i].DroppedAt()
 		reading.Gaps, err = s.scanRecord(ctx, all[i], takedown.Interval{After: r.After, Through: hlc.Max}, send)
+	case unreachable != nil && failedRead() != nil: // Its logs may be well, so this is no gap.
+		err = failure.Unavailable.Errorf("cannot read the recent deletes in %q: %w", all[i].Name, failedRead())
 	case unreachable != nil:
 		reading, err = s.readStalled(ctx, all[i], r.After, send)
 	default:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -18,7 +20,8 @@ type nameTakedownsRequest struct {
 	Read     []catalog.ID
 }
 
-// NameTakedowns passes to visit the files of gateway.Gateway.TakedownsOfFreeName. If those cannot all be read, it returns the reason.
+// NameTakedowns passes to visit the files of gateway.Gateway.TakedownsOfFreeName. If some are lost, or in logs that
+// do not answer, it returns the reason. It fails if the store does.
 func (c Client) NameTakedowns(ctx context.Context, name string, backedUp *catalog.Collection, read []catalog.ID, visit func(file []byte) error) (unread string, err error) {
 	err = c.call(ctx, "name-takedowns", nameTakedownsRequest{name, backedUp, read}, &unread, func(next chunk) error { return visit(next.Data) })
 	if errors.Is(err, errNoRoute) {
@@ -28,6 +31,10 @@ func (c Client) NameTakedowns(ctx context.Context, name string, backedUp *catalo
 }
 
 func (s *Server) nameTakedowns(ctx context.Context, r nameTakedownsRequest, out reply) error {
+	if err := s.State.Refresh(ctx); err != nil {
+		return failure.Unavailable.Errorf("cannot read the catalog: %v", err)
+	}
+	ctx, failedRead := blob.WatchReads(ctx)
 	err := s.Gateway.TakedownsOfFreeName(ctx, r.Name, r.Read, func(deletions []takedown.Deletion) error {
 		for some := range slices.Chunk(deletions, deletionsPerChunk) {
 			if err := out.data(takedown.MarshalDeletions(some), 0); err != nil {
@@ -36,6 +43,9 @@ func (s *Server) nameTakedowns(ctx context.Context, r nameTakedownsRequest, out 
 		}
 		return nil
 	})
+	if err != nil && failedRead() != nil {
+		return failure.Unavailable.Errorf("cannot read the takedowns under the name %q: %w", r.Name, failedRead())
+	}
 	if err != nil {
 		return out.answer(err.Error())
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Writes passes to visit the keys of the rows that were written to a restored collection, by its restore too.
-// The collection may have been dropped. Those whose record has expired or cannot be read are left out.
+// The collection may have been dropped. Those whose record has expired or is lost are left out.
 func (c Client) Writes(ctx context.Context, id catalog.ID, visit func([]takedown.Entry) error) error {
 	if err := c.call(ctx, "writes", id, nil, decodeEntries(visit)); !errors.Is(err, errNoRoute) {
 		return err

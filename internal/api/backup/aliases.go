@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -17,7 +16,7 @@ import (
 // ListUnder is List, with the backups of any collection that had the name as an alias when they were made.
 func ListUnder(ctx context.Context, store blob.Store, name string) (backups []*Manifest, unreadable map[string]error, err error) {
 	place, err := listRelated(ctx, store, func(r admin.Relative) bool { return r.HasHadName(name) })
-	if err := cmp.Or(err, place.unfetched); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	folders := []string{name}

@@ -120,7 +120,7 @@ func beginBackup(ctx context.Context, records records, store blob.Store, def *ca
 	if len(sameName) > 0 {
 		d.Sequence = sameName[len(sameName)-1].Sequence + 1
 	}
-	// What a backup cannot read, it does not know of. That can only make its restore hold more rows.
+	// A backup does not know of what is in a damaged one. That can only make its restore hold more rows.
 	place, err := listRelated(ctx, store, func(admin.Relative) bool { return true })
 	if err != nil {
 		return nil, err
@@ -318,7 +318,7 @@ func (d *draft) readEarlier(ctx context.Context, gaps map[catalog.ID][]takedown.
 			if inCatalog && slices.Contains(now.FormerNames, r.Name) {
 				in.name = now.Name
 			}
-			_, err := m.readTakedowns(ctx, d.store, r, func(e takedown.Entry) error {
+			whole, err := m.readTakedowns(ctx, d.store, r, func(e takedown.Entry) error {
 				x := deletion{e.Key, e.Time, in, known}
 				switch {
 				case !inCatalog && inherited && parent.hasOwnName(in):
@@ -331,6 +331,9 @@ func (d *draft) readEarlier(ctx context.Context, gaps map[catalog.ID][]takedown.
 				}
 				return deletes.add(x)
 			})
+			if err == nil && !whole && len(d.Parts) > 0 {
+				err = d.confirmPlace(ctx, d.store, d.Parts[0].Name)
+			}
 			if err != nil {
 				return err
 			}

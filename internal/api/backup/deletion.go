@@ -113,7 +113,7 @@ func readDeletions(file []byte, visit func(deletion) error) error {
 	return nil
 }
 
-// readSettled passes to visit the deletes that a collection's restore settled. It returns how many of their files it could not read.
+// readSettled passes to visit the deletes that a collection's restore settled. It returns how many of their files are lost.
 func readSettled(ctx context.Context, records records, id catalog.ID, visit func(deletion) error) (damaged int, err error) {
 	return records.Settled(ctx, id, func(file []byte) error { return readDeletions(file, visit) })
 }

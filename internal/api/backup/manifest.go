@@ -141,9 +141,23 @@ func (m *Manifest) put(ctx context.Context, store blob.Store, parts *[]Part, for
 func (m *Manifest) get(ctx context.Context, store blob.Store, part Part) ([]byte, error) {
 	data, err := store.Get(ctx, m.path(part.Name))
 	if sum := sha256.Sum256(data); err == nil && !bytes.Equal(sum[:], part.SHA256) {
-		err = fmt.Errorf("%s is damaged: it fails its checksum", m.path(part.Name))
+		err = damagedPart(m.path(part.Name))
 	}
 	return data, err
+}
+
+// damagedPart is the error for a file, of that name, that was read and is not what was stored.
+type damagedPart string
+
+func (name damagedPart) Error() string { return string(name) + " is damaged: it fails its checksum" }
+func (damagedPart) Unwrap() error      { return blob.ErrDamaged }
+
+// confirmPlace follows the finding that a file is lost. It fails if a file of m is missing too, as all are while the place is not mounted.
+func (m *Manifest) confirmPlace(ctx context.Context, store blob.Store, file string) error {
+	if err := store.ReadAt(ctx, m.path(file), make([]byte, 1), 0); err != nil {
+		return fmt.Errorf("cannot read the place; check that it is mounted: %w", err)
+	}
+	return nil
 }
 
 // readRows passes the backup's rows to visit, always in the same order.
@@ -164,12 +178,15 @@ func (m *Manifest) readRows(ctx context.Context, store blob.Store, visit func(*s
 	return nil
 }
 
-// readTakedowns passes to visit the backup's copy of one collection's deletes. It reports whether it could read them all.
+// readTakedowns passes to visit the backup's copy of one collection's deletes. It reports whether none of its files is lost.
 func (m *Manifest) readTakedowns(ctx context.Context, store blob.Store, r Related, visit func(takedown.Entry) error) (whole bool, err error) {
 	whole = true
 	for _, part := range r.Takedowns {
 		var entries []takedown.Entry
 		data, err := m.get(ctx, store, part)
+		if err != nil && !blob.IsLost(err) {
+			return false, fmt.Errorf("cannot read the deletes in backup %s: %w", m.path(""), err)
+		}
 		if err == nil {
 			entries, err = takedown.Unmarshal(data)
 		}
@@ -206,7 +223,7 @@ func List(ctx context.Context, store blob.Store, collection string) (backups []*
 		}
 		// A manifest that merely could not be fetched may be whole, and later backups must be numbered after it.
 		text, err := store.Get(ctx, object.Name)
-		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrDamaged) {
+		if err != nil && !blob.IsLost(err) {
 			return nil, nil, err
 		}
 		var m *Manifest
@@ -226,9 +243,8 @@ func List(ctx context.Context, store blob.Store, collection string) (backups []*
 // listing is what a place has of some collections.
 type listing struct {
 	backups []*Manifest // oldest first
-	// damaged has the manifests, of any collection, that cannot be parsed. If one could not even be fetched, unfetched says why.
-	damaged   []damagedManifest
-	unfetched error
+	// damaged has the manifests, of any collection, that cannot be parsed.
+	damaged []damagedManifest
 }
 
 // listRelated lists the backups, under any name, of the collections that are related.
@@ -239,11 +255,11 @@ func listRelated(ctx context.Context, store blob.Store, related func(admin.Relat
 			continue
 		}
 		text, err := store.Get(ctx, object.Name)
+		if err != nil && !blob.IsLost(err) {
+			return listing{}, fmt.Errorf("cannot read %s: %w", object.Name, err)
+		}
 		if errors.Is(err, blob.ErrNotFound) {
 			continue
-		}
-		if err != nil && !errors.Is(err, blob.ErrDamaged) {
-			l.unfetched = fmt.Errorf("cannot read %s: %w", object.Name, err)
 		}
 		m, err := parseManifest(object.Name, text)
 		if err != nil {

@@ -193,7 +193,13 @@ func (p *Plan) readDeletes(ctx context.Context) error {
 func (p *Plan) readKnown(ctx context.Context) error {
 	for _, part := range p.Known {
 		file, err := p.get(ctx, p.store, part)
+		if err != nil && !blob.IsLost(err) {
+			return err
+		}
 		if err != nil {
+			if err := p.confirmPlace(ctx, p.store, manifestFile); err != nil {
+				return err
+			}
 			reason := fmt.Sprintf("%v; without that file, rows that were listed again before the backup are held too", err)
 			p.Gaps = append(p.Gaps, admin.Gap{Relative: p.subject(), Interval: takedown.Interval{Through: p.Time}, Reason: reason})
 		} else if err := readDeletions(file, p.deletes.add); err != nil {
@@ -212,6 +218,9 @@ func (p *Plan) readBackups(ctx context.Context) error {
 				continue // It is related only to a namesake.
 			}
 			whole, err := m.readTakedowns(ctx, p.store, r, p.adder(s, collectionOf(r.Relative)))
+			if err == nil && !whole {
+				err = p.confirmPlace(ctx, p.store, manifestFile)
+			}
 			if err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ func (p *Plan) findRelated(ctx context.Context) ([]admin.Relative, listing, erro
 		return nil, listing{}, err
 	}
 	place, err := listRelated(ctx, p.store, p.isRelated)
-	return relatives, place, cmp.Or(err, place.unfetched)
+	return relatives, place, err
 }
 
 // originalNames returns the names of the collection that the backup's rows were first written to, if any catalog or manifest has them.

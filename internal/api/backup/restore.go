@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/data/schema"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 	"github.com/parcelbright/tidewater/internal/storage/takedown"
 )
@@ -149,11 +150,27 @@ func retryable(err error) bool {
 	return errors.Is(err, failure.Unavailable) || errors.Is(err, failure.Unknown) || errors.Is(err, failure.Overloaded)
 }
 
+// failingSince keeps the attempts of a step from multiplying the time for which each may wait for the store.
+type failingSince struct{ first time.Time }
+
+// tooLong notes how an attempt has ended, and reports whether attempts have been failing for blob.Patience.
+func (f *failingSince) tooLong(err error) bool {
+	if err == nil {
+		f.first = time.Time{}
+		return false
+	}
+	if f.first.IsZero() {
+		f.first = time.Now()
+	}
+	return time.Since(f.first) >= blob.Patience
+}
+
 // retryStep repeats a step through a short fault. The step must be safe to repeat.
 func retryStep(ctx context.Context, step func() error) error {
+	var failing failingSince
 	for attempt := 1; ; attempt++ {
 		err := step()
-		if !retryable(err) || attempt == finishAttempts || wait.Sleep(ctx, finishPause) != nil {
+		if !retryable(err) || attempt == finishAttempts || failing.tooLong(err) || wait.Sleep(ctx, finishPause) != nil {
 			return err
 		}
 	}
@@ -162,10 +179,11 @@ func retryStep(ctx context.Context, step func() error) error {
 // finish applies the deletes that were made during the load, and has the collection opened.
 func (j Job) finish(ctx context.Context, def *catalog.Collection, p *Plan) error {
 	var err error
+	var failing failingSince
 	for range finishAttempts {
 		var done bool
 		done, err = j.tryToFinish(ctx, def, p)
-		if done || err != nil && !retryable(err) {
+		if done || err != nil && !retryable(err) || failing.tooLong(err) {
 			return err
 		}
 		if err := wait.Sleep(ctx, finishPause); err != nil {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,7 +36,7 @@ func Retire(ctx context.Context, store blob.Store, collection, cluster string) e
 	}
 	newest := backups[len(backups)-1]
 	place, err := listRelated(ctx, store, newest.RelatedTo)
-	if err := cmp.Or(err, place.unfetched); err != nil {
+	if err != nil {
 		return err
 	}
 	r, clusters := retirement{Root: newest.subject().Root}, map[string]bool{}
@@ -71,6 +70,9 @@ func (p *Plan) isRetired(ctx context.Context, cluster string) (bool, error) {
 	for _, object := range objects {
 		var r retirement
 		text, err := p.store.Get(ctx, object.Name)
+		if err != nil && !blob.IsLost(err) {
+			return false, err
+		}
 		if err != nil || checksum(text) != path.Base(object.Name) || json.Unmarshal(text, &r) != nil || r.Root != p.subject().Root {
 			continue // Without it, the restore asks for consent.
 		}

@@ -101,7 +101,7 @@ func (l *Ledger) Expire(ctx context.Context, past Past) error {
 		next, grown = a, a.blocks < blocks
 		for a.blocks < blocks {
 			s, err := l.summary(ctx, a.blocks)
-			if err != nil && !isLost(err) {
+			if err != nil && !blob.IsLost(err) {
 				return err
 			}
 			a.add(s, past)
@@ -180,7 +180,7 @@ func (l *Ledger) readArchive(ctx context.Context, blocks uint64) (*archive, erro
 		return a, nil
 	}
 	data, err := blob.NewLedger(l.store, fmt.Sprintf(archiveFormat, blocks)).Get(ctx, 1)
-	if isLost(err) {
+	if blob.IsLost(err) {
 		a.Forgotten = hlc.At(time.Now())
 		return a, nil
 	}

@@ -60,7 +60,7 @@ func (l *Ledger) summarise(ctx context.Context, block uint64, latest *Catalog) e
 	for version := max(first, 1); version < first+PruneBlock; version++ {
 		c, err := l.get(ctx, version)
 		switch {
-		case isLost(err):
+		case blob.IsLost(err):
 			continue
 		case err != nil:
 			return err
@@ -85,11 +85,6 @@ func byID(collections map[ID]*Collection) []*Collection {
 	return slices.SortedFunc(maps.Values(collections), func(a, b *Collection) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// isLost reports whether err is about a record that is missing, damaged or pruned.
-func isLost(err error) bool {
-	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged)
-}
-
 func (l *Ledger) get(ctx context.Context, version uint64) (*Catalog, error) {
 	data, err := l.records.Get(ctx, version)
 	if err != nil {
@@ -105,7 +100,7 @@ func (l *Ledger) recall(ctx context.Context, version uint64) (*Catalog, error) {
 	if errors.Is(err, blob.ErrPruned) {
 		c, err = l.getPruned(ctx, version)
 	}
-	if isLost(err) {
+	if blob.IsLost(err) {
 		return nil, nil
 	}
 	return c, err

@@ -154,7 +154,11 @@ func (c *Copier) resume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.to.Get(ctx, Marker); errors.Is(err, blob.ErrNotFound) && len(names) > 0 {
+	_, err = c.to.Get(ctx, Marker)
+	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	if err != nil && len(names) > 0 {
 		return fmt.Errorf("%w: the standby's store has other objects, such as %s; give an empty one", ErrStopped, names[0])
 	}
 	if err := putOnce(ctx, c.to, Marker, nil); err != nil {

@@ -87,7 +87,7 @@ func adjoining(files []file) (runs [][]file) {
 func (r Record) merge(ctx context.Context, run []file) error {
 	var inputs []file
 	var entries []Entry
-	err := r.readInBatches(ctx, run, func(intact []file, batch []Entry, _ error) error {
+	err := r.readInBatches(ctx, run, func(intact []file, batch []Entry) error {
 		inputs, entries = append(inputs, intact...), append(entries, batch...)
 		return nil
 	})

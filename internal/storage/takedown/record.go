@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 )
@@ -203,8 +204,11 @@ func (r Record) read(ctx context.Context, f file) ([]Entry, bool, error) {
 		return nil, f.checksum == f.sum(Marshal(nil)), nil
 	}
 	data, err := r.store.Get(ctx, f.object)
-	if err != nil && !errors.Is(err, blob.ErrNotFound) {
-		return nil, false, err
+	if errors.Is(err, blob.ErrUnreadable) {
+		err = fmt.Errorf("%w; if %s is lost for good, delete it, and it will count as a gap", err, f.object)
+	}
+	if err != nil && !blob.IsLost(err) {
+		return nil, false, failure.Unavailable.Errorf("cannot read the record of takedowns: %w", err)
 	}
 	if err != nil || f.checksum != f.sum(data) {
 		return nil, false, nil

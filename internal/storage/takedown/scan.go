@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,12 +10,13 @@ import (
 )
 
 // Scan passes to visit, in batches, the deletes later than wanted.After. Some may come twice.
-// It returns the parts of wanted in which some shard's deletes are missing or unreadable.
+// It returns the parts of wanted in which some shard's deletes have expired, or are lost or damaged.
+// Like every reading of the record, it fails if the store does.
 //
 // The interval must end at the frontier of a published view or, for a dropped collection,
 // at hlc.Max.
 func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
-	return r.scan(ctx, wanted, wanted, shards, func(entries []Entry, _ error) error { // A file that cannot be read is a gap.
+	return r.scan(ctx, wanted, wanted, shards, func(entries []Entry) error {
 		if len(entries) == 0 {
 			return nil
 		}
@@ -23,25 +25,21 @@ func (r Record) Scan(ctx context.Context, wanted Interval, shards int, visit fun
 }
 
 // ScanWithin is Scan for just the deletes in an interval, which may end at any time that has been sealed.
-// It fails if the store does, so its gaps have expired, or are lost or damaged.
 func (r Record) ScanWithin(ctx context.Context, wanted Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
 	if shards == 0 { // Its collection's definition is lost, so nothing can show that the record is complete.
 		return []Interval{wanted}, nil
 	}
 	// The file that has the interval's end may reach beyond it, and be in a later hour's folder.
-	return r.scan(ctx, wanted, Interval{wanted.After, hlc.Max}, shards, func(entries []Entry, failed error) error {
-		if failed != nil {
-			return failed
-		}
+	return r.scan(ctx, wanted, Interval{wanted.After, hlc.Max}, shards, func(entries []Entry) error {
 		return visit(slices.DeleteFunc(entries, func(e Entry) bool { return e.Time > wanted.Through }))
 	})
 }
 
-// scan reads the files of the listed interval, and returns the gaps in the wanted one. It passes to visit any error of the store too.
-func (r Record) scan(ctx context.Context, wanted, listed Interval, shards int, visit func([]Entry, error) error) (gaps []Interval, err error) {
+// scan reads the files of the listed interval, and returns the gaps in the wanted one.
+func (r Record) scan(ctx context.Context, wanted, listed Interval, shards int, visit func([]Entry) error) (gaps []Interval, err error) {
 	covered := make([][]Interval, shards)
 	read := func(files []file) error {
-		return r.readInBatches(ctx, files, func(intact []file, entries []Entry, failed error) error {
+		return r.readInBatches(ctx, files, func(intact []file, entries []Entry) error {
 			for _, f := range intact {
 				if f.tail {
 					f.Through = hlc.Max
@@ -50,7 +48,7 @@ func (r Record) scan(ctx context.Context, wanted, listed Interval, shards int, v
 					covered[f.shard] = append(covered[f.shard], f.Interval)
 				}
 			}
-			return visit(slices.DeleteFunc(entries, func(e Entry) bool { return e.Time <= wanted.After }), failed)
+			return visit(slices.DeleteFunc(entries, func(e Entry) bool { return e.Time <= wanted.After }))
 		})
 	}
 	return r.readDespiteMerges(ctx, listed, read, func() (gaps []Interval) {
@@ -63,16 +61,12 @@ func (r Record) scan(ctx context.Context, wanted, listed Interval, shards int, v
 }
 
 // ScanShard passes to visit, in batches, all that is left of one shard's deletes in an interval. Some may come twice.
-// Unlike Scan it fails if the store does, so whatever it leaves out has expired, or is lost or damaged.
-// It returns the parts of wanted in which that may be so, oldest first.
+// It returns the parts of wanted in which others may have expired, or be lost or damaged, oldest first.
 func (r Record) ScanShard(ctx context.Context, shard int, wanted Interval, visit func([]Entry) error) (gaps []Interval, err error) {
 	var covered []Interval
 	read := func(files []file) error {
 		files = slices.DeleteFunc(files, func(f file) bool { return f.shard != shard || f.After >= wanted.Through })
-		return r.readInBatches(ctx, files, func(intact []file, entries []Entry, failed error) error {
-			if failed != nil {
-				return failed
-			}
+		return r.readInBatches(ctx, files, func(intact []file, entries []Entry) error {
 			for _, f := range intact {
 				covered = append(covered, f.Interval)
 			}
@@ -112,8 +106,8 @@ func (r Record) readDespiteMerges(ctx context.Context, wanted Interval, read fun
 }
 
 // readInBatches reads several files at once. It passes to visit those of each
-// batch that were intact, their entries, and the store's error for any other.
-func (r Record) readInBatches(ctx context.Context, files []file, visit func(intact []file, entries []Entry, failed error) error) error {
+// batch that were intact, and their entries. It fails if the store does.
+func (r Record) readInBatches(ctx context.Context, files []file, visit func(intact []file, entries []Entry) error) error {
 	for len(files) > 0 {
 		n := 0
 		for entries := 0; n < min(len(files), requestsAtOnce) && entries < fullFile; n++ {
@@ -128,8 +122,8 @@ func (r Record) readInBatches(ctx context.Context, files []file, visit func(inta
 			})
 		}
 		failed := reads.Wait()
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := cmp.Or(ctx.Err(), failed); err != nil {
+			return err
 		}
 		var intact []file
 		for i, f := range files[:n] {
@@ -137,7 +131,7 @@ func (r Record) readInBatches(ctx context.Context, files []file, visit func(inta
 				intact = append(intact, f)
 			}
 		}
-		if err := visit(intact, slices.Concat(contents...), failed); err != nil {
+		if err := visit(intact, slices.Concat(contents...)); err != nil {
 			return err
 		}
 		files = files[n:]
