@@ -46,10 +46,10 @@ func TestALoadEndsThoughSomeShardIsAlwaysMerging(t *testing.T) {
 	merging := changingStore{store, func() {
 		turn++
 		for shard := turn % 4; shard < shards; shard += 4 {
-			for range mergeWidth {
+			must(t, ledger.Compact(t.Context(), ShardRange(shard, shards)))
+			for range 2 * mergeWidth { // Its next turn merges these.
 				seal(shard)
 			}
-			must(t, ledger.Compact(t.Context(), ShardRange(shard, shards)))
 		}
 	}}
 	for range 8 {
