@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/data/schema"
 	"github.com/parcelbright/tidewater/internal/storage/ban"
 	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -31,8 +35,10 @@ type Repeated struct {
 // promotedReply describes a cluster whose store was a standby.
 type promotedReply struct {
 	Cluster     string
-	Drill       bool                  // the primary is still in use
-	Collections []*catalog.Collection // those that came from the standby
+	Drill       bool // the primary is still in use
+	Failovers   []catalog.Failover
+	Collections []*catalog.Collection
+	Moves       []catalog.Move
 }
 
 func (s *Server) promoted(ctx context.Context, _ struct{}, out reply) error {
@@ -43,9 +49,10 @@ func (s *Server) promoted(ctx context.Context, _ struct{}, out reply) error {
 	if err != nil {
 		return err
 	}
-	r := promotedReply{Cluster: s.ClusterID, Drill: drill}
-	for _, def := range s.State.Catalog().Collections {
-		if def.Promotion().At != 0 && !def.Dropping() && !def.Restoring() {
+	current := s.State.Catalog()
+	r := promotedReply{Cluster: s.ClusterID, Drill: drill, Failovers: current.Failovers, Moves: current.Moves}
+	for _, def := range current.Collections {
+		if !def.Dropping() && !def.Restoring() {
 			r.Collections = append(r.Collections, def)
 		}
 	}
@@ -55,104 +62,189 @@ func (s *Server) promoted(ctx context.Context, _ struct{}, out reply) error {
 // RepeatTakedowns fences the former primary whose store is old, unless this is a drill, and applies to this cluster the
 // deletes and bans that it sealed after the standby's last copy. It may be repeated.
 func (c Client) RepeatTakedowns(ctx context.Context, old blob.Store, report func(Repeated)) error {
-	var here promotedReply
-	if err := c.call(ctx, "promoted", struct{}{}, &here, nil); err != nil {
+	var promoted promotedReply
+	if err := c.call(ctx, "promoted", struct{}{}, &promoted, nil); err != nil {
 		return err
 	}
-	if len(here.Collections) == 0 {
+	if len(promoted.Failovers) == 0 {
 		return failure.Invalid.Errorf("this cluster has no collection from a promoted standby")
 	}
-	old = blob.Bind(old, here.Cluster)
+	old = blob.Bind(old, promoted.Cluster)
 	there, err := catalog.NewLedger(old).Latest(ctx)
 	if err != nil {
 		return err
 	}
-	for _, def := range here.Collections {
-		if same := there.Get(def.ID); same != nil && same.Promotion().At >= def.Promotion().At {
-			return failure.Invalid.Errorf("that store has had this promotion or a later one, so it is not the former primary's")
-		}
+	earlier := len(there.Failovers) // The next one left that store behind.
+	sameFailover := func(a, b catalog.Failover) bool { return a.At == b.At }
+	if earlier >= len(promoted.Failovers) || !slices.EqualFunc(there.Failovers, promoted.Failovers[:earlier], sameFailover) {
+		return failure.Invalid.Errorf("that store has had this promotion or a later one, so it is not the former primary's")
 	}
-	if !here.Drill {
-		if err := standby.Fence(ctx, old, here.Cluster); err != nil {
+	if !promoted.Drill {
+		if err := standby.Fence(ctx, old, promoted.Cluster); err != nil {
 			return fmt.Errorf("cannot fence the former primary: %w", err)
 		}
 	}
-	for _, def := range here.Collections {
-		r, err := c.repeatIn(ctx, def, old, there)
-		if err != nil {
-			return fmt.Errorf("collection %q: %w", def.Name, err)
+	r := repeater{c, old, there, &catalog.Catalog{Collections: promoted.Collections, Moves: promoted.Moves}, promoted.Failovers[earlier]}
+	for _, id := range slices.Sorted(maps.Keys(r.failover.Logs)) {
+		targets := r.targets(id)
+		if len(targets) == 0 {
+			continue
 		}
-		report(r)
+		if err := r.repeat(ctx, id, targets); err != nil {
+			return fmt.Errorf("collection %q: %w", targets[0].Name, err)
+		}
+		for _, t := range targets {
+			report(t.Repeated)
+		}
 	}
 	return nil
 }
 
-func (c Client) repeatIn(ctx context.Context, def *catalog.Collection, old blob.Store, there *catalog.Catalog) (r Repeated, err error) {
-	r = Repeated{Name: def.Name, Through: hlc.Max}
-	for _, name := range append([]string{def.Name}, def.Naming.Aliases...) {
-		if holder := there.Resolve(name); holder == nil || holder.ID != def.ID {
-			r.Moved = append(r.Moved, name)
+// repeater applies what one failover lost.
+type repeater struct {
+	client      Client
+	old         blob.Store
+	there, here *catalog.Catalog
+	failover    catalog.Failover
+}
+
+// lostTarget is a collection that must not serve the rows that a former primary took down.
+type lostTarget struct {
+	Repeated
+	def *catalog.Collection
+	// since is when its clients began to write to it, or zero if nothing can tell a relisting from a row that came back.
+	since hlc.Timestamp
+}
+
+// targets returns a promoted collection, unless it has been dropped, and then those that now have its names.
+func (r repeater) targets(id catalog.ID) (targets []*lostTarget) {
+	promoted := r.here.Get(id)
+	if promoted != nil {
+		t := &lostTarget{Repeated{Name: promoted.Name}, promoted, r.failover.Logs[id].At}
+		for _, name := range append([]string{promoted.Name}, promoted.Naming.Aliases...) {
+			if holder := r.there.Resolve(name); holder == nil || holder.ID != id {
+				t.Moved = append(t.Moved, name)
+			}
 		}
+		targets = append(targets, t)
 	}
-	if !there.Dropped(def.ID) {
-		v, err := view.Latest(ctx, old, def.ID)
-		if err != nil {
-			return r, err
+	for _, move := range r.here.Moves {
+		heir := r.here.Resolve(move.Name)
+		known := func(t *lostTarget) bool { return t.def == heir }
+		if move.From != id || move.Version <= r.failover.Version || heir == nil || slices.ContainsFunc(targets, known) {
+			continue
 		}
-		r.Through = v.Frontier
+		t := &lostTarget{Repeated: Repeated{Name: heir.Name}, def: heir}
+		// Only the promoted collection can say which keys were listed again before the move.
+		if moves := r.here.MovesOf(move.Name); promoted != nil && moves[len(moves)-1] == move {
+			t.since = move.Taken
+		}
+		targets = append(targets, t)
 	}
-	r.Bans, err = c.ImportBans(ctx, def.Name, ban.NewLedger(old, def.RecordName()).Source())
+	return targets
+}
+
+// original returns a promoted collection as the former primary last had it.
+func (r repeater) original(ctx context.Context, id catalog.ID) (*catalog.Collection, error) {
+	if def := cmp.Or(r.here.Get(id), r.there.Get(id)); def != nil {
+		return def, nil
+	}
+	all, err := new(catalog.History).Through(ctx, r.old, r.there.Version)
+	if i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == id }); i >= 0 {
+		return all[i], err
+	}
+	return nil, cmp.Or(err, failure.NotFound.Errorf("both clusters have dropped the collection that had its name, and the former primary has forgotten it"))
+}
+
+func (r repeater) repeat(ctx context.Context, id catalog.ID, targets []*lostTarget) error {
+	def, err := r.original(ctx, id)
 	if err != nil {
-		return r, err
-	}
-	var lost []takedown.Entry
-	send := func() error {
-		var done Repeated
-		err := c.call(ctx, "delete-lost", deleteLostRequest{def.ID, takedown.Marshal(lost)}, &done, nil)
-		r.Deleted, r.Spared, lost = r.Deleted+done.Deleted, append(r.Spared, done.Spared...), nil
 		return err
 	}
-	wanted := takedown.Interval{After: def.Promotion().Frontier, Through: max(r.Through, def.Promotion().Frontier)}
-	r.Gaps, err = takedown.NewRecord(old, uint64(def.ID)).Scan(ctx, wanted, len(def.Shards), func(entries []takedown.Entry) error {
-		for _, e := range entries {
-			lost = append(lost, e)
-			if len(lost) < lostPerCall {
-				continue
+	through := hlc.Max
+	if !r.there.Dropped(id) {
+		v, err := view.Latest(ctx, r.old, id)
+		if err != nil {
+			return err
+		}
+		through = v.Frontier
+	}
+	for _, t := range targets {
+		t.Through = through
+		if t.Bans, err = r.client.ImportBans(ctx, t.def.Name, ban.NewLedger(r.old, def.RecordName()).Source()); err != nil {
+			return err
+		}
+	}
+	var lost []takedown.Entry
+	frontier := r.failover.Logs[id].Frontier
+	wanted := takedown.Interval{After: frontier, Through: max(through, frontier)}
+	targets[0].Gaps, err = takedown.NewRecord(r.old, uint64(id)).Scan(ctx, wanted, len(def.Shards), func(entries []takedown.Entry) (err error) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			if entries[i].Cause != schema.Expiry { // The row expires here too, unless it has been renewed.
+				lost = append(lost, entries[i])
 			}
-			if err := send(); err != nil {
-				return err
+			if len(lost) == lostPerCall {
+				lost, err = nil, r.deleteLost(ctx, id, targets, lost)
 			}
 		}
-		return nil
+		return err
 	})
-	if err == nil && len(lost) > 0 {
-		err = send()
+	if err != nil {
+		return err
 	}
-	return r, err
+	return r.deleteLost(ctx, id, targets, lost)
+}
+
+// deleteLost applies some of a promoted collection's lost deletes. A key that it has listed again is spared in its heirs too.
+func (r repeater) deleteLost(ctx context.Context, id catalog.ID, targets []*lostTarget, lost []takedown.Entry) error {
+	for _, t := range targets {
+		if len(lost) == 0 {
+			break
+		}
+		var done deleteLostReply
+		if err := r.client.call(ctx, "delete-lost", deleteLostRequest{t.def.ID, t.since, takedown.Marshal(lost)}, &done, nil); err != nil {
+			return err
+		}
+		t.Deleted, t.Spared = t.Deleted+done.Deleted, append(t.Spared, done.Spared...)
+		relisted := map[takedown.Digest]bool{}
+		for _, digest := range done.Digests {
+			relisted[digest] = t.def.ID == id
+		}
+		lost = slices.DeleteFunc(lost, func(e takedown.Entry) bool { return relisted[e.Key] })
+	}
+	return nil
 }
 
 type deleteLostRequest struct {
 	Collection catalog.ID
+	Since      hlc.Timestamp // as in lostTarget
 	Entries    []byte
 }
 
+type deleteLostReply struct {
+	Deleted int
+	Spared  []string
+	Digests []takedown.Digest // of the spared keys
+}
+
 func (s *Server) deleteLost(ctx context.Context, r deleteLostRequest, out reply) error {
-	def := s.State.Catalog().Get(r.Collection)
+	current := s.State.Catalog()
+	def := current.Get(r.Collection)
 	entries, err := takedown.Unmarshal(r.Entries)
-	if err != nil || def == nil || def.Promotion().At == 0 {
+	if err != nil || def == nil || len(current.Failovers) == 0 {
 		return failure.Invalid.Errorf("these are not the lost takedowns of a promoted collection")
 	}
 	lost := make(map[takedown.Digest]bool, len(entries))
 	for _, e := range entries {
 		lost[e.Key] = true
 	}
-	deleted, spared, err := s.Gateway.DeleteLost(ctx, def, lost)
+	deleted, spared, err := s.Gateway.DeleteLost(ctx, def, lost, r.Since)
 	if err != nil {
 		return err
 	}
-	done := Repeated{Deleted: deleted}
+	done := deleteLostReply{Deleted: deleted}
 	for _, key := range spared {
-		done.Spared = append(done.Spared, key.Spell(def.Schema.Key.Type))
+		done.Spared, done.Digests = append(done.Spared, key.Spell(def.Schema.Key.Type)), append(done.Digests, takedown.DigestOf(key))
 	}
 	return out.answer(done)
 }

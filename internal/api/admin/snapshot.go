@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,8 +26,6 @@ const (
 	sealPatience = time.Minute
 	// regionsAtOnce share one pass over the deltas, and are in memory together.
 	regionsAtOnce = 4
-	// holdPatience is the longest outage of the store that a backup waits out before it reads its rows.
-	holdPatience = 5 * time.Second
 	// chunkBytes is about the most rows that one chunk carries.
 	chunkBytes = 32 << 20
 )
@@ -191,18 +188,13 @@ func (h *hold) renew(ctx context.Context) error {
 	}
 	h.until = slices.MaxFunc([]time.Time{time.Now().Add(holdLife), h.until.Add(time.Second)}, time.Time.Compare) // so no name repeats
 	file := view.WithTerm(view.HoldFile(h.collection, h.until, h.holder), holdLife)
-	for began := time.Now(); ; {
-		err := h.server.Store.Put(ctx, file, h.list)
-		if blob.IsFull(err) && h.list != nil { // An empty hold needs no room. It takes a new holder, lest the last list end it.
-			h.list, h.holder = nil, rand.Uint64()
-			return h.renew(ctx)
-		}
-		if err == nil || errors.Is(err, blob.ErrExists) { // An attempt that seemed to fail may have stored it.
-			break
-		}
-		if time.Since(began) > holdPatience || wait.Sleep(ctx, pause) != nil {
-			return err
-		}
+	err := h.server.Store.Put(ctx, file, h.list)
+	if blob.IsFull(err) && h.list != nil { // An empty hold needs no room. It takes a new holder, lest the last list end it.
+		h.list, h.holder = nil, rand.Uint64()
+		return h.renew(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	// The one before is left to expire: a listing under way might miss both.
 	h.files, h.renewed = append(h.files, file), time.Now()

@@ -218,7 +218,11 @@ func (s *Server) takedowns(ctx context.Context, r takedownsRequest, out reply) e
 	if err != nil {
 		return err
 	}
-	reading.Lost, err = takedown.NewRecord(s.Store, uint64(r.ID)).Lost(ctx, r.After)
+	var failovers []takedown.Interval // The record has none that followed the collection's drop.
+	for _, p := range s.State.Catalog().LostBy(r.ID) {
+		failovers = append(failovers, takedown.Interval{After: p.Frontier, Through: p.At})
+	}
+	reading.Lost, err = takedown.NewRecord(s.Store, uint64(r.ID)).Lost(ctx, r.After, failovers...)
 	if err != nil {
 		return failure.Unavailable.Errorf("cannot read the record of takedowns: %v", err)
 	}

@@ -82,12 +82,13 @@ const (
 	//   - The catalog has Properties.ChangeRetentionSeconds. A view then has an Archive, and a seal stores a log segment, by protocol.ArchivingSealMethod.
 	//   - A guard has Version and Carried, and log entries, log snapshots and the record of last writes have deletes' versions.
 	//     The catalog has Naming.VersionedDeletes, and a backup has DeleteVersions.
-	//   - The catalog has Superseded, Shard.Promotion and Naming.Settled, for a standby.
+	//   - The catalog has Superseded, Failovers, Shard.Promotion and Naming.Settled, for a standby.
 	//   - The catalog has Access: the users, roles and grants.
 	//   - A query node's reply ends with protocol.Spent.
 	//   - Gateways with their own read replicas call protocol.RecallSamplesMethod.
 	//   - Users and collections may have a Quota, and gateways exchange a protocol.Demand.
 	//   - A shard's backlog may name a follower as its Sealer, and the replicas of a busy shard tell each other Load.Stolen.
+	//   - The coordinator calls protocol.ProgressMethod.
 	//   - A seal job may have FanOut, and a Prepare is sent as a protocol.PrepareDiff. A loan's page may be Urgent.
 	Retained
 

@@ -55,14 +55,16 @@ func (g *Gateway) passName(ctx context.Context, name string, from, to *catalog.C
 		return err
 	}
 	if from == nil || !g.State.Catalog().ChecksSwitch(from, to) {
+		now := g.State.Catalog().Get(to.ID)
+		mayHaveCarried := now != nil && now.Naming.VersionedDeletes // Deletes that were carried are not among the unsealed ones.
 		// Without that time, a standby could copy the name before the takedowns of its earlier holders.
-		if taken == 0 && t != nil && len(t.record.tenures) > 0 && g.Allows(compat.Retained) {
+		if taken == 0 && (mayHaveCarried || t != nil && len(t.record.tenures) > 0) && g.Allows(compat.Retained) {
 			taken, err = g.Now(ctx, to.ID)
 			if err != nil {
 				return errNotChecked(name, err)
 			}
 		}
-		if taken != 0 && g.mayHaveUnsealed(ctx, to.ID) {
+		if taken != 0 && (mayHaveCarried || g.mayHaveUnsealed(ctx, to.ID)) {
 			settled = taken
 		}
 		return g.change(ctx, change)

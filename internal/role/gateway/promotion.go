@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
+	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/meta"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
@@ -141,23 +142,23 @@ func (o Opener) deleteBannedRows(ctx context.Context, def *catalog.Collection) e
 	return err
 }
 
-// DeleteLost deletes the rows of a promoted collection whose keys the former primary took down in the lost interval. It spares
-// and returns the keys that have been listed since the promotion. Only digests are on record, so it scans the collection's keys.
-func (g *Gateway) DeleteLost(ctx context.Context, def *catalog.Collection, lost map[takedown.Digest]bool) (deleted int, spared []schema.Key, _ error) {
+// DeleteLost deletes the rows whose keys a former primary took down in a lost interval. It spares and returns the keys that have been
+// listed since some time, or all of them if that is zero. Only digests are on record, so it scans the collection's keys.
+func (g *Gateway) DeleteLost(ctx context.Context, def *catalog.Collection, lost map[takedown.Digest]bool, at hlc.Timestamp) (deleted int, spared []schema.Key, _ error) {
 	ctx = audit.WithCause(Decoded(ctx, "", def), audit.NewCause(audit.Returned, "", "repeats a delete that the former primary had committed"))
-	at := def.Promotion().At
 	// A key that has been deleted here too no longer has the row that came back, whatever kind of write has listed it since.
 	repeated := map[takedown.Digest]bool{}
-	_, _, err := g.eachDelete(ctx, def, at, func(e takedown.Entry, _ *schema.Key) error {
+	if at == 0 {
+		repeated = lost
+	} else if _, _, err := g.eachDelete(ctx, def, at, func(e takedown.Entry, _ *schema.Key) error {
 		if lost[e.Key] {
 			repeated[e.Key] = true
 		}
 		return nil
-	})
-	if err != nil {
+	}); err != nil {
 		return 0, nil, err
 	}
-	err = g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
+	err := g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
 		keys = slices.DeleteFunc(keys, func(key schema.Key) bool {
 			digest := takedown.DigestOf(key)
 			if repeated[digest] {

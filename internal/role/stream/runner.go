@@ -134,7 +134,7 @@ func startRunner(ctx context.Context, s *Server, c *catalog.Collection, index in
 		shards: len(c.Shards), founders: c.Shards[index].Founders, promotion: c.Shards[index].Promotion, recordDue: wait.NewSignal(), doubtDue: wait.NewSignal(),
 	}
 	r.lastWrites = lastwrite.Shard{Store: s.Store, ID: r.id, Name: c.RecordName(), Shards: len(c.Shards), Restored: c.Origin != nil, Migration: &s.migration, Expiry: &s.expiry}
-	r.lastWrites.Namesake = c.Naming.Namesake
+	r.lastWrites.Namesake, r.lastWrites.Promotions = c.Naming.Namesake, s.State.Catalog().LostBy(c.ID)
 	r.bans.ledger, r.bans.keys = ban.NewLedger(s.Store, c.RecordName()), ban.ShardRange(index, len(c.Shards))
 	ctx, r.cancel = context.WithCancel(ctx)
 	workers.Go(func() {

@@ -61,6 +61,8 @@ type Catalog struct {
 	Access     Access
 	// Superseded says that the cluster's standby has been promoted, so it must serve no client. It needs compat.Retained.
 	Superseded bool
+	// Failovers are the promotions that have led to this store, oldest first. They need compat.Retained.
+	Failovers []Failover
 	// ClusterVersion is the active version, which decides the formats that nodes write. It never falls.
 	// In the empty catalog it is zero, and the first change sets it to the newest that its writer supports.
 	ClusterVersion compat.Version

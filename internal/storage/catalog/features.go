@@ -23,7 +23,7 @@ func (c *Catalog) checkFeatures() error {
 	if len(c.Access.Users)+len(c.Access.Roles) > 0 && !c.Allows(compat.Retained) {
 		return c.Require(compat.Retained, "a user or a role")
 	}
-	if c.Superseded && !c.Allows(compat.Retained) {
+	if (c.Superseded || len(c.Failovers) > 0) && !c.Allows(compat.Retained) {
 		return c.Require(compat.Retained, "a standby")
 	}
 	for _, def := range c.Collections {

@@ -45,6 +45,7 @@ type record struct {
 	AuditFloor     time.Time     `json:"AuditFloor,omitzero"`
 	Access         Access        `json:"Access,omitzero"`
 	Superseded     bool          `json:"Superseded,omitempty"`
+	Failovers      []Failover    `json:"Failovers,omitempty"`
 }
 
 // Ledger is the published catalogs. It is safe for concurrent use.
@@ -141,7 +142,7 @@ func decodeWith(version uint64, data []byte, definition func(json.RawMessage) (*
 	return &Catalog{
 		Version: version, Collections: r.Collections, Drained: r.Drained, FailedDisks: r.FailedDisks,
 		Drops: r.Drops, ForgottenDrops: r.ForgottenDrops, NextAutoID: r.NextAutoID, HorizonSetting: r.Horizon, HorizonRaise: r.HorizonRaise,
-		AuditRetentionSetting: r.AuditRetention, AuditFloor: r.AuditFloor, Access: r.Access, Superseded: r.Superseded,
+		AuditRetentionSetting: r.AuditRetention, AuditFloor: r.AuditFloor, Access: r.Access, Superseded: r.Superseded, Failovers: r.Failovers,
 		Moves: r.Moves, Databases: r.Databases, ClusterVersion: head.ClusterVersion, nonce: r.Nonce, unread: unread,
 	}, nil
 }
@@ -151,7 +152,7 @@ func (c *Catalog) encode() ([]byte, error) {
 		Format: format, ClusterVersion: c.ClusterVersion, Nonce: c.nonce,
 		Collections: c.Collections, Drained: c.Drained, FailedDisks: c.FailedDisks, Moves: c.Moves, Databases: c.Databases,
 		Drops: c.Drops, ForgottenDrops: c.ForgottenDrops, NextAutoID: c.NextAutoID, Horizon: c.HorizonSetting, HorizonRaise: c.HorizonRaise,
-		AuditRetention: c.AuditRetentionSetting, AuditFloor: c.AuditFloor, Access: c.Access, Superseded: c.Superseded,
+		AuditRetention: c.AuditRetentionSetting, AuditFloor: c.AuditFloor, Access: c.Access, Superseded: c.Superseded, Failovers: c.Failovers,
 	})
 	if err != nil || len(data) < compressFrom || !c.Allows(compat.Attributed) {
 		return data, err

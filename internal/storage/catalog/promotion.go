@@ -16,6 +16,32 @@ type Promotion struct {
 	Pending bool `json:"Pending,omitempty"`
 }
 
+// Failover records one promotion of a whole store. It outlives the collections, and the later promotions.
+type Failover struct {
+	// Version is that of the last catalog that came from the primary.
+	Version uint64 `json:"Version"`
+	// The standby had that catalog at Copied, and was promoted At. What the primary created in between is unknown.
+	Copied hlc.Timestamp `json:"Copied"`
+	At     hlc.Timestamp `json:"At"`
+	// Logs has the promotion of each of that catalog's collections.
+	Logs map[ID]Promotion `json:"Logs"`
+}
+
+// LostBy returns what each failover lost of a collection. For one that had been dropped, that is the time in which a copy of it may have been restored.
+func (c *Catalog) LostBy(id ID) (lost []Promotion) {
+	for _, f := range c.Failovers {
+		if p, promoted := f.Logs[id]; promoted {
+			lost = append(lost, p)
+		} else if uint64(id) <= f.Version {
+			lost = append(lost, Promotion{Frontier: f.Copied, At: f.At})
+		}
+	}
+	return lost
+}
+
+// Lost reports whether the write that the old log made at some time is gone.
+func (p Promotion) Lost(t hlc.Timestamp) bool { return p.Frontier < t && t <= p.At }
+
 // Unplaced stands for the nodes of a promoted store's logs and regions, until its new cluster has chosen some. It cannot be dialled.
 const Unplaced transport.Addr = "unplaced"
 

@@ -44,7 +44,7 @@ func (r *Record) findNames(ctx context.Context, q *Query, through hlc.Timestamp)
 	c, ok := r.lasting.lookUp(ctx, q, through, probes)
 	found, expired := make([]bool, len(probes)), r.expiredThrough()
 	for _, p := range probes {
-		found[p.key] = p.time > expired
+		found[p.key] = r.shard.appliedAt(p.time) > expired
 	}
 	return found, ok && c.through >= through
 }

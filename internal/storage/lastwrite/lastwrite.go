@@ -130,6 +130,16 @@ type Shard struct {
 	// Migration is optional. Without it, nothing is inherited from a collection that has no record.
 	Migration *Migration
 	Expiry    *Expiry
+	// Promotions are those of the log. A standby copies this record ahead of the rows, so it may have calls whose writes were lost.
+	Promotions []catalog.Promotion
+}
+
+// appliedAt returns the time that the record has for a call, or zero if that call's writes were lost.
+func (s Shard) appliedAt(recorded hlc.Timestamp) hlc.Timestamp {
+	if slices.ContainsFunc(s.Promotions, func(p catalog.Promotion) bool { return p.Lost(recorded) }) {
+		return 0
+	}
+	return recorded
 }
 
 func (s Shard) nameFolder() string {
@@ -454,7 +464,7 @@ func (r *Record) LookUp(ctx context.Context, q Query) (a Answer) {
 	a.OfDeletesAndCalls, a.InheritedLost, a.Failed = Coverage{true, c.lost, c.through}, c.inheritedLost, c.through < q.Need
 	a.Inherits = len(c.runs) > 0 && c.runs[0].inherited()
 	if q.Fingerprint != 0 {
-		a.Applied, a.AppliedHarmlessly = probes[probed].time, probes[probed+1].time
+		a.Applied, a.AppliedHarmlessly = r.shard.appliedAt(probes[probed].time), r.shard.appliedAt(probes[probed+1].time)
 	}
 	deletedAt := make([]hlc.Timestamp, probed)
 	for _, p := range probes[:probed] {

@@ -73,6 +73,8 @@ func install(ctx context.Context, store blob.Store, c Checkpoint) error {
 	}
 	_, err := catalog.NewLedger(store).Update(ctx, func(next *catalog.Catalog) error {
 		next.BeginPromotion()
+		failover := catalog.Failover{Version: next.Version - 1, Copied: hlc.At(c.Began), Logs: map[catalog.ID]catalog.Promotion{}}
+		failover.At = max(c.Promoted, failover.Copied+1)
 		for _, def := range next.Collections {
 			frontier, err := vacateView(ctx, store, def.ID)
 			if err != nil {
@@ -85,11 +87,20 @@ func install(ctx context.Context, store blob.Store, c Checkpoint) error {
 			}
 			p := catalog.Promotion{Frontier: frontier, At: max(c.Promoted, frontier+1, recorded+1)}
 			def.Promote(p)
+			failover.Logs[def.ID] = p
 			// A restore must ask for consent, as after a forced recovery.
 			if err := record.AddLost(ctx, takedown.Interval{After: p.Frontier, Through: p.At}); err != nil {
 				return err
 			}
 		}
+		// An attempt that failed later may have recorded this failover already.
+		earlier := slices.DeleteFunc(slices.Clone(next.Failovers), func(f catalog.Failover) bool {
+			if f.Copied == failover.Copied {
+				failover.Version = f.Version
+			}
+			return f.Copied == failover.Copied
+		})
+		next.Failovers = append(earlier, failover)
 		return nil
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/parcelbright/tidewater/internal/base/hlc"
@@ -27,13 +28,13 @@ func (r Record) AddLost(ctx context.Context, lost Interval) error {
 	return err
 }
 
-// Lost returns the parts of the intervals of AddLost that are later than after, oldest first. Those that overlap are merged.
-func (r Record) Lost(ctx context.Context, after hlc.Timestamp) ([]Interval, error) {
+// Lost returns the parts of the intervals of AddLost, and of any others, that are later than after, oldest first. Those that overlap are merged.
+func (r Record) Lost(ctx context.Context, after hlc.Timestamp, others ...Interval) ([]Interval, error) {
 	objects, err := r.store.List(ctx, r.lostFolder())
 	if err != nil {
 		return nil, err
 	}
-	var lost []Interval
+	lost := slices.Clone(others)
 	for _, object := range objects {
 		var i Interval
 		if _, err := fmt.Sscanf(path.Base(object.Name), lostFormat, &i.After, &i.Through); err == nil {
