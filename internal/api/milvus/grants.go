@@ -3,7 +3,6 @@ package milvus
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -23,9 +22,11 @@ func (s *server) operatePrivilegeV2(ctx context.Context, r *milvuspb.OperatePriv
 	if err != nil {
 		return nil, err
 	}
-	subject := strings.Join([]string{"grant", role, privilege, database, collection}, ":")
+	// A collection may be granted by one name and revoked by another.
+	subject := accessSubject{name: "grant:" + role + ":" + privilege, detail: ":" + database + ":" + collection, parties: []accessSubject{roleSubject(role)}}
 	if r.Type == milvuspb.OperatePrivilegeType_Revoke {
-		return s.removeAccess(ctx, subject, nil, func(c *catalog.Catalog) error { return c.Revoke(role, privilege, database, collection) })
+		made := func(c *catalog.Catalog) uint64 { return c.GrantedIn(role, privilege, database, collection) }
+		return s.removeAccess(ctx, subject, made, func(c *catalog.Catalog) error { return c.Revoke(role, privilege, database, collection) })
 	}
 	if r.Type != milvuspb.OperatePrivilegeType_Grant {
 		return nil, invalid("there is no operation %d on a privilege", r.Type)
@@ -64,6 +65,10 @@ func (s *server) operatePrivilege(ctx context.Context, r *milvuspb.OperatePrivil
 	case object == collectionObject && privilege == catalog.Everything:
 		privilege = "CollectionAdmin"
 	case ops.NeedsCluster(privilege):
+		usual := request.DbName == "" || request.DbName == catalog.DefaultDatabase || request.DbName == catalog.Everything
+		if !usual && r.Type == milvuspb.OperatePrivilegeType_Grant {
+			return nil, invalid("%s holds in every database, and cannot be granted on %.80q alone; give the database *", privilege, request.DbName)
+		}
 		request.DbName = catalog.Everything
 	}
 	request.Grantor = &milvuspb.GrantorEntity{Privilege: &milvuspb.PrivilegeEntity{Name: privilege}}

@@ -119,11 +119,11 @@ func (g *stub) CurrentCatalog(context.Context) (*catalog.Catalog, error) {
 	return &g.catalog, nil
 }
 
-func (g *stub) CreateIf(_ context.Context, def catalog.Collection, _ int, check func([]catalog.Drop) error) error {
+func (g *stub) CreateIf(_ context.Context, def catalog.Collection, _ int, call gateway.CatalogCall) error {
 	if g.catalog.Named(def.Name) != nil {
 		return failure.Exists
 	}
-	if err := check(g.catalog.DropsOf(def.Name)); err != nil {
+	if err := call.Check(0, g.catalog.DropsOf(def.Name)); err != nil {
 		return err
 	}
 	def.ID = catalog.ID(len(g.catalog.Collections) + 1)

@@ -63,7 +63,8 @@ func (s *server) createIndexed(ctx context.Context, r *milvuspb.CreateCollection
 		return nil, err
 	}
 	err = s.guardAddition(ctx, "create "+r.CollectionName, func(attempt addition) error {
-		return s.gateway.CreateIf(ctx, *c.Collection, int(r.ShardsNum), attempt.check)
+		check := func(_ uint64, earlier []catalog.Drop) error { return attempt.check(earlier) }
+		return s.gateway.CreateIf(ctx, *c.Collection, int(r.ShardsNum), permitted(ctx, gateway.CatalogCall{Check: check}, s.layer.PermitHeir))
 	})
 	if !errors.Is(err, failure.Exists) {
 		return success, err

@@ -79,7 +79,7 @@ func (s *server) restSetQuota(ctx context.Context, r struct {
 			return restReply{}, err
 		}
 	}
-	return done(s.addAccess(ctx, "user:"+r.UserName, func(c *catalog.Catalog) error {
+	return done(s.addAccess(ctx, userSubject(r.UserName), func(c *catalog.Catalog) error {
 		u, err := c.User(r.UserName)
 		if err == nil {
 			u.Quota, u.Weight = quota, int(weight)

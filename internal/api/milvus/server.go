@@ -52,7 +52,7 @@ type Gateway interface {
 	Horizon() time.Duration
 	HasStatelessGateways() bool
 	LatelyUnleased(id catalog.ID) bool
-	CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error
+	CreateIf(ctx context.Context, def catalog.Collection, shards int, call gateway.CatalogCall) error
 	Alter(ctx context.Context, name string, edit func(*catalog.Collection) error) error
 	Drop(ctx context.Context, name string, call uint64, check func(uint64, []catalog.Drop) error) error
 	NoteForwardedFilter(ctx context.Context, def *catalog.Collection, which func(successor *catalog.Collection) *filter.Expr)

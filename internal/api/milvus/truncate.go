@@ -3,6 +3,7 @@ package milvus
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
@@ -20,8 +21,12 @@ func (s *server) truncateCollection(ctx context.Context, r *milvuspb.TruncateCol
 	ctx = audit.WithAction(ctx, audit.Truncate)
 	to := writeTarget{name: r.CollectionName, rows: s.sentDelete(ctx, deleteOptions{}, deleteOfEveryRow)}
 	_, err := s.writeTo(ctx, to, func(ctx context.Context, c *collection, call writeCall) (*milvuspb.MutationResult, error) {
-		if successor, set := propertyIn(s.describedProperties(ctx, c), successorProperty); set {
-			return nil, markUnfit(invalid("truncating %q would empty %q too; first drop the property %s", c.Name, successor, successorProperty))
+		if s.gateway.Catalog(ctx).Get(c.Naming.Successor) != nil {
+			successor := "another collection"
+			if name, visible := propertyIn(s.describedProperties(ctx, c), successorProperty); visible {
+				successor = strconv.Quote(name)
+			}
+			return nil, markUnfit(invalid("truncating %q would empty %s too; first drop the property %s", c.Name, successor, successorProperty))
 		}
 		return s.deleteRows(gateway.WithCause(ctx, schema.Truncate), c, call, deleteOfEveryRow(c), deleteOptions{})
 	})

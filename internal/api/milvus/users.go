@@ -11,6 +11,7 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
 	"github.com/parcelbright/tidewater/internal/api/ops"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
@@ -26,29 +27,46 @@ func checkAccessName(kind, name string) error {
 	return nil
 }
 
-// addAccess applies an edit that gives rights, unless the call may be older than a removal of the same subject.
-// A subject has a colon, so it is not the name of a collection.
-func (s *server) addAccess(ctx context.Context, subject string, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
-	return success, s.guardAddition(ctx, "add "+subject, func(attempt addition) error {
-		return s.gateway.ChangeDatabases(ctx, func(c *catalog.Catalog) error { return cmp.Or(edit(c), attempt.check(c.DropsOf(subject))) })
+// accessSubject is what a call adds or removes.
+type accessSubject struct {
+	// name is the same however a call spells the subject. It has a colon, so it is not the name of a collection.
+	name    string
+	detail  string // the rest of the request
+	parties []accessSubject
+}
+
+func userSubject(name string) accessSubject { return accessSubject{name: "user:" + name} }
+func roleSubject(name string) accessSubject { return accessSubject{name: "role:" + name} }
+
+// addAccess applies an edit that gives rights, unless the call may be older than a removal of its subject, or of a user or role that it names.
+func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
+	return success, s.guardAddition(ctx, "add "+subject.name+subject.detail, func(attempt addition) error {
+		return s.gateway.ChangeDatabases(ctx, func(c *catalog.Catalog) error {
+			err := cmp.Or(edit(c), attempt.check(c.DropsOf(subject.name)))
+			for _, party := range subject.parties {
+				err = cmp.Or(err, attempt.check(c.DropsOf(party.name)))
+			}
+			return err
+		})
 	})
 }
 
-// removeAccess applies an edit that takes rights away. If the subject is a user or a role, made returns the version of the
-// catalog that made it, so that a late call spares a namesake. Otherwise made is nil: a late revocation errs on the safe side.
-func (s *server) removeAccess(ctx context.Context, subject string, made func(*catalog.Catalog) uint64, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
-	return success, s.guardRemoval(ctx, "remove "+subject, func(attempt removal) error {
+// removeAccess applies an edit that takes rights away. So that a late call spares what came after it, made returns
+// a version of the catalog that is no earlier than the making of what the edit would remove, or 0 if there is no such thing.
+func (s *server) removeAccess(ctx context.Context, subject accessSubject, made func(*catalog.Catalog) uint64, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
+	return success, s.guardRemoval(ctx, "remove "+subject.name+subject.detail, func(attempt removal) error {
 		return s.layer.Users.Revoke(ctx, func(c *catalog.Catalog) error {
-			if made != nil {
-				err := attempt.check(made(c), c.DropsOf(subject))
-				if errors.Is(err, errAlreadyApplied) {
-					return nil // That attempt may not have waited for the gateways.
-				}
-				if err != nil && made(c) != 0 {
-					return err
-				}
+			err := attempt.check(made(c), c.DropsOf(subject.name))
+			if errors.Is(err, errAlreadyApplied) && made(c) != 0 && sdkretry.Has(ctx, sdkretry.KeepsRequestID) {
+				return errResent("its retry ID may be left over from an earlier call; if it is still wanted, give it a new one")
 			}
-			c.RecordDrop(subject, attempt.idempotencyKey())
+			if errors.Is(err, errAlreadyApplied) {
+				return nil // That attempt may not have waited for the gateways.
+			}
+			if err != nil && made(c) != 0 {
+				return err
+			}
+			c.RecordDrop(subject.name, attempt.idempotencyKey())
 			return edit(c)
 		})
 	})
@@ -79,7 +97,7 @@ func (s *server) createUser(ctx context.Context, name, password string) (*common
 	if err != nil {
 		return nil, err
 	}
-	return s.addAccess(ctx, "user:"+name, func(c *catalog.Catalog) error { return c.CreateUser(name, hash) })
+	return s.addAccess(ctx, userSubject(name), func(c *catalog.Catalog) error { return c.CreateUser(name, hash) })
 }
 
 func (s *server) updateCredential(ctx context.Context, r *milvuspb.UpdateCredentialRequest) (*commonpb.Status, error) {
@@ -113,12 +131,16 @@ func (s *server) changePassword(ctx context.Context, name, old, password string)
 	if err != nil {
 		return nil, err
 	}
-	return s.removeAccess(ctx, "password:"+name, nil, func(c *catalog.Catalog) error {
+	made := func(*catalog.Catalog) uint64 { return max(before.ID, before.PasswordSetIn) }
+	if s.layer.Users.CheckPassword(ctx, before.PasswordHash, password) == nil { // A repeat would undo nothing.
+		made = func(*catalog.Catalog) uint64 { return 0 }
+	}
+	return s.removeAccess(ctx, accessSubject{name: "password:" + name}, made, func(c *catalog.Catalog) error {
 		u, err := c.User(name)
 		if err != nil || u.PasswordHash != before.PasswordHash {
 			return failure.Invalid.Errorf("user %q was dropped, or its password changed, during this call", name)
 		}
-		u.PasswordHash = hash
+		u.PasswordHash, u.PasswordSetIn = hash, c.Version
 		return nil
 	})
 }
@@ -142,7 +164,7 @@ func (s *server) dropUser(ctx context.Context, r *milvuspb.DeleteCredentialReque
 		}
 		return 0
 	}
-	return s.removeAccess(ctx, "user:"+r.Username, made, func(c *catalog.Catalog) error {
+	return s.removeAccess(ctx, userSubject(r.Username), made, func(c *catalog.Catalog) error {
 		c.DropUser(r.Username)
 		return nil
 	})
@@ -189,14 +211,13 @@ func (s *server) createRole(ctx context.Context, r *milvuspb.CreateRoleRequest) 
 	if err := checkAccessName("role", name); err != nil {
 		return nil, err
 	}
-	return s.addAccess(ctx, "role:"+name, func(c *catalog.Catalog) error { return c.CreateRole(name) })
+	return s.addAccess(ctx, roleSubject(name), func(c *catalog.Catalog) error { return c.CreateRole(name) })
 }
 
 func (s *server) dropRole(ctx context.Context, r *milvuspb.DropRoleRequest) (*commonpb.Status, error) {
 	if err := checkAccessName("role", r.RoleName); err != nil {
 		return nil, err
 	}
-	subject := "role:" + r.RoleName
 	made := func(c *catalog.Catalog) uint64 {
 		if role, err := c.Role(r.RoleName); err == nil {
 			return role.ID
@@ -204,7 +225,7 @@ func (s *server) dropRole(ctx context.Context, r *milvuspb.DropRoleRequest) (*co
 		return 0
 	}
 	// A role that does not exist counts as dropped, so that a drop whose outcome is unknown can be repeated.
-	return s.removeAccess(ctx, subject, made, func(c *catalog.Catalog) error {
+	return s.removeAccess(ctx, roleSubject(r.RoleName), made, func(c *catalog.Catalog) error {
 		if _, err := c.Role(r.RoleName); err != nil {
 			return nil
 		}
@@ -238,12 +259,18 @@ func (s *server) operateUserRole(ctx context.Context, r *milvuspb.OperateUserRol
 	if err := cmp.Or(checkAccessName("user", r.Username), checkAccessName("role", r.RoleName)); err != nil {
 		return nil, err
 	}
-	subject := "member:" + r.Username + ":" + r.RoleName
+	subject := accessSubject{name: "member:" + r.Username + ":" + r.RoleName, parties: []accessSubject{userSubject(r.Username), roleSubject(r.RoleName)}}
+	made := func(c *catalog.Catalog) uint64 {
+		if u, err := c.User(r.Username); err == nil && slices.Contains(u.Roles, r.RoleName) {
+			return u.RoleGrantedIn
+		}
+		return 0
+	}
 	switch r.Type {
 	case milvuspb.OperateUserRoleType_AddUserToRole:
 		return s.addAccess(ctx, subject, func(c *catalog.Catalog) error { return c.GrantRole(r.Username, r.RoleName) })
 	case milvuspb.OperateUserRoleType_RemoveUserFromRole:
-		return s.removeAccess(ctx, subject, nil, func(c *catalog.Catalog) error { return c.RevokeRole(r.Username, r.RoleName) })
+		return s.removeAccess(ctx, subject, made, func(c *catalog.Catalog) error { return c.RevokeRole(r.Username, r.RoleName) })
 	}
 	return nil, invalid("there is no operation %d on a user's roles", r.Type)
 }

@@ -138,11 +138,11 @@ func find(c *catalog.Catalog, name string) (*catalog.Collection, error) {
 // Create adds a collection with def's name, schema and notes. Zero shards means
 // the default: as many as give each stream node one replica.
 func (g *Gateway) Create(ctx context.Context, def catalog.Collection, shards int) error {
-	return g.CreateIf(ctx, def, shards, func([]catalog.Drop) error { return nil })
+	return g.CreateIf(ctx, def, shards, CatalogCall{Check: func(uint64, []catalog.Drop) error { return nil }})
 }
 
-// CreateIf is Create, except that if the name is free it first calls check with its recent drops, and stops at an error.
-func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards int, check func([]catalog.Drop) error) error {
+// CreateIf is Create, except that if the name is free it first asks the call's Permit and Check, and stops at an error.
+func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards int, call CatalogCall) error {
 	if shards < 0 || shards > maxShards {
 		return failure.Invalid.Errorf("a collection may have 1 to %d shards, not %d", maxShards, shards)
 	}
@@ -150,7 +150,7 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 	for {
 		var old *catalog.Collection
 		err := g.untilCurrent(ctx, func(before *catalog.Catalog) (err error) {
-			old, err = g.create(ctx, before, def, shards, check)
+			old, err = g.create(ctx, before, def, shards, call)
 			return err
 		})
 		if old == nil || !old.Dropping() {
@@ -164,9 +164,12 @@ func (g *Gateway) CreateIf(ctx context.Context, def catalog.Collection, shards i
 }
 
 // create also returns the collection that has the name already, if there is one.
-func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catalog.Collection, shards int, check func([]catalog.Drop) error) (old *catalog.Collection, err error) {
+func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catalog.Collection, shards int, call CatalogCall) (old *catalog.Collection, err error) {
 	var naming catalog.Naming
 	if before.CheckFree(def.Name) == nil {
+		if err := call.permit(before.Get(lastHolder(before, def.Name)), &def); err != nil {
+			return nil, err
+		}
 		naming, err = g.prepareRecords(ctx, before, &def)
 		if err != nil {
 			return nil, err
@@ -177,7 +180,7 @@ func (g *Gateway) create(ctx context.Context, before *catalog.Catalog, def catal
 		if old != nil {
 			return failure.Exists.Errorf("collection %q", def.Name)
 		}
-		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), before.CheckFree(def.Name), check(c.DropsOf(def.Name))); err != nil {
+		if err := cmp.Or(c.CheckFree(def.Name), checkUnchanged(before, c, def.Name), before.CheckFree(def.Name), call.Check(0, c.DropsOf(def.Name))); err != nil {
 			return err
 		}
 		if def.HasStamps() && !c.Allows(compat.Stamped) {

@@ -27,7 +27,10 @@ type User struct {
 	// PasswordHash is in bcrypt's own format.
 	PasswordHash string   `json:"PasswordHash"`
 	Roles        []string `json:"Roles,omitempty"`
-	Quota        Quota    `json:"Quota,omitzero"`
+	// PasswordSetIn and RoleGrantedIn are the versions of the catalog that last did those things, or zero.
+	PasswordSetIn uint64 `json:"PasswordSetIn,omitempty"`
+	RoleGrantedIn uint64 `json:"RoleGrantedIn,omitempty"`
+	Quota         Quota  `json:"Quota,omitzero"`
 	// Weight is the user's share of a busy cluster. Zero means 1, as a token has.
 	Weight int `json:"Weight,omitempty"`
 }
@@ -46,6 +49,8 @@ type Grant struct {
 	// Named is the full name by which the collection was granted, so that the same words revoke it after a switch or a rename.
 	Named   string `json:"Named,omitempty"`
 	Grantor string `json:"Grantor,omitempty"`
+	// Version is that of the catalog that added it.
+	Version uint64 `json:"Version,omitempty"`
 }
 
 // Scope is one collection, or one database, or if neither is set the whole cluster.
@@ -186,7 +191,7 @@ func (c *Catalog) GrantRole(user, role string) error {
 	if memberships >= maxMemberships {
 		return failure.Invalid.Errorf("a cluster's users may have %d roles in all", maxMemberships)
 	}
-	u.Roles = append(u.Roles, role)
+	u.Roles, u.RoleGrantedIn = append(u.Roles, role), c.Version
 	return nil
 }
 
@@ -224,6 +229,7 @@ func (c *Catalog) Grant(role string, g Grant) error {
 	if grants >= maxGrants {
 		return failure.Invalid.Errorf("a cluster may have %d grants; grant groups of privileges, or whole databases", maxGrants)
 	}
+	g.Version = c.Version
 	r.Grants = append(r.Grants, g)
 	return nil
 }
@@ -234,14 +240,38 @@ func (c *Catalog) Revoke(role, privilege, database, collection string) error {
 	if err != nil {
 		return err
 	}
-	scope, missing := c.ScopeOf(database, collection)
-	r.Grants = slices.DeleteFunc(r.Grants, func(g Grant) bool {
-		return g.Privilege == privilege && (missing == nil && g.Scope == scope || g.Named != "" && g.Named == JoinName(database, collection))
-	})
+	r.Grants = slices.DeleteFunc(r.Grants, c.revokedBy(r, privilege, database, collection))
 	if database == Everything {
-		return missing
+		_, err = c.ScopeOf(database, collection)
 	}
-	return nil
+	return err
+}
+
+// revokedBy returns the test of which of a role's grants Revoke removes. A collection's own
+// name, if it has a grant, no longer stands for the collection that had that name before.
+func (c *Catalog) revokedBy(r *Role, privilege, database, collection string) func(Grant) bool {
+	scope, missing := c.ScopeOf(database, collection)
+	inScope := func(g Grant) bool { return g.Privilege == privilege && missing == nil && g.Scope == scope }
+	name := JoinName(database, collection)
+	if c.Named(name) != nil && slices.ContainsFunc(r.Grants, inScope) {
+		return inScope
+	}
+	return func(g Grant) bool { return inScope(g) || g.Privilege == privilege && g.Named == name }
+}
+
+// GrantedIn returns the latest Version of the grants that Revoke would remove, or 0.
+func (c *Catalog) GrantedIn(role, privilege, database, collection string) (version uint64) {
+	r, err := c.Role(role)
+	if err != nil {
+		return 0
+	}
+	revoked := c.revokedBy(r, privilege, database, collection)
+	for _, g := range r.Grants {
+		if revoked(g) {
+			version = max(version, g.Version)
+		}
+	}
+	return version
 }
 
 // editRole returns a role whose grants may be changed. It first removes every role's grants on what has been dropped.
