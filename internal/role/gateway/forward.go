@@ -57,9 +57,12 @@ func (g *Gateway) sendAndForward(ctx context.Context, c *serving.Collection, def
 	ctx, cancel := outliveCaller(ctx)
 	defer cancel()
 	for _, target := range targets {
-		if w.Retry.Version.Absent {
+		switch attr := judgingAttr(def, target, &w); {
+		case attr >= 0:
+			err = g.forwardVersioned(ctx, target, attr, keys, &w)
+		case w.Retry.Version.Absent:
 			err = g.forwardAbsent(ctx, c, def, target, at, keys, w)
-		} else {
+		default:
 			err = g.forwardTo(ctx, def, target, at, keys, records, &w)
 		}
 		if err != nil && !g.State.Catalog().Closed(target.ID) {

@@ -71,7 +71,7 @@ func install(ctx context.Context, store blob.Store, c Checkpoint) error {
 	if err := copies.Wait(); err != nil {
 		return err
 	}
-	_, err := catalog.NewLedger(store).Update(ctx, func(next *catalog.Catalog) error {
+	promoted, err := catalog.NewLedger(store).Update(ctx, func(next *catalog.Catalog) error {
 		next.BeginPromotion()
 		failover := catalog.Failover{Version: next.Version - 1, Copied: hlc.At(c.Began), Logs: map[catalog.ID]catalog.Promotion{}}
 		failover.At = max(c.Promoted, failover.Copied+1)
@@ -106,7 +106,23 @@ func install(ctx context.Context, store blob.Store, c Checkpoint) error {
 	if err != nil {
 		return err
 	}
+	if err := deleteUnknown(ctx, store, promoted.Failovers[len(promoted.Failovers)-1].Version); err != nil {
+		return err
+	}
 	return putOnce(ctx, store, blob.ClusterIDObject, []byte(c.Cluster))
+}
+
+// deleteUnknown deletes what an unfinished round has copied of the collections that came after a version of the catalog. Nothing else would erase their rows.
+func deleteUnknown(ctx context.Context, store blob.Store, version uint64) error {
+	objects, err := store.List(ctx, "collections/")
+	if err != nil {
+		return err
+	}
+	return blob.DeleteAll(ctx, store, slices.DeleteFunc(objects, func(object blob.Object) bool {
+		var id uint64
+		_, err := fmt.Sscanf(object.Name, "collections/%d", &id)
+		return err != nil || id <= version
+	}))
 }
 
 // vacateView publishes a view that names none of the primary's nodes, and needs no earlier view. It returns its frontier.
