@@ -212,6 +212,9 @@ func repeatTakedownsCommand() *cobra.Command {
 			for _, name := range r.Moved {
 				say(cmd, "WARNING: %s no longer names this collection there. If it names another, the takedowns since then have not been repeated under it.", name)
 			}
+			if r.BansOf != "" {
+				say(cmd, "WARNING: the bans of %s were not copied to it, since some may be from after that move. See 'tidewater bans copy'.", r.BansOf)
+			}
 			for _, gap := range r.Gaps {
 				say(cmd, "WARNING: the record of its deletes after %s has a gap.", spellTime(gap.After.Time()))
 			}

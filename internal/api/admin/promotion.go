@@ -30,6 +30,8 @@ type Repeated struct {
 	Through hlc.Timestamp // how far the former primary has sealed, or hlc.Max if it has dropped the collection
 	Gaps    []takedown.Interval
 	Moved   []string // its names that mean another collection there, or none
+	// BansOf, unless empty, had one of its names. That one's bans were not copied, since some may be from after it lost the name there.
+	BansOf string
 }
 
 // promotedReply describes a cluster whose store was a standby.
@@ -86,11 +88,18 @@ func (c Client) RepeatTakedowns(ctx context.Context, old blob.Store, report func
 	}
 	r := repeater{c, old, there, &catalog.Catalog{Collections: promoted.Collections, Moves: promoted.Moves}, promoted.Failovers[earlier]}
 	for _, id := range slices.Sorted(maps.Keys(r.failover.Logs)) {
-		targets := r.targets(id)
+		original, err := r.original(ctx, id)
+		if err != nil {
+			return err
+		}
+		if original == nil {
+			continue
+		}
+		targets := r.targets(original)
 		if len(targets) == 0 {
 			continue
 		}
-		if err := r.repeat(ctx, id, targets); err != nil {
+		if err := r.repeat(ctx, original, targets); err != nil {
 			return fmt.Errorf("collection %q: %w", targets[0].Name, err)
 		}
 		for _, t := range targets {
@@ -114,37 +123,50 @@ type lostTarget struct {
 	def *catalog.Collection
 	// since is when its clients began to write to it, or zero if nothing can tell a relisting from a row that came back.
 	since hlc.Timestamp
+	// until is when the former primary moved the name by which this collection is an heir, or hlc.Max.
+	until hlc.Timestamp
 }
 
-// targets returns a promoted collection, unless it has been dropped, and then those that now have its names.
-func (r repeater) targets(id catalog.ID) (targets []*lostTarget) {
-	promoted := r.here.Get(id)
+// targets returns a promoted collection, unless it has been dropped, and then its heirs: those that now have its names.
+func (r repeater) targets(original *catalog.Collection) (targets []*lostTarget) {
+	id, promoted := original.ID, r.here.Get(original.ID)
+	names := append([]string{original.Name}, original.Naming.Aliases...)
 	if promoted != nil {
-		t := &lostTarget{Repeated{Name: promoted.Name}, promoted, r.failover.Logs[id].At}
-		for _, name := range append([]string{promoted.Name}, promoted.Naming.Aliases...) {
+		t := &lostTarget{Repeated{Name: promoted.Name}, promoted, r.failover.Logs[id].At, hlc.Max}
+		for _, name := range names {
 			if holder := r.there.Resolve(name); holder == nil || holder.ID != id {
 				t.Moved = append(t.Moved, name)
 			}
 		}
 		targets = append(targets, t)
 	}
+	left := func(move catalog.Move) bool { return move.From == id && move.Version > r.failover.Version }
 	for _, move := range r.here.Moves {
-		heir := r.here.Resolve(move.Name)
-		known := func(t *lostTarget) bool { return t.def == heir }
-		if move.From != id || move.Version <= r.failover.Version || heir == nil || slices.ContainsFunc(targets, known) {
+		if left(move) {
+			names = append(names, move.Name)
+		}
+	}
+	for _, name := range names {
+		heir := r.here.Resolve(name)
+		if heir == nil || slices.ContainsFunc(targets, func(t *lostTarget) bool { return t.def == heir }) {
 			continue
 		}
-		t := &lostTarget{Repeated: Repeated{Name: heir.Name}, def: heir}
+		t := &lostTarget{Repeated{Name: heir.Name}, heir, 0, hlc.Max}
 		// Only the promoted collection can say which keys were listed again before the move.
-		if moves := r.here.MovesOf(move.Name); promoted != nil && moves[len(moves)-1] == move {
-			t.since = move.Taken
+		moves := r.here.MovesOf(name)
+		if n := len(moves); promoted != nil && n > 0 && left(moves[n-1]) && heir.Schema.Key.Type == promoted.Schema.Key.Type {
+			t.since = moves[n-1].Taken
+		}
+		moves = r.there.MovesOf(name)
+		if i := slices.IndexFunc(moves, left); i >= 0 && moves[i].Records == "" {
+			t.until, t.Moved, t.BansOf = cmp.Or(moves[i].Left, moves[i].At), []string{name}, original.Name
 		}
 		targets = append(targets, t)
 	}
 	return targets
 }
 
-// original returns a promoted collection as the former primary last had it.
+// original returns a promoted collection, or nil if both clusters have dropped it, and the former primary has forgotten it and its deletes.
 func (r repeater) original(ctx context.Context, id catalog.ID) (*catalog.Collection, error) {
 	if def := cmp.Or(r.here.Get(id), r.there.Get(id)); def != nil {
 		return def, nil
@@ -153,15 +175,11 @@ func (r repeater) original(ctx context.Context, id catalog.ID) (*catalog.Collect
 	if i := slices.IndexFunc(all, func(def *catalog.Collection) bool { return def.ID == id }); i >= 0 {
 		return all[i], err
 	}
-	return nil, cmp.Or(err, failure.NotFound.Errorf("both clusters have dropped the collection that had its name, and the former primary has forgotten it"))
+	return nil, err
 }
 
-func (r repeater) repeat(ctx context.Context, id catalog.ID, targets []*lostTarget) error {
-	def, err := r.original(ctx, id)
-	if err != nil {
-		return err
-	}
-	through := hlc.Max
+func (r repeater) repeat(ctx context.Context, def *catalog.Collection, targets []*lostTarget) (err error) {
+	id, through := def.ID, hlc.Max
 	if !r.there.Dropped(id) {
 		v, err := view.Latest(ctx, r.old, id)
 		if err != nil {
@@ -171,6 +189,9 @@ func (r repeater) repeat(ctx context.Context, id catalog.ID, targets []*lostTarg
 	}
 	for _, t := range targets {
 		t.Through = through
+		if t.BansOf != "" {
+			continue
+		}
 		if t.Bans, err = r.client.ImportBans(ctx, t.def.Name, ban.NewLedger(r.old, def.RecordName()).Source()); err != nil {
 			return err
 		}
@@ -195,22 +216,30 @@ func (r repeater) repeat(ctx context.Context, id catalog.ID, targets []*lostTarg
 	return r.deleteLost(ctx, id, targets, lost)
 }
 
-// deleteLost applies some of a promoted collection's lost deletes. A key that it has listed again is spared in its heirs too.
+// deleteLost applies some of a promoted collection's lost deletes. A key that may have been listed again there is only named in its heirs.
 func (r repeater) deleteLost(ctx context.Context, id catalog.ID, targets []*lostTarget, lost []takedown.Entry) error {
+	inDoubt := map[takedown.Digest]bool{}
 	for _, t := range targets {
-		if len(lost) == 0 {
-			break
+		bySince := map[hlc.Timestamp][]takedown.Entry{}
+		for _, e := range lost {
+			switch {
+			case t.def.ID != id && (e.Time > t.until || e.Cause.Clears()): // That was no takedown under the name.
+			case inDoubt[e.Key]:
+				bySince[0] = append(bySince[0], e)
+			default:
+				bySince[t.since] = append(bySince[t.since], e)
+			}
 		}
-		var done deleteLostReply
-		if err := r.client.call(ctx, "delete-lost", deleteLostRequest{t.def.ID, t.since, takedown.Marshal(lost)}, &done, nil); err != nil {
-			return err
+		for _, since := range slices.Sorted(maps.Keys(bySince)) {
+			var done deleteLostReply
+			if err := r.client.call(ctx, "delete-lost", deleteLostRequest{t.def.ID, since, takedown.Marshal(bySince[since])}, &done, nil); err != nil {
+				return err
+			}
+			t.Deleted, t.Spared = t.Deleted+done.Deleted, append(t.Spared, done.Spared...)
+			for i := 0; i < len(done.InDoubt) && t.def.ID == id; i++ {
+				inDoubt[done.InDoubt[i]] = true
+			}
 		}
-		t.Deleted, t.Spared = t.Deleted+done.Deleted, append(t.Spared, done.Spared...)
-		relisted := map[takedown.Digest]bool{}
-		for _, digest := range done.Digests {
-			relisted[digest] = t.def.ID == id
-		}
-		lost = slices.DeleteFunc(lost, func(e takedown.Entry) bool { return relisted[e.Key] })
 	}
 	return nil
 }
@@ -224,7 +253,7 @@ type deleteLostRequest struct {
 type deleteLostReply struct {
 	Deleted int
 	Spared  []string
-	Digests []takedown.Digest // of the spared keys
+	InDoubt []takedown.Digest // see gateway.LostDeletes
 }
 
 func (s *Server) deleteLost(ctx context.Context, r deleteLostRequest, out reply) error {
@@ -238,13 +267,13 @@ func (s *Server) deleteLost(ctx context.Context, r deleteLostRequest, out reply)
 	for _, e := range entries {
 		lost[e.Key] = true
 	}
-	deleted, spared, err := s.Gateway.DeleteLost(ctx, def, lost, r.Since)
+	found, err := s.Gateway.DeleteLost(ctx, def, lost, r.Since)
 	if err != nil {
 		return err
 	}
-	done := deleteLostReply{Deleted: deleted}
-	for _, key := range spared {
-		done.Spared, done.Digests = append(done.Spared, key.Spell(def.Schema.Key.Type)), append(done.Digests, takedown.DigestOf(key))
+	done := deleteLostReply{Deleted: found.Deleted, InDoubt: slices.Collect(maps.Keys(found.InDoubt))}
+	for _, key := range found.Spared {
+		done.Spared = append(done.Spared, key.Spell(def.Schema.Key.Type))
 	}
 	return out.answer(done)
 }

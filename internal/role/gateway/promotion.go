@@ -142,33 +142,60 @@ func (o Opener) deleteBannedRows(ctx context.Context, def *catalog.Collection) e
 	return err
 }
 
-// DeleteLost deletes the rows whose keys a former primary took down in a lost interval. It spares and returns the keys that have been
+// LostDeletes says what became of a former primary's takedowns.
+type LostDeletes struct {
+	Deleted int
+	Spared  []schema.Key
+	// InDoubt has the keys that may have been listed again here, whether or not they still have rows.
+	InDoubt map[takedown.Digest]bool
+}
+
+// DeleteLost deletes the rows whose keys a former primary took down in a lost interval. It spares the keys that have been
 // listed since some time, or all of them if that is zero. Only digests are on record, so it scans the collection's keys.
-func (g *Gateway) DeleteLost(ctx context.Context, def *catalog.Collection, lost map[takedown.Digest]bool, at hlc.Timestamp) (deleted int, spared []schema.Key, _ error) {
+func (g *Gateway) DeleteLost(ctx context.Context, def *catalog.Collection, lost map[takedown.Digest]bool, since hlc.Timestamp) (done LostDeletes, err error) {
+	if since == 0 {
+		done.Spared, err = g.liveKeysAmong(ctx, def, lost)
+		return done, err
+	}
 	ctx = audit.WithCause(Decoded(ctx, "", def), audit.NewCause(audit.Returned, "", "repeats a delete that the former primary had committed"))
 	// A key that has been deleted here too no longer has the row that came back, whatever kind of write has listed it since.
-	repeated := map[takedown.Digest]bool{}
-	if at == 0 {
-		repeated = lost
-	} else if _, _, err := g.eachDelete(ctx, def, at, func(e takedown.Entry, _ *schema.Key) error {
+	done.InDoubt = map[takedown.Digest]bool{}
+	_, _, err = g.eachDelete(ctx, def, since, func(e takedown.Entry, _ *schema.Key) error {
 		if lost[e.Key] {
-			repeated[e.Key] = true
+			done.InDoubt[e.Key] = true
 		}
 		return nil
-	}); err != nil {
-		return 0, nil, err
+	})
+	if err != nil {
+		return done, err
 	}
-	err := g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
+	err = g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
 		keys = slices.DeleteFunc(keys, func(key schema.Key) bool {
 			digest := takedown.DigestOf(key)
-			if repeated[digest] {
-				spared = append(spared, key)
+			if done.InDoubt[digest] {
+				done.Spared = append(done.Spared, key)
 			}
-			return !lost[digest] || repeated[digest]
+			return !lost[digest] || done.InDoubt[digest]
 		})
-		relisted, err := g.deleteReturned(ctx, def, keys, relisting{deleted: at, since: at})
-		deleted, spared = deleted+len(keys)-len(relisted), append(spared, relisted...)
+		relisted, err := g.deleteReturned(ctx, def, keys, relisting{deleted: since, since: since})
+		done.Deleted, done.Spared = done.Deleted+len(keys)-len(relisted), append(done.Spared, relisted...)
+		for _, key := range relisted {
+			done.InDoubt[takedown.DigestOf(key)] = true
+		}
 		return err
 	})
-	return deleted, spared, err
+	return done, err
+}
+
+// liveKeysAmong returns the keys that have rows, and whose digests are in a set, as keys of either type.
+func (g *Gateway) liveKeysAmong(ctx context.Context, def *catalog.Collection, digests map[takedown.Digest]bool) (live []schema.Key, _ error) {
+	err := g.eachKeyPage(ctx, def, func(keys []schema.Key) error {
+		for _, key := range keys {
+			if other, exists := key.OfOtherType(def.Schema.Key.Type); digests[takedown.DigestOf(key)] || exists && digests[takedown.DigestOf(other)] {
+				live = append(live, key)
+			}
+		}
+		return nil
+	})
+	return live, err
 }
