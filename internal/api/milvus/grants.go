@@ -3,6 +3,7 @@ package milvus
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
@@ -22,8 +23,14 @@ func (s *server) operatePrivilegeV2(ctx context.Context, r *milvuspb.OperatePriv
 	if err != nil {
 		return nil, err
 	}
-	// A collection may be granted by one name and revoked by another.
-	subject := accessSubject{name: "grant:" + role + ":" + privilege, detail: ":" + database + ":" + collection, parties: []accessSubject{roleSubject(role)}}
+	subject := accessSubject{
+		name: fmt.Sprintf("grant:%s:%s:%s:%s", role, privilege, database, collection),
+		synonym: func(c *catalog.Catalog) string { // A collection may be granted by one name and revoked by another.
+			scope, _ := c.ScopeOf(database, collection)
+			return fmt.Sprintf("grant:%s:%s:%d/%d", role, privilege, scope.Database, scope.Collection)
+		},
+		parties: []string{roleSubject(role).name, catalog.JoinName(database, collection), catalog.DatabaseDropName(database)},
+	}
 	if r.Type == milvuspb.OperatePrivilegeType_Revoke {
 		made := func(c *catalog.Catalog) uint64 { return c.GrantedIn(role, privilege, database, collection) }
 		return s.removeAccess(ctx, subject, made, func(c *catalog.Catalog) error { return c.Revoke(role, privilege, database, collection) })
@@ -65,9 +72,9 @@ func (s *server) operatePrivilege(ctx context.Context, r *milvuspb.OperatePrivil
 	case object == collectionObject && privilege == catalog.Everything:
 		privilege = "CollectionAdmin"
 	case ops.NeedsCluster(privilege):
-		usual := request.DbName == "" || request.DbName == catalog.DefaultDatabase || request.DbName == catalog.Everything
-		if !usual && r.Type == milvuspb.OperatePrivilegeType_Grant {
-			return nil, invalid("%s holds in every database, and cannot be granted on %.80q alone; give the database *", privilege, request.DbName)
+		database := cmp.Or(request.DbName, databaseOf(ctx))
+		if database != catalog.DefaultDatabase && database != catalog.Everything && r.Type == milvuspb.OperatePrivilegeType_Grant {
+			return nil, invalid("%s holds in every database, and cannot be granted on %.80q alone; give the database *", privilege, database)
 		}
 		request.DbName = catalog.Everything
 	}

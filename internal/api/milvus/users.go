@@ -29,22 +29,29 @@ func checkAccessName(kind, name string) error {
 
 // accessSubject is what a call adds or removes.
 type accessSubject struct {
-	// name is the same however a call spells the subject. It has a colon, so it is not the name of a collection.
-	name    string
-	detail  string // the rest of the request
-	parties []accessSubject
+	// name is that of its removals in the catalog. It has a colon, so it is not the name of a collection.
+	name string
+	// synonym, unless nil, returns a second name, which is the same however the call spells the subject.
+	synonym func(*catalog.Catalog) string
+	// parties are the names of the users, roles, collections and databases that it refers to. A user or a role has none.
+	parties []string
 }
 
 func userSubject(name string) accessSubject { return accessSubject{name: "user:" + name} }
 func roleSubject(name string) accessSubject { return accessSubject{name: "role:" + name} }
 
-// addAccess applies an edit that gives rights, unless the call may be older than a removal of its subject, or of a user or role that it names.
+// addAccess applies an edit that gives rights, unless the call may be older than a removal of its subject, or of one of its parties.
 func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
-	return success, s.guardAddition(ctx, "add "+subject.name+subject.detail, func(attempt addition) error {
+	return success, s.guardAddition(ctx, "add "+subject.name, func(attempt addition) error {
 		return s.gateway.ChangeDatabases(ctx, func(c *catalog.Catalog) error {
 			err := cmp.Or(edit(c), attempt.check(c.DropsOf(subject.name)))
+			if subject.synonym != nil {
+				err = cmp.Or(err, attempt.check(c.DropsOf(subject.synonym(c))))
+			}
 			for _, party := range subject.parties {
-				err = cmp.Or(err, attempt.check(c.DropsOf(party.name)))
+				if !attempt.retry.RepeatsOnly { // Nothing dates such a call, so any drop would stop it for good.
+					err = cmp.Or(err, attempt.check(c.DropsOf(party)))
+				}
 			}
 			return err
 		})
@@ -54,19 +61,26 @@ func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func
 // removeAccess applies an edit that takes rights away. So that a late call spares what came after it, made returns
 // a version of the catalog that is no earlier than the making of what the edit would remove, or 0 if there is no such thing.
 func (s *server) removeAccess(ctx context.Context, subject accessSubject, made func(*catalog.Catalog) uint64, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
-	return success, s.guardRemoval(ctx, "remove "+subject.name+subject.detail, func(attempt removal) error {
+	return success, s.guardRemoval(ctx, "remove "+subject.name, func(attempt removal) error {
 		return s.layer.Users.Revoke(ctx, func(c *catalog.Catalog) error {
-			err := attempt.check(made(c), c.DropsOf(subject.name))
-			if errors.Is(err, errAlreadyApplied) && made(c) != 0 && sdkretry.Has(ctx, sdkretry.KeepsRequestID) {
-				return errResent("its retry ID may be left over from an earlier call; if it is still wanted, give it a new one")
+			earlier, isRight := c.DropsOf(subject.name), subject.parties != nil
+			if isRight && attempt.retry.RepeatsOnly { // Nothing dates such a call, and a late revocation errs on the safe side.
+				earlier = nil
 			}
-			if errors.Is(err, errAlreadyApplied) {
+			switch err := attempt.check(made(c), earlier); {
+			case !errors.Is(err, errAlreadyApplied):
+				if err != nil && made(c) != 0 {
+					return err
+				}
+			case made(c) != 0 && (isRight || sdkretry.Has(ctx, sdkretry.KeepsRequestID)):
+				return errResent("its retry ID has been used, and what it removes has been set since; if it is still wanted, give it a new ID")
+			default:
 				return nil // That attempt may not have waited for the gateways.
 			}
-			if err != nil && made(c) != 0 {
-				return err
-			}
 			c.RecordDrop(subject.name, attempt.idempotencyKey())
+			if subject.synonym != nil {
+				c.RecordDrop(subject.synonym(c), 0)
+			}
 			return edit(c)
 		})
 	})
@@ -135,7 +149,7 @@ func (s *server) changePassword(ctx context.Context, name, old, password string)
 	if s.layer.Users.CheckPassword(ctx, before.PasswordHash, password) == nil { // A repeat would undo nothing.
 		made = func(*catalog.Catalog) uint64 { return 0 }
 	}
-	return s.removeAccess(ctx, accessSubject{name: "password:" + name}, made, func(c *catalog.Catalog) error {
+	return s.removeAccess(ctx, accessSubject{name: "password:" + name, parties: []string{userSubject(name).name}}, made, func(c *catalog.Catalog) error {
 		u, err := c.User(name)
 		if err != nil || u.PasswordHash != before.PasswordHash {
 			return failure.Invalid.Errorf("user %q was dropped, or its password changed, during this call", name)
@@ -259,7 +273,7 @@ func (s *server) operateUserRole(ctx context.Context, r *milvuspb.OperateUserRol
 	if err := cmp.Or(checkAccessName("user", r.Username), checkAccessName("role", r.RoleName)); err != nil {
 		return nil, err
 	}
-	subject := accessSubject{name: "member:" + r.Username + ":" + r.RoleName, parties: []accessSubject{userSubject(r.Username), roleSubject(r.RoleName)}}
+	subject := accessSubject{name: "member:" + r.Username + ":" + r.RoleName, parties: []string{userSubject(r.Username).name, roleSubject(r.RoleName).name}}
 	made := func(c *catalog.Catalog) uint64 {
 		if u, err := c.User(r.Username); err == nil && slices.Contains(u.Roles, r.RoleName) {
 			return u.RoleGrantedIn

@@ -229,6 +229,11 @@ func (c *Catalog) Grant(role string, g Grant) error {
 	if grants >= maxGrants {
 		return failure.Invalid.Errorf("a cluster may have %d grants; grant groups of privileges, or whole databases", maxGrants)
 	}
+	for i, old := range r.Grants { // A collection's own name, once granted on, no longer stands for the one that had it before.
+		if old.Privilege == g.Privilege && old.Named == g.Named && c.Named(g.Named) != nil {
+			r.Grants[i].Named = ""
+		}
+	}
 	g.Version = c.Version
 	r.Grants = append(r.Grants, g)
 	return nil
@@ -240,23 +245,19 @@ func (c *Catalog) Revoke(role, privilege, database, collection string) error {
 	if err != nil {
 		return err
 	}
-	r.Grants = slices.DeleteFunc(r.Grants, c.revokedBy(r, privilege, database, collection))
+	r.Grants = slices.DeleteFunc(r.Grants, c.revokedBy(privilege, database, collection))
 	if database == Everything {
 		_, err = c.ScopeOf(database, collection)
 	}
 	return err
 }
 
-// revokedBy returns the test of which of a role's grants Revoke removes. A collection's own
-// name, if it has a grant, no longer stands for the collection that had that name before.
-func (c *Catalog) revokedBy(r *Role, privilege, database, collection string) func(Grant) bool {
+// revokedBy returns the test of which of a role's grants Revoke removes.
+func (c *Catalog) revokedBy(privilege, database, collection string) func(Grant) bool {
 	scope, missing := c.ScopeOf(database, collection)
-	inScope := func(g Grant) bool { return g.Privilege == privilege && missing == nil && g.Scope == scope }
-	name := JoinName(database, collection)
-	if c.Named(name) != nil && slices.ContainsFunc(r.Grants, inScope) {
-		return inScope
+	return func(g Grant) bool {
+		return g.Privilege == privilege && (missing == nil && g.Scope == scope || g.Named == JoinName(database, collection))
 	}
-	return func(g Grant) bool { return inScope(g) || g.Privilege == privilege && g.Named == name }
 }
 
 // GrantedIn returns the latest Version of the grants that Revoke would remove, or 0.
@@ -265,7 +266,7 @@ func (c *Catalog) GrantedIn(role, privilege, database, collection string) (versi
 	if err != nil {
 		return 0
 	}
-	revoked := c.revokedBy(r, privilege, database, collection)
+	revoked := c.revokedBy(privilege, database, collection)
 	for _, g := range r.Grants {
 		if revoked(g) {
 			version = max(version, g.Version)

@@ -133,9 +133,12 @@ func (c *Catalog) DropDatabase(name string, call uint64) error {
 		return failure.Invalid.Errorf("database %q is not empty; first drop its %d collections, such as %q", name, len(left), left[0].Name)
 	}
 	c.Databases = slices.DeleteFunc(c.Databases, func(d Database) bool { return d.Name == name })
-	c.RecordDrop(name+".", call)
+	c.RecordDrop(DatabaseDropName(name), call)
 	return nil
 }
 
 // DatabaseDrops is DropsOf for a database.
-func (c *Catalog) DatabaseDrops(name string) []Drop { return c.DropsOf(name + ".") }
+func (c *Catalog) DatabaseDrops(name string) []Drop { return c.DropsOf(DatabaseDropName(name)) }
+
+// DatabaseDropName returns the name under which a database's drops are recorded.
+func DatabaseDropName(database string) string { return database + "." }
