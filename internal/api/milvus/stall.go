@@ -28,6 +28,9 @@ import (
 // commitWait is how long that reply is held. Its margin is the time that an insert takes to reach its shard's leader.
 const commitWait = protocol.MinStall + 10*time.Millisecond
 
+// datingError exceeds the most by which a REST connection, or a send time, dates a request too early.
+const datingError = sdkretry.TransitJitter + 5*time.Millisecond
+
 // watchForStall says when an attempt that has just arrived will count as stalled.
 func (c *writeCall) watchForStall(target *collection) {
 	g := c.server.gateway
@@ -44,10 +47,13 @@ func (c *writeCall) watchForStall(target *collection) {
 	}
 }
 
-// outwaitStalls holds the reply to a delete, if no lease does.
+// outwaitStalls holds the reply to a delete, if no lease does. It is also held just after this gateway has
+// stalled, until a relisting that follows the reply can be told from one that waited for the stall.
 func (s *server) outwaitStalls(ctx context.Context) {
 	if s.gateway.HasStatelessGateways() {
 		_ = wait.Sleep(ctx, commitWait) // The delete stands even if its caller has gone.
+	} else if s.callers.JustStalled() {
+		_ = wait.Sleep(ctx, datingError)
 	}
 }
 

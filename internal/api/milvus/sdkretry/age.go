@@ -188,22 +188,37 @@ func (t *Tracker) allowForPause(ctx context.Context, call *Age) {
 	if overREST {
 		call.Received = request.started
 	}
-	if began := t.pauses.justStalled(call.Arrived); !began.IsZero() {
-		call.Received = earlier(call.Received, later(began, later(request.notBefore, call.soonestArrival())))
+	notBefore := later(request.notBefore, call.stickyIDMade(ctx))
+	soonest := later(notBefore, call.soonestArrival())
+	if began := t.pauses.justStalled(call.Arrived, soonest); !began.IsZero() {
+		call.Received = earlier(call.Received, later(began, soonest))
 	}
-	began, ended := t.pauses.recent(call.Arrived)
+	call.StalledSince, _ = t.pauses.recent(call.Arrived)
+	began, ended := t.pauses.recentAfter(call.Arrived, notBefore)
 	if began.IsZero() {
 		return
 	}
-	call.StalledSince = began
 	if !call.Client.ClockMeasured || suspendedBetween(began, ended) { // A client's clock is measured against the monotonic one.
-		// Only a REST connection shows that a request is more recent than the pause.
-		call.Earliest = earlier(call.Earliest, later(began, request.notBefore))
+		call.Earliest = earlier(call.Earliest, later(began, notBefore))
 	}
 	call.Strict = call.Earliest.Before(ended)
 	if call.Strict {
 		call.mayDateFrom(call.Earliest)
 	}
+}
+
+// stickyIDMade returns when the retry ID of a call with no send time was made, or zero. Even one that is left over was made before the call was sent.
+func (c *Age) stickyIDMade(ctx context.Context) time.Time {
+	if c.SendTime != 0 {
+		return time.Time{}
+	}
+	made := stickyIDOf(ctx).made
+	made = min(made, correctSendTime(header(ctx, "identifier"), made, c.Arrived)) // The clock may be fast, or its correction late.
+	age := c.Arrived.Sub(made.Time())
+	if made == 0 || age < 0 {
+		return time.Time{}
+	}
+	return c.Arrived.Add(-age)
 }
 
 // soonestArrival returns a time before which the attempt cannot have reached this machine, or zero unless its client's clock has been measured.

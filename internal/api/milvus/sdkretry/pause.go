@@ -80,18 +80,28 @@ func (d *pauseDetector) stalledUntil(now time.Time) bool {
 	return !d.lastBeat.IsZero() && now.Sub(d.lastBeat) >= protocol.MinStall
 }
 
-// justStalled returns the start of the stalls whose requests may still be arriving, or the zero time.
-func (d *pauseDetector) justStalled(now time.Time) time.Time {
+// justStalled returns the start of the stalls that a request may have waited for, if it was not sent before some time. It returns the zero time if there are none.
+func (d *pauseDetector) justStalled(now, notBefore time.Time) time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch {
-	case len(d.stalls) > 0:
-		return d.stalls[0].began
+	switch stalls := endingAfter(d.stalls, notBefore); {
+	case len(stalls) > 0:
+		return stalls[0].began
 	case d.stalledUntil(now):
 		return d.lastBeat
 	}
 	return time.Time{}
 }
+
+func endingAfter(pauses []pause, t time.Time) []pause {
+	for len(pauses) > 0 && pauses[0].ended.Before(t) && !suspendedBetween(pauses[0].began, pauses[0].ended) {
+		pauses = pauses[1:]
+	}
+	return pauses
+}
+
+// JustStalled reports whether a call that arrives now may be dated from a stall of this process.
+func (t *Tracker) JustStalled() bool { return !t.pauses.justStalled(time.Now(), time.Time{}).IsZero() }
 
 // suspendedBetween reports whether the machine may have been suspended. Only the wall clock shows that.
 func suspendedBetween(from, to time.Time) bool {
@@ -100,13 +110,18 @@ func suspendedBetween(from, to time.Time) bool {
 
 // recent returns the span of the pauses whose requests may still be arriving, or zero times.
 func (d *pauseDetector) recent(now time.Time) (began, ended time.Time) {
+	return d.recentAfter(now, time.Time{})
+}
+
+// recentAfter is recent for a request that was not sent before some time.
+func (d *pauseDetector) recentAfter(now, notBefore time.Time) (began, ended time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.pausedUntil(now) { // A request can be read before the first beat after the pause.
 		began, ended = d.lastBeat, now
 	}
-	if len(d.pauses) > 0 {
-		began, ended = d.pauses[0].began, later(ended, d.pauses[len(d.pauses)-1].ended)
+	if pauses := endingAfter(d.pauses, notBefore); len(pauses) > 0 {
+		began, ended = pauses[0].began, later(ended, pauses[len(pauses)-1].ended)
 	}
 	return began, ended
 }
