@@ -52,12 +52,20 @@ Both cures only wait for longer, so neither lets a history pass that did not bef
 Judging the youngest was our first idea, and was dropped: it passes a test sooner, which leaves more threads behind.
 The hold is at most 1 s, and only for a request that several threads have made at once in the last 30 s. The first time that three do, it is 500 ms. Such an insert is then stopped by any takedown of its keys during the hold.
 
+### The test that left its lateness to the interpreter
+
+That test later failed CI again. Its threads were as late as Python's interpreter and the host made them, with no bound, so it asserted that the second open case never happens.
+No gateway can ensure that: a thread that has been overtaken sends the same bytes, after the same sleeps, as another's real retry. Passing it could erase a later listing.
+
+Two tests with set lateness replace it. On a simulated clock, six threads take turns for 30 s, late by up to 110 ms in four patterns, and no call may be stopped. We ran it once with 100 seeds for each pattern, and keep 25.
+On a cluster, five threads join a sixth that is away, and neither a takedown nor a listing may fail. The old test let listings fail. At 624ed7e the new one fails in its first pattern, on the listing.
+
 ## Tests
 
 `test_three_identical_relistings_beside_a_takedown` is expected to fail. So is `test_ordinary_work_with_identical_calls_at_once`, which now usually passes: by our estimate,
 its random calls meet the first case in one run of twenty. A run six times as long had no failure.
 
-These must pass: `test_identical_calls_from_threads_that_are_short_of_processor_time`, `test_ordinary_work_with_identical_updates_at_once`, `TestIdenticalNewCallsAllPass`, `TestIdenticalNewCallsPassWhenTheyKeepJoining`, `TestRetriesThatKeepJoiningDoNotPass`,
+These must pass: `test_identical_calls_from_threads_that_are_late`, `TestNoCallOfThreadsThatAreLateWithinTheHoldIsStopped`, `test_ordinary_work_with_identical_updates_at_once`, `TestIdenticalNewCallsAllPass`, `TestIdenticalNewCallsPassWhenTheyKeepJoining`, `TestRetriesThatKeepJoiningDoNotPass`,
 `TestAnAttemptThatAppliesAtOnceTakesNoCallsPlace` and `TestAPromptCallFinishesItsPartialWriteUnderTheSameName`.
 
 ## Cost
