@@ -26,9 +26,21 @@ The call had failed more often than that, so in every round it slept as long as 
 | Give the copy to any attempt | The call may have ended through another gateway, and a later call's retry would inherit its count. So only an attempt that the home has counted, or that arrives before the test could have ended, may use it |
 | Copy the tests of several threads too | Nothing says which of their answers were delivered |
 
+### Other timeouts
+
+We read every timeout of a second or less on the path of a call.
+
+| Wait | What an own stall did | Now |
+|---|---|---|
+| The pings that mark a gateway as too slow to ask | Marked a healthy home for a second | They leave out the pings that this node stalled in |
+| The dry run of a write that spans shards | Let one shard apply a write that another then stopped | It leaves out stalls |
+| The time of a successor's logs | Could refuse a true copy | The same |
+| Hedges, the key directory, the check for leases, clock votes, pending rows | A slower path, or a vote that is rightly dropped | Unchanged |
+| The look for a key with quotes, and the dry run in a name's earlier holder | The check is given up after 500 ms, and 1 s | Unchanged |
+
 ## Tests
 
-`TestARunningTimeoutLeavesOutAStall`, `TestANewCallKeepsItsCountAndDateWhenItsHomeFails`, `TestIdenticalNewCallsOutwaitAPausedHome` and `test_a_stall_in_mid_challenge_fails_no_new_call`.
+`TestARunningTimeoutLeavesOutAStall`, `TestALinkIsNotBlamedForThisNodesStall`, `TestANewCallKeepsItsCountAndDateWhenItsHomeFails`, `TestIdenticalNewCallsOutwaitAPausedHome` and `test_a_stall_in_mid_challenge_fails_no_new_call`.
 `TestNoRetryPassesWhenItsHomeFails` and `TestARetryInheritsNoCountFromACallThatEndedElsewhere` guard the other side.
 
 ## Cost

@@ -1,8 +1,10 @@
 package milvus
 
 import (
+	"context"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
@@ -56,5 +58,26 @@ func TestAChallengeKeepsTheDateOfAStalledInsert(t *testing.T) {
 		if early := sent.Sub(second.verified().Earliest); early < 0 || early > 5*ms {
 			t.Errorf("an insert that was sent %v into a stall is dated %v early", stalledBefore, early)
 		}
+	}
+}
+
+// Bug 2003. A REST connection dates the relisting that follows up to 20 ms early.
+func TestADeleteThatEndsAStallIsHeld(t *testing.T) {
+	for _, stalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, s := newStub(t)
+			running, stall := context.WithCancel(t.Context())
+			defer stall()
+			go s.callers.Run(running)
+			if stalled {
+				stall()
+			}
+			time.Sleep(time.Second)
+			began := time.Now()
+			s.outwaitStalls(t.Context())
+			if held := time.Since(began); stalled && held <= 20*time.Millisecond || !stalled && held > 0 {
+				t.Errorf("the reply was held for %v (stalled: %v)", held, stalled)
+			}
+		})
 	}
 }

@@ -64,7 +64,7 @@ func (c *Client) measureLink(ctx context.Context, p *Peer) {
 		if p.slowLink.Load() {
 			limit /= 2
 		}
-		if link.Delay >= max(optionalDelay, 2*limit) {
+		if link.Delay-link.Own >= max(optionalDelay, 2*limit) {
 			p.noteTooSlow()
 		}
 		slow := link.Delay >= limit

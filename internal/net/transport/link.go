@@ -47,6 +47,8 @@ type Link struct {
 	// Loss is the part of Delay that came from pings which took as long as a lost packet does, although
 	// this node kept running meanwhile. A shortage of CPU on this node does not add to it.
 	Loss time.Duration
+	// Own is the part of Delay that came from pings during which this node stalled.
+	Own time.Duration
 	// Up says that the peer has just answered.
 	Up bool
 }
@@ -54,23 +56,25 @@ type Link struct {
 // LinkMeter works out a Link from the results of pings. It has no clock, so that the simulator
 // can use it. Times are elapsed, from any origin. The zero value is ready to use.
 type LinkMeter struct {
-	samples   []pingSample // oldest first
-	sum, lost time.Duration
-	fastUntil time.Duration
+	samples        []pingSample // oldest first
+	sum, lost, own time.Duration
+	fastUntil      time.Duration
 }
 
-// pingSample is one answer. Its lost is either all of took, or zero; see Link.Loss.
-type pingSample struct{ answered, took, lost time.Duration }
+// pingSample is one answer. Its lost and own are each either all of took, or zero; see Link.
+type pingSample struct{ answered, took, lost, own time.Duration }
 
 // Answered records the answer to a ping that was due at an earlier time. If stalled is set,
 // this node was not running for part of that time.
 func (m *LinkMeter) Answered(due, now time.Duration, stalled bool) {
 	sample := pingSample{answered: now, took: min(now-due, maxSample)}
-	if sample.took == maxSample && !stalled {
+	if stalled {
+		sample.own = sample.took
+	} else if sample.took == maxSample {
 		sample.lost = sample.took
 	}
 	m.samples = append(m.samples, sample)
-	m.sum, m.lost = m.sum+sample.took, m.lost+sample.lost
+	m.sum, m.lost, m.own = m.sum+sample.took, m.lost+sample.lost, m.own+sample.own
 	if sample.took >= latePing {
 		m.fastUntil = now + linkWindow
 	}
@@ -93,12 +97,12 @@ func (m *LinkMeter) Link(now time.Duration) Link {
 		return Link{}
 	}
 	count := time.Duration(max(n, minSamples))
-	return Link{Delay: m.sum / count, Loss: m.lost / count, Up: now < m.samples[n-1].answered+downAfter}
+	return Link{Delay: m.sum / count, Loss: m.lost / count, Own: m.own / count, Up: now < m.samples[n-1].answered+downAfter}
 }
 
 func (m *LinkMeter) expire(now time.Duration) {
 	for len(m.samples) > 0 && now >= m.samples[0].answered+linkWindow {
-		m.sum, m.lost = m.sum-m.samples[0].took, m.lost-m.samples[0].lost
+		m.sum, m.lost, m.own = m.sum-m.samples[0].took, m.lost-m.samples[0].lost, m.own-m.samples[0].own
 		m.samples = m.samples[1:]
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
 	"github.com/parcelbright/tidewater/internal/base/panics"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -98,7 +99,7 @@ func (g *Gateway) successorTime(ctx context.Context, def *catalog.Collection) hl
 	if next == nil {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, successorTimeWait)
+	ctx, cancel := wait.WithRunningTimeout(ctx, successorTimeWait)
 	defer cancel()
 	at, err := g.Now(ctx, next.ID)
 	if err != nil {

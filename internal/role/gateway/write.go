@@ -11,6 +11,7 @@ import (
 	"github.com/parcelbright/tidewater/internal/base/failpoint"
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/hlc"
+	"github.com/parcelbright/tidewater/internal/base/wait"
 	"github.com/parcelbright/tidewater/internal/cluster/protocol"
 	"github.com/parcelbright/tidewater/internal/cluster/serving"
 	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
@@ -173,7 +174,7 @@ const dryRunTimeout = 200 * time.Millisecond
 // dryRun returns an error if some shard says that its part would be superseded. Nothing depends
 // on a shard that does not answer, since each checks its part again when it comes to apply it.
 func dryRun(ctx context.Context, c *serving.Collection, parts []schema.Write, retry shardclient.Retry, bans protocol.BanMode) error {
-	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
+	ctx, cancel := wait.WithRunningTimeout(ctx, dryRunTimeout)
 	defer cancel()
 	retry.DryRun = true
 	_, _, err := c.Logs.Write(ctx, shardclient.Write{Parts: slices.Clone(parts), Retry: retry, BanMode: bans})
