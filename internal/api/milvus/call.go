@@ -33,6 +33,7 @@ type call struct {
 	read    readNote
 	writes  shardclient.WriteTimer
 	age     *sdkretry.Age // of an action, until date takes it
+	write   *progress     // of a change, once it has been dated
 	pooled  *[]byte       // the request's first buffer, or nil
 }
 
@@ -80,6 +81,9 @@ func perform[Request, Reply any](ctx context.Context, request Request, handle fu
 		return reply, unsupported("%s, in a cluster without --security,", c.Op.Name)
 	}
 	if err := c.setTarget(request); err != nil {
+		return reply, err
+	}
+	if err := checkConditions(ctx, c.Op); err != nil {
 		return reply, err
 	}
 	if c.Op.Attributed() {

@@ -9,6 +9,8 @@ import (
 	"github.com/milvus-io/milvus-proto/go-api/v2/commonpb"
 	"github.com/milvus-io/milvus-proto/go-api/v2/milvuspb"
 
+	"github.com/parcelbright/tidewater/internal/api/milvus/sdkretry"
+	"github.com/parcelbright/tidewater/internal/cluster/shardclient"
 	"github.com/parcelbright/tidewater/internal/data/fusion"
 	"github.com/parcelbright/tidewater/internal/data/read"
 	"github.com/parcelbright/tidewater/internal/data/schema"
@@ -57,7 +59,7 @@ func (s *server) prepareHybrid(ctx context.Context, r *milvuspb.HybridSearchRequ
 	if len(r.Requests) < 1 || len(r.Requests) > maxBranches {
 		return nil, invalid("the hybrid search has %d searches; it must have 1 to %d", len(r.Requests), maxBranches)
 	}
-	c, err := s.readableIn(ctx, r, r.RankParams)
+	c, err := s.readableIn(ctx, r, append(s.sharedZone(r.Requests), r.RankParams...))
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +77,27 @@ func (s *server) prepareHybrid(ctx context.Context, r *milvuspb.HybridSearchRequ
 		}
 	}
 	p.query.Freshness, err = c.freshness(r, p.options)
+	if sdkretry.Has(ctx, sdkretry.DropsHybridLevel) {
+		p.query.Freshness.Level = shardclient.Strong
+	}
 	return p, err
+}
+
+// sharedZone returns the timezone parameter that all of some searches have, if any. pymilvus gives the call's zone only there.
+func (s *server) sharedZone(searches []*milvuspb.SearchRequest) []*commonpb.KeyValuePair {
+	zones := convert(searches, func(r *milvuspb.SearchRequest) (zone string) {
+		_ = s.eachParam(r.SearchParams, func(p param) error { // addBranch reports any error.
+			if p.key == timezoneKey {
+				zone = p.value
+			}
+			return nil
+		})
+		return zone
+	})
+	if len(slices.Compact(zones)) > 1 || zones[0] == "" {
+		return nil
+	}
+	return []*commonpb.KeyValuePair{{Key: timezoneKey, Value: zones[0]}}
 }
 
 // rankOptions reads a hybrid search's rank_params, which hold its ranker among the usual options.
@@ -145,7 +167,7 @@ func (s *server) addBranch(ctx context.Context, p *preparedSearch, r *milvuspb.S
 	if o.offset != 0 && o.offset != whole.offset || len(o.groupBy) > 0 && !slices.Equal(o.groupBy, whole.groupBy) || len(o.orderBy) > 0 {
 		return unsupported("an offset, a grouping or an order for one search of a hybrid one")
 	}
-	if o.limit == unset {
+	if o.limit == unset || o.limit == whole.limit && sdkretry.Has(ctx, sdkretry.CopiesLimitToSearches) {
 		o.limit = whole.limit + whole.offset
 	}
 	o.offset, o.pageOptions = 0, whole.pageOptions

@@ -3,15 +3,11 @@ package dataset
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/collate"
-	"golang.org/x/text/language"
 
 	"github.com/parcelbright/tidewater/internal/data/record"
 )
@@ -38,6 +34,8 @@ type file struct {
 	path   string
 	size   int64
 	format format
+	// argument is the position of the path that was given for the file, or for its folder.
+	argument int
 	// partition has a column for each folder named COLUMN=VALUE, between the file and the folder that was given.
 	partition record.Record
 }
@@ -54,7 +52,7 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 	if formatName != "" && chosen == "" {
 		return nil, fmt.Errorf("the format %q is not %s", formatName, formatNames)
 	}
-	for _, path := range paths {
+	for argument, path := range paths {
 		info, err := os.Stat(path)
 		switch {
 		case err != nil:
@@ -62,7 +60,7 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		case info.Mode().IsRegular() && info.Size() == 0:
 			return nil, fmt.Errorf("%s has no bytes, as when the program that wrote it has failed", path)
 		case info.Mode().IsRegular():
-			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet)})
+			files = append(files, file{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(path), formatParquet), argument: argument})
 			continue
 		case !info.IsDir():
 			return nil, fmt.Errorf("%s is a pipe or a device, and an import must read its input more than once; save it to a file", path)
@@ -74,17 +72,25 @@ func findFiles(paths []string, formatName string) (files []file, err error) {
 		if !slices.ContainsFunc(parts, func(f file) bool { return f.size > 0 }) { // Spark leaves empty parts beside the others.
 			return nil, fmt.Errorf("the folder %s has no data files, or only empty ones", path)
 		}
-		files = append(files, parts...)
+		sortParts(parts, filepath.Clean(path)+string(filepath.Separator), func(f file) string { return f.path })
+		for _, part := range parts {
+			part.argument = argument
+			files = append(files, part)
+		}
 	}
 	return files, nil
 }
 
-// tableLogs are folders that say which of a table's files are current. The others hold rows that have been deleted.
-var tableLogs = map[string]string{"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+// tableLogs are folders that say which of a table's files are current. The others hold rows that must not be read.
+var tableLogs = map[string]string{
+	"_delta_log":      "a Delta Lake table, whose files include deleted rows",
+	".hoodie":         "a Hudi table, whose files include deleted rows",
+	"_spark_metadata": "the output of a Spark stream, whose files include batches that were never committed",
+}
 
 func refuseTableLog(folder, name string) error {
 	if kind := tableLogs[name]; kind != "" {
-		return fmt.Errorf("%s is a %s table, whose files include deleted rows; write its current rows as plain Parquet", folder, kind)
+		return fmt.Errorf("%s is %s; write its current rows as plain Parquet", folder, kind)
 	}
 	return nil
 }
@@ -94,17 +100,12 @@ func passedOver(name string) bool {
 	return name == "" || name[0] == '.' || name[0] == '_' && !strings.Contains(name, "=") && formatOf(name) != formatNPY
 }
 
-// partOrder puts part-2 before part-10.
-func partOrder() *collate.Collator { return collate.New(language.Und, collate.Numeric) }
-
 // findParts lists the files in and below a folder.
 func findParts(folder string, chosen format, partition record.Record) (parts []file, err error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil {
 		return nil, err
 	}
-	order := partOrder()
-	slices.SortStableFunc(entries, func(a, b fs.DirEntry) int { return order.CompareString(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		name, path := entry.Name(), filepath.Join(folder, entry.Name())
 		if err := refuseTableLog(folder, name); err != nil {
@@ -117,7 +118,7 @@ func findParts(folder string, chosen format, partition record.Record) (parts []f
 		if err != nil {
 			return nil, err
 		}
-		found := []file{{path, info.Size(), cmp.Or(chosen, formatOf(name)), partition}}
+		found := []file{{path: path, size: info.Size(), format: cmp.Or(chosen, formatOf(name)), partition: partition}}
 		if info.IsDir() {
 			found, err = findParts(path, chosen, withPartition(partition, name))
 		} else if found[0].format == "" || !info.Mode().IsRegular() {
