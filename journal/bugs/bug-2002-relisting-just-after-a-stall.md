@@ -14,8 +14,10 @@ For 50 ms after a stall, every call was dated from the stall's start, in case it
 
 ## Fix
 
-If the client's clock has been measured, a call is [dated no earlier](../../internal/api/milvus/sdkretry/age.go) than its send time, less 20 ms of jitter.
+If the client's clock has been measured, a call is [dated no earlier](../../internal/api/milvus/sdkretry/age.go) than its send time.
 The measurement may itself have been held up, and would then hide as much of a wait. So the older of that age and the wall clock's counts.
+
+We first allowed 20 ms of jitter, and the test then failed about one run in six under stalls. That dated the call to the moment of waking, and so met [bug 2005](bug-2005-insert-that-waits-for-a-stall-is-dated-early.md).
 
 ## Tests
 

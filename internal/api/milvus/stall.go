@@ -28,8 +28,8 @@ import (
 // commitWait is how long that reply is held. Its margin is the time that an insert takes to reach its shard's leader.
 const commitWait = protocol.MinStall + 10*time.Millisecond
 
-// datingError exceeds the most by which a REST connection, or a send time, dates a request too early.
-const datingError = sdkretry.TransitJitter + 5*time.Millisecond
+// datingError exceeds the most by which a REST connection dates a request too early, which is two of the kernel's ticks.
+const datingError = 25 * time.Millisecond
 
 // watchForStall says when an attempt that has just arrived will count as stalled.
 func (c *writeCall) watchForStall(target *collection) {

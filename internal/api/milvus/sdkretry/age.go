@@ -231,7 +231,7 @@ func (c *Age) soonestArrival() time.Time {
 	if byWallClock := c.Arrived.Sub(c.SendTime.Time()); byWallClock <= protocol.RaceWindow { // PossibleDelay has any more that is believed.
 		age = max(age, byWallClock)
 	}
-	return c.Arrived.Add(-age - TransitJitter)
+	return c.Arrived.Add(-age - time.Millisecond) // Send times are rounded.
 }
 
 func (c *Age) mayDateFrom(t time.Time) {

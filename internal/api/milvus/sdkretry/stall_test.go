@@ -44,7 +44,7 @@ func TestACallThatWasSentAfterAStallDidNotWaitForIt(t *testing.T) {
 				headers = nil
 			}
 			call, err := tracker.Date(metadata.NewIncomingContext(conn, headers), time.Hour)
-			if got := call.Arrived.Sub(call.Received); err != nil || got < test.waited || got > test.waited+TransitJitter {
+			if got := call.Arrived.Sub(call.Received); err != nil || got < test.waited || got > test.waited+time.Millisecond {
 				t.Errorf("%s: a call that waited for %v is taken to have waited for %v (%v)", name, test.waited, got, err)
 			}
 		})
