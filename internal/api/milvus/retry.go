@@ -103,7 +103,7 @@ func (s *server) beginWrite(ctx context.Context) (writeCall, error) {
 
 // nameOf returns the shardclient.Retry.Name of an attempt's first step. An unkeyed call may make several writes, so it has none.
 func (c *writeCall) nameOf(attempt uint64) (name [16]byte) {
-	if c.SDK.BacksOff() && !c.Unkeyed {
+	if (c.SDK.BacksOff() || c.WorstCase().Late) && !c.Unkeyed {
 		binary.LittleEndian.PutUint64(name[:], attempt)
 		binary.LittleEndian.PutUint64(name[8:], c.Request)
 	}
@@ -219,6 +219,9 @@ func (c *writeCall) verified() shardclient.Retry {
 	retry := c.Retry
 	// A part that has applied must not apply again over a later change.
 	retry.New = !c.challenge.Partial && c.ResentSince.IsZero()
+	if c.challenge.Partial && c.challenge.PartialAttempt == c.attempt { // The shards that have applied their parts then say so.
+		retry.Name = c.nameOf(c.attempt)
+	}
 	if !c.SDK.BacksOff() && c.SDK != sdkretry.Go {
 		if slack := c.BelievedSlack(); slack > sdkretry.TransitJitter {
 			// These attempts measure no round trip, so requests that have become late may have been held
