@@ -1,5 +1,7 @@
 """Threads of one pymilvus client make the identical call, and are late by set times, as they are when they wait for the interpreter."""
-import threading, time, types
+import threading
+import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pymilvus.decorators

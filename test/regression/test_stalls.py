@@ -1,5 +1,7 @@
 """A gateway stops for a moment, as on a busy host. Nothing is lost or resent, so no new call may fail."""
-import signal, time, uuid
+import signal
+import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
