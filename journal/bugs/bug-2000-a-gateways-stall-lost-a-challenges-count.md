@@ -47,3 +47,4 @@ We read every timeout of a second or less on the path of a call.
 
 A call whose home is paused in the middle of its challenge is held for 750 ms and one more round, or for up to 4 s. It used to fail.
 If a proxy sends each attempt to another gateway, and the home is silent for 250 ms just as one of them first hears of the call, the count is still lost. That gateway cannot know that there is one.
+Identical calls can also lose it if they start within one round trip of each other, and the home then stays silent for over 750 ms. The gateway takes them for a single call.

@@ -17,6 +17,8 @@ The sleep had already begun, so a retry's 30 ms looked like a new call's 10.
 
 A gateway that gives up [withdraws](../../internal/role/gateway/challenge_home.go) its request. The home keeps the count, and lets no call pass in that round. The message follows the request, and a call is held for 120 ms before it passes.
 
+We first moved the round's start back by one sleep instead. The race detector's order of goroutines showed that the home may be later than that.
+
 ## Tests
 
 `TestAHomeThatWakesLateShortensNoSleep` failed before.

@@ -43,8 +43,9 @@ type backoffTest struct {
 	began, answered time.Time // when the first round was sent back, and the last
 	// owed is how many attempts the last round sent back. Their calls have been sent back failures times in all.
 	owed, failures int
-	oldest         int      // how often one of them has been, or less
-	sentBack       []uint64 // the attempts that the last round sent back
+	oldest         int           // how often one of them has been, or less
+	sentBack       []uint64      // the attempts that the last round sent back
+	leastAbsence   time.Duration // see withdraw
 	arrivals       []*heldAttempt
 	departed       int           // attempts that arrived in this round, and ended without a ruling
 	touched        time.Time     // when an attempt last arrived, or asked for its ruling
@@ -124,7 +125,7 @@ func (c *identicalCalls) depart(attempt uint64) {
 func (c *identicalCalls) withdraw(attempt uint64, now time.Time) {
 	if t := c.test; t != nil && slices.Contains(t.sentBack, attempt) {
 		// Its sleep may have begun before this table answered, and would seem short. So every absence of the round counts as a retry's.
-		t.answered, t.sentBack = t.answered.Add(-protocol.Backoff(t.Answers+1)), nil
+		t.leastAbsence = protocol.Backoff(t.Answers + 1)
 	}
 	c.depart(attempt)
 	c.rulings = slices.DeleteFunc(c.rulings, func(r ruling) bool { return r.attempt == attempt })
@@ -187,7 +188,7 @@ func (t *backoffTest) judge(now time.Time) (decision protocol.Ruling, due time.T
 		if tried := a.counted.Add(maxTrial); a.asked.IsZero() && now.Before(tried) {
 			return protocol.Undecided, tried
 		}
-		if absence := a.arrived.Sub(t.answered); absence >= protocol.FirstBackoff { // or it is none of those that are owed
+		if absence := max(a.arrived.Sub(t.answered), t.leastAbsence); absence >= protocol.FirstBackoff { // or it is none of those that are owed
 			absences = append(absences, absence)
 		}
 	}
@@ -320,7 +321,7 @@ func (c *identicalCalls) endRound(decision protocol.Ruling, now time.Time) {
 			t.oldest = 0
 		}
 		t.oldest++
-		t.sentBack = nil
+		t.sentBack, t.leastAbsence = nil, 0
 		for _, a := range t.arrivals {
 			t.sentBack = append(t.sentBack, a.name)
 		}

@@ -109,9 +109,9 @@ func TestIdenticalNewCallsOutwaitAPausedHome(t *testing.T) {
 	withFaultyHomes(t, everyOutage[:4], func(t *testing.T, home *faultyHome) {
 		var threads sync.WaitGroup
 		g := home.newGateway()
-		for range 3 {
+		for i := range time.Duration(3) { // No two start at the same instant, so that the scheduler decides nothing.
 			threads.Go(func() {
-				if found, _ := (pythonThread{delay: always(25 * time.Millisecond)}).playThrough(t, g); found.Ruling != protocol.Pass {
+				if found, _ := (pythonThread{starts: i * 300 * time.Microsecond, delay: always(25*time.Millisecond + i*time.Microsecond)}).playThrough(t, g); found.Ruling != protocol.Pass {
 					t.Errorf("a new call ended with %+v", found)
 				}
 			})
