@@ -1,0 +1,21 @@
+# Bug 2162: A user's truncate empties a collection in which she has no right
+
+State: open
+
+Found by: an independent test of users, roles and quotas.
+
+## How it showed
+
+A collection forwarded its takedowns to another, which was then renamed into another database. An admin's truncate of the first was refused, as the guide says. A user with `DatabaseAdmin` on the first database truncated it, and both were emptied.
+
+## Cause
+
+[`truncateCollection`](../../internal/api/milvus/truncate.go) asks `describedProperties` whether there is a successor. That hides one which the caller may not know of.
+
+## Fix
+
+None has been tried. Ask the definition, and leave the successor's name out of the refusal if it is hidden.
+
+## Tests
+
+`test_truncate_spares_a_successor_that_its_caller_cannot_see` in [test_users_and_quotas_finds.py](../../test/regression/test_users_and_quotas_finds.py).
