@@ -267,12 +267,13 @@ func (r *Replica) ClockOffset(now Now) time.Duration {
 
 // Cede has the leader of term begin to hand over, and reports whether it has. It does
 // not if the heir is behind or slow, or has a clock for which it might have to step down.
+// A leader that lacks the object store cannot replace a dead replica, so it takes a slow heir too.
 func (r *Replica) Cede(now Now, term uint64, heir transport.Addr) bool {
 	wall, _ := r.clock.read(now, r.Log.Status().Members)
 	if r.leader == nil || r.leader.term != term || !r.Log.Level(heir) || !r.clock.agrees(now, heir, wall) {
 		return false
 	}
-	if r.leadsBetterThan(now, heir) {
+	if r.HasStore() && r.leadsBetterThan(now, heir) {
 		return false
 	}
 	r.Log.HandOver(heir)
