@@ -63,11 +63,9 @@ func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func
 func (s *server) removeAccess(ctx context.Context, subject accessSubject, made func(*catalog.Catalog) uint64, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
 	return success, s.guardRemoval(ctx, "remove "+subject.name, func(attempt removal) error {
 		return s.layer.Users.Revoke(ctx, func(c *catalog.Catalog) error {
-			earlier, isRight := c.DropsOf(subject.name), subject.parties != nil
-			if isRight && attempt.retry.RepeatsOnly { // Nothing dates such a call, and a late revocation errs on the safe side.
-				earlier = nil
-			}
-			switch err := attempt.check(made(c), earlier); {
+			isRight := subject.parties != nil
+			switch err := attempt.check(made(c), c.DropsOf(subject.name)); {
+			case isRight && attempt.retry.RepeatsOnly && attempt.idempotencyKey() == 0: // Nothing dates it, and a late revocation errs on the safe side.
 			case !errors.Is(err, errAlreadyApplied):
 				if err != nil && made(c) != 0 {
 					return err
