@@ -13,7 +13,7 @@ from conftest import attempt, bug, create, eventually, ids, row
 from scenarios import rest_call, stub_of
 
 OVERLOADED = 8
-TAKEDOWNS = range(10)
+TAKEDOWNS = range(25)
 
 
 def search_request(dimension, **params):
