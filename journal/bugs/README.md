@@ -888,9 +888,80 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 
 | # | What happens | State |
 |---|---|---|
+| [2000](bug-2000-a-gateways-stall-lost-a-challenges-count.md) | A gateway's own stall made a new call look like a retry | fixed |
+| [2001](bug-2001-a-home-that-woke-late-passed-a-retry.md) | A home gateway that woke late could pass a retry | fixed |
+| [2002](bug-2002-relisting-just-after-a-stall.md) | A new listing was refused just after its gateway had stalled | fixed |
+| [2003](bug-2003-undated-relisting-after-a-pause.md) | For a second after a pause, a relisting with no send time was stopped by its own takedown | fixed |
+| [2004](bug-2004-append-that-spanned-shards-after-a-pause.md) | A REST append that spanned shards failed as a repeat of itself after a pause | fixed |
+| [2005](bug-2005-insert-that-waits-for-a-stall-is-dated-early.md) | A relisting that waits for its gateway's stall can be stopped by the takedown that it followed | open |
+| [2020](bug-2020-slow-log-drops-earlier-tries.md) | The slow log gives a wait for query nodes as "rest of the read" | fixed |
+| [2021](bug-2021-storeless-leader-refuses-a-slow-heir.md) | A leader that lacks the store keeps its lead, because its heir once stalled | fixed |
+| [2040](bug-2040-part-0-is-read-last.md) | An import read a folder's part 0 last | fixed |
+| [2041](bug-2041-range-index-restarts-in-each-split.md) | A bulk import began a pandas index again in each split | fixed |
+| [2042](bug-2042-array-beside-parquet-is-refused.md) | A Parquet file could not take its vector from an array | fixed |
+| [2043](bug-2043-file-made-from-an-export.md) | A file that was made from an export still counted as that export | fixed |
+| [2044](bug-2044-spark-streams-uncommitted-parts.md) | The uncommitted parts of a Spark stream were imported | fixed |
+| [2045](bug-2045-conditions-miss-bulk-imported-rows.md) | Conditions and releases did not see bulk imported rows | fixed |
+| [2046](bug-2046-malformed-parquet-ends-nodes.md) | One malformed Parquet file ended node after node | fixed |
+| [2047](bug-2047-long-list-takes-gigabytes.md) | A Parquet file of 896 bytes took gigabytes on an index node | fixed |
+| [2048](bug-2048-false-row-count-spins-the-coordinator.md) | A footer that claimed 2^62 rows spun the coordinator | fixed |
+| [2049](bug-2049-failed-job-keeps-a-key.md) | A failed bulk import kept a row's key after its erasure | fixed |
+| [2060](bug-2060-backup-took-failed-reads-for-gaps.md) | A backup that met a blip succeeded, and its restore lacked live rows | fixed |
+| [2061](bug-2061-consent-covered-failed-reads.md) | A blip widened an accepted gap, and takedowns came back | fixed |
+| [2062](bug-2062-long-jobs-had-a-short-calls-patience.md) | One second of errors ended a backup, a restore or an export | fixed |
+| [2063](bug-2063-lost-reply-ended-a-backup.md) | One lost reply ended a backup | fixed |
+| [2064](bug-2064-steady-bans-failed-every-backup.md) | Under a steady flow of bans, every backup failed at its end | fixed |
+| [2065](bug-2065-brief-503s-made-a-file-damaged.md) | A moment of 503s on one file made it "damaged" | fixed |
+| [2080](bug-2080-condition-behind-nginx.md) | Behind nginx, the Go client's conditional write lost its condition | fixed |
+| [2081](bug-2081-condition-after-retry-id.md) | A condition that followed a retry ID was ignored | fixed |
+| [2082](bug-2082-proxys-copy-on-another-connection.md) | A proxy's copy of the Go client's write applied again | fixed |
+| [2083](bug-2083-backslash-in-document-id.md) | LlamaIndex's delete left a document whose ID has a backslash | fixed |
+| [2084](bug-2084-refused-with-a-retry-id.md) | A write with a retry ID was called refused after it had applied | fixed |
+| [2085](bug-2085-refused-conditional-write-and-ban.md) | A conditional write was called refused when its resend met a ban | fixed |
+| [2086](bug-2086-refused-conditional-write-by-pymilvus-2-4.md) | A conditional write by pymilvus 2.4 was called refused after it had applied | fixed |
+| [2087](bug-2087-null-vector-shifts-column.md) | Older SDKs gave a row another row's vector | fixed |
+| [2088](bug-2088-hybrid-level-of-older-go-sdk.md) | Go SDK 2.4's Strong hybrid search was served as Bounded | fixed |
+| [2089](bug-2089-hybrid-timezone.md) | A hybrid search ignored the call's timezone, except in its filters | fixed |
+| [2090](bug-2090-empty-page-of-hybrid-search.md) | A later page of a hybrid search was empty | fixed |
+| [2091](bug-2091-older-iterator-rounds-scores.md) | The older search iterator skipped rows with round_decimal | fixed |
+| [2092](bug-2092-node-field-called-score.md) | In Node, a field called score replaced each hit's score | fixed |
+| [2093](bug-2093-search-like-beside-second-vector.md) | The Go client's SearchLike failed beside a second vector | fixed |
+| [2094](bug-2094-dropped-fixed-property.md) | Dropping a field's fixed property falsified its description | fixed |
+| [2095](bug-2095-request-id-behind-nginx.md) | nginx drops the request ID of pymilvus 2.4 and Java | open |
+| [2096](bug-2096-refused-after-first-step.md) | The Go client's Create and AddField could say refused after they had applied | fixed |
 | [2100](bug-2100-old-files-stay-after-a-long-backup.md) | After a long backup, old files were never deleted again | fixed |
 | [2101](bug-2101-coordinator-cannot-start-among-many-views.md) | A new coordinator never started among many old views | fixed |
 | [2102](bug-2102-seals-on-a-store-of-limited-bandwidth.md) | On a store of limited bandwidth, seals never finished | fixed |
+| [2120](bug-2120-searches-refuse-takedowns-in-a-partition.md) | An overload of searches refuses takedowns that name a partition | open |
+| [2121](bug-2121-exact-searches-refuse-deletes-by-filter.md) | An overload of exact searches refuses deletes by filter | open |
+| [2122](bug-2122-a-trickle-holds-back-a-returning-replica.md) | After a burst of writes, a trickle keeps a replica from catching up | open |
+| [2140](bug-2140-repeat-takedowns-repeats-expiry.md) | `repeat-takedowns` deletes live rows that only expired in the primary | fixed |
+| [2141](bug-2141-forwarded-versioned-delete-removes-a-newer-row.md) | A forwarded versioned delete removes a newer row | fixed |
+| [2142](bug-2142-switch-lets-a-replayed-delete-outrank-a-takedown.md) | After a switch, a replayed versioned delete outranks a moderator's takedown | open |
+| [2143](bug-2143-standby-has-a-switch-without-its-carried-deletes.md) | A standby has a switch without the deletes that it carried | fixed |
+| [2144](bug-2144-repeat-takedowns-misses-a-name-that-moved-here.md) | `repeat-takedowns` silently misses a name that has moved in the new cluster | fixed |
+| [2145](bug-2145-restore-after-a-promotion-asks-no-consent.md) | After a promotion, a restore of a dropped collection asks for no consent | fixed |
+| [2146](bug-2146-repeat-takedowns-after-a-second-failover.md) | After a second failover, `repeat-takedowns` claims the first primary's takedowns and repeats none | fixed |
+| [2147](bug-2147-import-with-auto-ids-cannot-be-sent-again-after-a-failover.md) | After a failover, an import with auto IDs leaves out the rows that were lost | fixed |
+| [2148](bug-2148-replay-lists-rows-that-a-restore-held.md) | The replay after a restore lists the rows that the restore held | open |
+| [2149](bug-2149-relisting-under-the-successors-own-name-is-skipped.md) | After a switch, a newer event under the new collection's own name is skipped | open |
+| [2150](bug-2150-repeat-takedowns-deletes-a-row-that-an-event-inserted.md) | `repeat-takedowns` deletes a row that a versioned upsert has inserted since | open |
+| [2151](bug-2151-a-promoted-store-keeps-an-unpublished-collections-rows.md) | A promoted store keeps the rows of a collection that it never had | fixed |
+| [2152](bug-2152-a-new-collection-lacks-the-deletes-of-a-freed-name.md) | A new collection lacks the deletes of a name that a rename has freed | open |
+| [2153](bug-2153-feed-calls-a-copied-ban-a-plain-delete.md) | The feed shows a copied ban of a string key as a plain delete | open |
+| [2160](bug-2160-resent-reset-undoes-a-change-of-password.md) | A resent reset of a password undoes a later change | fixed |
+| [2161](bug-2161-resent-grant-undoes-a-revocation.md) | A resent grant undoes a revocation that used other words | fixed |
+| [2162](bug-2162-truncate-empties-a-hidden-successor.md) | A user's truncate empties a collection in which she has no right | fixed |
+| [2163](bug-2163-a-grant-on-one-database-covers-the-cluster.md) | The first version of a grant widens one database to the cluster | fixed |
+| [2164](bug-2164-applied-call-is-refused-for-its-rights.md) | A call that applied is called refused when its retry lacks the rights | open |
+| [2165](bug-2165-applied-write-is-refused-by-a-quota.md) | An applied write with a retry ID is called refused by the quota that it used up | fixed |
+| [2166](bug-2166-revocations-starve-a-takedown.md) | Other users' revocations keep a takedown by filter from ending | open |
+| [2167](bug-2167-revocation-strips-a-renamed-collection.md) | Revoking on one collection also revokes on another that once had its name | fixed |
+| [2168](bug-2168-a-create-shows-a-live-collections-bans.md) | A user reads a live collection's bans by creating one under its old name | fixed |
+| [2169](bug-2169-node-takes-a-refusal-for-no-collection.md) | Node's hasCollection says that a collection does not exist when it is refused | open |
+| [2170](bug-2170-a-quotas-debt-binds-one-gateway.md) | A large call's debt binds only one gateway, and only for an idle minute | open |
+| [2171](bug-2171-javas-iterators-fail-at-a-quota.md) | Java's iterators fail at a quota, where the guide says that the SDK backs off | open |
+| [2172](bug-2172-a-revocation-stops-a-gateway-without-the-store.md) | After any revocation, a gateway without the store refuses takedowns, even a token's | open |
 
 ## What remains
 

@@ -1,6 +1,6 @@
 # Bug 2140: `repeat-takedowns` deletes live rows that only expired in the primary
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in standby.md, step 4: it repeats the primary's takedowns. expiry
 
 ## Fix
 
-None yet. An untried one: leave out the entries whose cause is `Expiry`.
+`repeat-takedowns` leaves out the deletes whose cause is an expiry. The row expires in the new cluster too, unless it has been renewed there.
+
+It costs nothing.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2141: A forwarded versioned delete removes a newer row
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in event-streams.md: a delete at version V removes a row of versi
 
 ## Fix
 
-None yet. An untried one: run the versioned delete in the target too, so that it is judged by the target's own row.
+Once an alias has been switched, a forwarded versioned delete is [judged by the successor's own rows](../../internal/role/gateway/forward_versioned.go), with a condition that catches a row which arrives meanwhile. A tie goes to the delete.
+
+Such a delete costs one more Strong read. Before the switch, and where deletes are bans, it is forwarded as it was.
 
 ## Tests
 

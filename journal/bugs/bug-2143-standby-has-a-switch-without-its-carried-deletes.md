@@ -1,6 +1,6 @@
 # Bug 2143: A standby has a switch without the deletes that it carried
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in event-streams.md: deletes pass through a switch, and a takedow
 
 ## Fix
 
-None yet. An untried one: set `Settled` whenever `passDeleteVersions` has carried anything.
+A move of a name to a collection that has had versioned deletes always sets `Settled`, so the standby copies it only with the seal that has the carried deletes.
+
+It costs one early seal for each such move.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2144: `repeat-takedowns` silently misses a name that has moved in the new cluster
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,10 @@ The promise is in standby.md, step 4: if the primary's store cannot be read yet,
 
 ## Fix
 
-None yet. An untried one: apply the lost deletes and bans to each later holder of the collection's names, and to its restored copies. At least warn.
+The catalog now [records each failover](../../internal/storage/catalog/promotion.go), with what it lost of each collection, and keeps that when the collection goes. `repeat-takedowns` also visits whichever collections now have that one's names.
+It deletes the rows that they had when they took the name, and only names the keys where a relisting cannot be ruled out.
+
+The first version of this cure lost rows: see bugs 2180 and 2181. The catalog gains about 70 bytes for each collection at each failover.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2145: After a promotion, a restore of a dropped collection asks for no consent
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in standby.md, step 6: restoring an earlier backup needs `--accep
 
 ## Fix
 
-None yet. An untried one: record the promotion for the whole cluster, and report it as a gap for any backup from before it.
+The catalog's record of failovers (bug 2144) also has the time in which the primary may have made collections that the standby never saw. That counts as lost for every collection which had been dropped by then, so a restore needs consent.
+
+Such a restore now needs `--accept-missing-takedowns`, as the guide always said.
 
 ## Tests
 

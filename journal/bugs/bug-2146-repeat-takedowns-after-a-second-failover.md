@@ -1,6 +1,6 @@
 # Bug 2146: After a second failover, `repeat-takedowns` claims the first primary's takedowns and repeats none
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in standby.md, step 4: it repeats the takedowns that the primary 
 
 ## Fix
 
-None yet. An untried one: scan from the promotion that left that store, which the record's lost intervals give, or refuse.
+The old store's own list of failovers (bug 2144) shows which one left it behind. The scan begins at that one's frontier, and spares what has been listed since then.
+
+It costs nothing more.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2147: After a failover, an import with auto IDs leaves out the rows that were lost
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,10 @@ The promise is in standby.md, step 5: send again the writes since the reported t
 
 ## Fix
 
-None yet. An untried one: disregard the names that are dated in a promotion's lost interval.
+The record of last writes [disregards a call or a row's name](../../internal/storage/lastwrite/lastwrite.go) that is dated in an interval which a failover lost.
+Retry IDs had the same fault: a write that was sent again under its ID would have been acknowledged and not applied. `TestACallThatAFailoverLostIsNotOnRecord` covers that.
+
+It costs a comparison for each failover in a look-up.
 
 ## Tests
 

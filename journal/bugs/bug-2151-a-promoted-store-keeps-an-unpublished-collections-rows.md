@@ -1,6 +1,6 @@
 # Bug 2151: A promoted store keeps the rows of a collection that it never had
 
-State: open
+State: fixed
 
 Found by: an independent test of the change feed, versioned deletes and the standby.
 
@@ -16,7 +16,9 @@ The promise is in operations.md: a deleted row leaves every file of the object s
 
 ## Fix
 
-None yet. An untried one: have `Promote` delete the folders of the collections that its catalog lacks.
+A promotion deletes the folders of the collections that are newer than its catalog.
+
+It costs one listing of `collections/`.
 
 ## Tests
 

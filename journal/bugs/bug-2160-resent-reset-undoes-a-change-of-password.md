@@ -1,6 +1,6 @@
 # Bug 2160: A resent reset of a password undoes a later change
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -15,7 +15,10 @@ A resent `revoke_role` likewise undid a later `grant_role`, and the user's taked
 
 ## Fix
 
-None has been tried. Record that version, and pass it as `made`.
+The catalog records the version in which a password was set, a user last gained a role, and a grant was made. A removal that may be older is stopped, as a drop is.
+A call that nothing dates, such as plain gRPC's, still applies: stopping those refused honest revocations on a slow connection, which is worse.
+
+A change of password costs one more comparison of a hash, to let its own repeat succeed.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2161: A resent grant undoes a revocation that used other words
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -15,7 +15,9 @@ A resent `grant_role` also gave the role `admin` to a new user who had the name 
 
 ## Fix
 
-None has been tried. Name a grant's subject by its scope too, and look for drops of its user and its role.
+A grant is checked against the revocations of its scope, however they were spelt, and against the drops of the user or role that it names. Bugs 2201 and 2202 corrected the first version of this.
+
+A revocation now takes two of the catalog's 256 records of drops.
 
 ## Tests
 

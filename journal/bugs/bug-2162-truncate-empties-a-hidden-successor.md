@@ -1,6 +1,6 @@
 # Bug 2162: A user's truncate empties a collection in which she has no right
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -14,7 +14,9 @@ A collection forwarded its takedowns to another, which was then renamed into ano
 
 ## Fix
 
-None has been tried. Ask the definition, and leave the successor's name out of the refusal if it is hidden.
+A truncate asks the catalog whether there is a successor, and names it only if the caller may see it.
+
+It costs nothing.
 
 ## Tests
 

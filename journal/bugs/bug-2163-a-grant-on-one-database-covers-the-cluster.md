@@ -1,6 +1,6 @@
 # Bug 2163: The first version of a grant widens one database to the cluster
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -14,7 +14,9 @@ Found by: an independent test of users, roles and quotas.
 
 ## Fix
 
-None has been tried. Refuse such a grant if it names any database but the default one, which older SDKs send by themselves.
+The first version of the call refuses a privilege of the whole cluster beside any database but `default` or `*`. SDKs send `default` unasked.
+
+A script that gave another name must give `*`.
 
 ## Tests
 

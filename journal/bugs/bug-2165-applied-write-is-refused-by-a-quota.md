@@ -1,6 +1,6 @@
 # Bug 2165: An applied write with a retry ID is called refused by the quota that it used up
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -14,7 +14,7 @@ An upsert with a retry ID applied, left its quota in debt, and lost its reply. p
 
 ## Fix
 
-None has been tried. Report an unknown outcome when such a call of an SDK that resends is turned away unasked.
+The cure of [bug 2084](bug-2084-refused-with-a-retry-id.md), which was made meanwhile, covers it.
 
 ## Tests
 

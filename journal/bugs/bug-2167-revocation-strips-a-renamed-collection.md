@@ -1,6 +1,6 @@
 # Bug 2167: Revoking on one collection also revokes on another that once had its name
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -14,7 +14,9 @@ A role was granted `Delete` on `next`, which was renamed to `listings`. Another 
 
 ## Fix
 
-None has been tried. Go by the old name only if the role has no such grant on the name's present holder. At least say so in the guide.
+Once a collection's own name is granted on, that name no longer stands for the grant on an earlier collection. An alias still stands for every grant that was made by it. Bug 2203 corrected the first version of this.
+
+It costs nothing.
 
 ## Tests
 

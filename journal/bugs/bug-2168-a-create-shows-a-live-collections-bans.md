@@ -1,6 +1,6 @@
 # Bug 2168: A user reads a live collection's bans by creating one under its old name
 
-State: open
+State: fixed
 
 Found by: an independent test of users, roles and quotas.
 
@@ -14,7 +14,9 @@ A collection was renamed into another database. A user with rights only in the f
 
 ## Fix
 
-None has been tried. Ask `PermitHeir` there too.
+A create asks `PermitHeir` about the name's last holder, as a rename does.
+
+A user with `Delete` on the database can no longer reuse the former name of a live collection on which it has none, even if that has no bans.
 
 ## Tests
 
