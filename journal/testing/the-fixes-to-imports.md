@@ -7,6 +7,7 @@ It read the fixes of bugs 2040 to 2049, and tried them on real clusters. The cas
 | Bug | What | Before the fixes |
 |---|---|---|
 | [2192](../bugs/bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a dropped namesake | The same |
+| [2195](../bugs/bug-2195-switch-deletes-bulk-imported-rows.md) | A switch deletes bulk imported rows | The same |
 | [2190](../bugs/bug-2190-hexadecimal-parts-out-of-order.md) | Polars's parts are read out of order | Parquet beside an array was refused |
 | [2191](../bugs/bug-2191-namesakes-truncate-taken-for-a-takedown.md) | A truncate counts as a takedown | The same |
 | [2194](../bugs/bug-2194-bad-parts-end-every-index-node.md) | Several bad parts end every index node | Not run |
@@ -29,5 +30,5 @@ With cores stalled, each case failed and each control passed in 9 runs of 9, or 
 - The tool for untidy files, very large row groups, and releases beside a running job.
 - Imports with auto IDs across the upgrade, beyond reading the code.
 - A node that is stopped with SIGTERM hangs up like one that crashed, so a rolling restart could fail a sound job.
-- `UnchangedSinceOpening` in the gateway does not see bulk imported keys, so a late catch-up or a hold might delete such rows from a restored collection.
+- A late catch-up of a restore uses the same search as bug 2195, so it might delete bulk imported rows too.
 - The lowered times of bug 2192 may also weaken the guard against late retries.

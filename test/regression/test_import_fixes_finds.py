@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from conftest import bug, create, eventually, ids, row
+from conftest import attempt, bug, create, eventually, ids, row
 from test_bulk_import import run_job
 
 
@@ -100,3 +100,28 @@ def test_parts_that_end_every_index_node_fail_their_job(up, case):
         return k.rest("jobs/import/describe", job)["data"]
     assert eventually(lambda: sum(map(k.alive, nodes)) < 2, 90), "set-up: the files did not end two nodes"
     assert eventually(lambda: describe()["state"] == "Failed", 60), f"the nodes {list(filter(k.alive, nodes))} are left, and the job is {describe()}"
+
+
+@bug(2195)
+@pytest.mark.parametrize("case", ["bulk", "control"])
+def test_a_switch_does_not_take_bulk_imported_rows_for_a_backups(up, case):
+    """The restored copy is empty, and is filled with data that was read after a takedown. The control uses the command."""
+    k = up(stream=1, gateways=1, query=1)
+    create(client := k.client())
+    client.create_alias("c", "listings")
+    client.insert("c", [row(1)])
+    k.cli("backup", "c", place := k.dir / "backups")
+    client.truncate_collection("c")
+    k.cli("restore", "c", place, "--as", "copy")
+    client.insert("listings", [row(2)])
+    client.delete("listings", [2])
+    (k.dir / "store/imports").mkdir()
+    pq.write_table(pa.Table.from_pylist([row(1), row(2)]), file := k.dir / "store/imports/rows.parquet")
+    if case == "bulk":
+        job = k.rest("jobs/import/create", {"collectionName": "copy", "files": [["imports/rows.parquet"]], "options": {"as_of": "now"}})["data"]
+        assert eventually(lambda: k.rest("jobs/import/describe", job)["data"]["state"] == "Completed", 90), "set-up: the job did not complete"
+    else:
+        k.cli("import", "copy", file, "--as-of", "now")
+    assert ids(client, "copy") == [1, 2], "set-up: the rows were not imported"
+    attempt(client.alter_alias, "copy", "listings")
+    assert ids(client, "copy") == [1, 2], "the switch has deleted an imported row"
