@@ -962,6 +962,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2170](bug-2170-a-quotas-debt-binds-one-gateway.md) | A large call's debt binds only one gateway, and only for an idle minute | open |
 | [2171](bug-2171-javas-iterators-fail-at-a-quota.md) | Java's iterators fail at a quota, where the guide says that the SDK backs off | open |
 | [2172](bug-2172-a-revocation-stops-a-gateway-without-the-store.md) | After any revocation, a gateway without the store refuses takedowns, even a token's | open |
+| [2190](bug-2190-hexadecimal-parts-out-of-order.md) | A folder that Polars wrote is read out of order | fixed |
+| [2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md) | An import takes a namesake's truncate for a takedown | open |
+| [2192](bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a collection that has just been dropped | open |
+| [2193](bug-2193-shared-prefixes-take-gigabytes.md) | A Parquet file of 15 KB takes 1.5 GB on an index node | open |
+| [2194](bug-2194-bad-parts-end-every-index-node.md) | A folder of bad parts ends every index node, and its job does not fail | open |
+| [2195](bug-2195-switch-deletes-bulk-imported-rows.md) | A switch deletes the bulk imported rows of a restored collection | fixed |
 
 ## What remains
 

@@ -1,6 +1,6 @@
 # Bug 2190: A folder that Polars wrote is read out of order
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes to imports. Until bug 2042 was fixed, Parquet beside an array was refused.
 
@@ -14,7 +14,9 @@ Polars numbers its parts in hexadecimal. With 20 parts beside `vector.npy`, 30 o
 
 ## Fix
 
-None yet. Names of equal length could go by their bytes.
+A word of eight hexadecimal digits that begins with 0 sorts as one number. `TestBothKindsOfImportReadPartsInOrder` has such names.
+
+It costs nothing.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2195: A switch deletes the bulk imported rows of a restored collection
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes to imports. The fix of bug 2045 does not cover it.
 
@@ -14,7 +14,9 @@ An empty restored copy was filled by a bulk import, with a key that had been del
 
 ## Fix
 
-None yet. The search could visit the imported keys too.
+The search for what has changed since a restore opened also visits the keys of a bulk import. The switch is then refused, as it is after any other import.
+
+It costs a scan of the keys, only in a restored collection that has had a bulk import.
 
 ## Tests
 

@@ -1,5 +1,6 @@
 """A store whose bandwidth is the limit."""
-import io, time
+import io
+import time
 
 import pytest
 from pymilvus import DataType
@@ -35,4 +36,4 @@ def test_seal_that_takes_long_to_upload_is_finished(s3, up):  # noqa: F811
     client.insert("c", [row(key, text="x" * 10_000) for key in range(300)], timeout=30)
     attempt(client.flush, "c", timeout=120)
     assert stored, "no upload of the seal was allowed to finish"
-    assert any(name.endswith(".delta") or name.endswith(".base") for name in s3.objects.copy()), "the rows were not indexed"
+    assert any(name.endswith((".delta", ".base")) for name in s3.objects.copy()), "the rows were not indexed"

@@ -164,6 +164,17 @@ func (g *Gateway) eachChangeSinceOpening(ctx context.Context, def *catalog.Colle
 			}
 		}
 	}
+	if now := g.State.Catalog().Get(def.ID); now != nil && now.BulkImportBase() != 0 { // No log or record has a bulk import's keys.
+		err := g.EachImportedKey(ctx, now, func(keys []schema.Key) (err error) {
+			for i := 0; i < len(keys) && err == nil; i++ {
+				err = visit(takedown.DigestOf(keys[i]))
+			}
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
 	sealed := takedown.Interval{After: def.Origin.Opened, Through: recent.After}
 	if sealed.After >= sealed.Through {
 		return recent.Through, nil
