@@ -1,0 +1,25 @@
+# Bug 2182: `repeat-takedowns` misses a name that has moved to the other type of key
+
+State: open
+
+Found by: an independent test of the fixes for bugs 2140 to 2147. The build before those has it too.
+
+## How it showed
+
+In the new cluster an alias moves from integer keys to strings. The command says that the new collection has the takedowns, and applies the bans. A deleted key is still served, with no warning.
+
+## Cause
+
+[`DeleteLost`](../../internal/role/gateway/promotion.go) digests each key only in its own type. A switch compares both spellings.
+
+## Fix
+
+None yet. Digest each key in both types.
+
+## Tests
+
+`test_repeated_takedowns_reach_a_name_that_has_moved_to_string_keys`, which has a control.
+
+## Cost
+
+None yet.
