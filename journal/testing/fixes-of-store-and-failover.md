@@ -21,7 +21,7 @@ After two switches of a name, or a rename and a create, `repeat-takedowns` only 
 
 - A backup made after a promotion restored without consent, in five histories. A backup of a collection that the standby never had asked for consent.
 - Seven rounds of backup, restore and export gave the right rows beside steady bans, with 5% or 15% of the store's requests refused, reset, cut short or left without a reply.
-- Outages of 40 s were waited out at 14 of 19 points in those commands. The others are bug 2184.
+- Outages of 40 s were waited out at 15 of 19 points in those commands. The others are bug 2184.
 - A paused export kept its files through five rewrites of its rows, a second export and the coordinator's restart. The other old files went meanwhile, and its own went afterwards. With a coordinator of 9f9d0494 all files were kept.
 
 ## Leads that were not tried
