@@ -962,6 +962,12 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2170](bug-2170-a-quotas-debt-binds-one-gateway.md) | A large call's debt binds only one gateway, and only for an idle minute | open |
 | [2171](bug-2171-javas-iterators-fail-at-a-quota.md) | Java's iterators fail at a quota, where the guide says that the SDK backs off | open |
 | [2172](bug-2172-a-revocation-stops-a-gateway-without-the-store.md) | After any revocation, a gateway without the store refuses takedowns, even a token's | open |
+| [2180](bug-2180-repeat-empties-the-live-collection.md) | `repeat-takedowns` empties the collection that an alias has moved to | fixed |
+| [2181](bug-2181-repeat-deletes-a-relisting-after-a-switch.md) | `repeat-takedowns` deletes a relisted key once the old collection has been emptied | fixed |
+| [2182](bug-2182-repeat-misses-the-other-type-of-key.md) | `repeat-takedowns` misses a name that has moved to the other type of key | fixed |
+| [2183](bug-2183-repeat-misses-a-collection-made-again.md) | `repeat-takedowns` misses a collection that was dropped and made again | fixed |
+| [2184](bug-2184-long-jobs-give-up-early.md) | Backups and exports give up well before their minute | open |
+| [2185](bug-2185-slow-download-withdraws-a-view.md) | A region that takes over a minute to download is never served | open |
 | [2190](bug-2190-hexadecimal-parts-out-of-order.md) | A folder that Polars wrote is read out of order | fixed |
 | [2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md) | An import takes a namesake's truncate for a takedown | open |
 | [2192](bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a collection that has just been dropped | open |

@@ -1,6 +1,6 @@
 # Bug 2180: `repeat-takedowns` empties the collection that an alias has moved to
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes for bugs 2140 to 2147. It came with the fix for bug 2144.
 
@@ -14,7 +14,7 @@ In the lost interval the primary switches an alias, and deletes the rows of the 
 
 ## Fix
 
-None yet. Pass on only what precedes the name's move in the primary's catalog.
+An heir gets only the deletes from before the primary moved that name, and no truncate. If the primary did move it, the bans are not copied, since only a clock could order them, and a warning says so.
 
 ## Tests
 

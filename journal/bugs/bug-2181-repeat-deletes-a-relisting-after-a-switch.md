@@ -1,6 +1,6 @@
 # Bug 2181: `repeat-takedowns` deletes a relisted key once the old collection has been emptied
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes for bugs 2140 to 2147. It came with the fix for bug 2144.
 
@@ -14,7 +14,7 @@ A lost takedown is repeated, and its key is listed again. The alias moves to a c
 
 ## Fix
 
-None yet. In later holders, only name a key that the promoted collection has deleted since the promotion.
+The promoted collection reports every lost key that it has deleted since the promotion, whether or not that has a row. Its heirs only name those.
 
 ## Tests
 

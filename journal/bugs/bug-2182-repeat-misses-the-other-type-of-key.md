@@ -1,6 +1,6 @@
 # Bug 2182: `repeat-takedowns` misses a name that has moved to the other type of key
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes for bugs 2140 to 2147. The build before those has it too.
 
@@ -14,7 +14,7 @@ In the new cluster an alias moves from integer keys to strings. The command says
 
 ## Fix
 
-None yet. Digest each key in both types.
+An heir with the other type of key is searched for both spellings, and the keys are named.
 
 ## Tests
 

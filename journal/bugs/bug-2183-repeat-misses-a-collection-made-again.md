@@ -1,6 +1,6 @@
 # Bug 2183: `repeat-takedowns` misses a collection that was dropped and made again
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes for bugs 2140 to 2147. The build before those has it too, but fails if no promoted collection is left.
 
@@ -14,7 +14,7 @@ In the new cluster a collection is dropped, and restored or created again under 
 
 ## Fix
 
-None yet. Take the names from the former primary's catalog, and warn of one that nothing holds.
+A promoted collection's own names count too, since a drop need not record a move. The heir gets its bans, and the deleted keys are named.
 
 ## Tests
 
