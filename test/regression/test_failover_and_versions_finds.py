@@ -293,9 +293,9 @@ def test_a_promoted_store_keeps_no_rows_of_a_collection_that_it_never_had(up, se
     else:
         staged, aside = standby / "standby/staged", k.dir / "aside"
         staged.rename(aside), staged.symlink_to(k.dir / "unmounted")
-        copier = start_copier(k)
-        assert eventually(stored, 60), "set-up: the row was not copied"
-        copier.kill(), copier.wait(), staged.unlink(), aside.rename(staged)
+        stop_when(k, start_copier(k), "This round failed")  # A kill could leave a draft, which goes only with its age.
+        assert stored(), "set-up: the row was not copied"
+        staged.unlink(), aside.rename(staged)
     promoted = promote(k, second_cluster).client()
     assert eventually(lambda: ids(promoted, "other") == [1], 60), "set-up: the new cluster does not serve"
     if case != "control":
