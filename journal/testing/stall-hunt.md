@@ -28,7 +28,7 @@ One run finds only a part of what can fail. An earlier hunt found 13 cases in 1,
 | Job | Build | Cause | Cure |
 |---|---|---|---|
 | `test_O6_restore_keeps_rows_that_never_expired[control]`, `test_restore_takes_the_newest_backup_after_a_clock_jump`, `test_random_histories_of_restores_undo_no_takedown_and_lose_no_row` | 4b8d1129 | A new change of the catalog "took too long to come back". That is the symptom of [bug 2000](../bugs/bug-2000-a-gateways-stall-lost-a-challenges-count.md); we did not trace these three | Each passed once after that fix |
-| `test_bulk_import_of_an_export_undoes_no_takedown_that_its_name_has_had[dropped]` | 4b8d1129 | A REST upsert just after a delete of its key was stopped as late. REST cannot be challenged, so probably a stall dated it before the delete, as in [bug 2002](../bugs/bug-2002-relisting-just-after-a-stall.md) | It passed once after that fix |
+| `test_bulk_import_of_an_export_undoes_no_takedown_that_its_name_has_had[dropped]` | 4b8d1129 | A REST upsert just after a delete of its key was stopped as late. REST cannot be challenged, so probably a stall dated it before the delete, as in [bug 2002](../bugs/bug-2002-relisting-just-after-a-stall.md) or the open [bug 2005](../bugs/bug-2005-insert-that-waits-for-a-stall-is-dated-early.md) | It passed once after the fix of 2002, which does not show that it is cured |
 | `test_every_client_agrees_with_the_model`, `[go]` and `[pymilvus]` | 4b8d1129 | Go SDK 2.4's relisting and pymilvus 2.6.2's delete were stopped as late, likewise | They have their own cores, and were not stalled again |
 | `test_dead_replica_is_replaced_while_the_leader_lacks_the_store` | 36d03c55 | [Bug 2021](../bugs/bug-2021-storeless-leader-refuses-a-slow-heir.md), in the product | Fixed |
 | `test/houserules`, `test_condition_of_pymilvus_2_4_behind_nginx` | both later ones | No stall. The lists of bugs did not yet have the new numbers | Listed |
