@@ -28,7 +28,7 @@ var requestIDHeaders = [...]string{"client-request-id", "client_request_id"}
 var (
 	partMarker        = regexp.MustCompile(`(?i)` + RequestIDPrefix + `|` + conditionNames)
 	reasonMarker      = regexp.MustCompile(`(?i)(?:^|[` + separators + `])reason(-encoded)?:`)
-	conditionInReason = regexp.MustCompile(`(?i)(?:^|[` + separators + `]+)((?:` + conditionNames + `)[:=]\S)`)
+	conditionInReason = regexp.MustCompile(`(?i)[` + separators + `]*((?:` + conditionNames + `)(?:["']?\s*[:=]\s*\S|\W+\d))`)
 	retryIDInReason   = regexp.MustCompile(`[` + separators + `]+(` + RequestIDPrefix + `\w+(?::\d+){1,2})$`)
 )
 
