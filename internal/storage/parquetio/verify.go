@@ -188,6 +188,9 @@ func (v *chunkVerifier) verifyData(header *format.PageHeader, stored []byte) err
 	if v2.IsCompressed.Valid && !v2.IsCompressed.V && header.CompressedPageSize != header.UncompressedPageSize {
 		return fmt.Errorf("%w: its sizes disagree", errDamagedPage)
 	}
+	if err := checkPrefixes(header, stored, v.chunk.Codec, v.leaf); err != nil {
+		return err
+	}
 	page, err := v.decoded.ReadPage()
 	if err != nil {
 		return fmt.Errorf("%w: %v", errDamagedPage, err)
