@@ -47,7 +47,7 @@ func hungUp(err error) bool {
 
 // taskLosses has the processes that have hung up on one task as it read a file.
 type taskLosses struct {
-	file      string
+	input     string
 	processes []process
 	last      time.Time
 }
@@ -78,6 +78,22 @@ func (l *taskLosses) mayRetry(members []meta.Member, now time.Time) (bool, error
 	if len(down) < maxNodesDown && len(ended) < maxLostProcesses {
 		return true, nil
 	}
-	return false, failure.Invalid.Errorf("the index nodes %v each ended while reading the same part of %s, which may need more memory than they have; "+
-		"write it with smaller pages and row groups, or start again if they were stopped for another reason", ended, l.file)
+	return false, failure.Invalid.Errorf("the index nodes %v each ended while reading %s, which may need more memory than they have; "+
+		"write it with smaller pages and row groups, or start again if they were stopped for another reason", ended, l.input)
+}
+
+// stageLosses has the processes that have hung up on any of a stage's tasks since one last succeeded.
+// One program writes all the parts of a folder, so they may all be bad alike, and no one task sees more than one loss.
+type stageLosses struct{ taskLosses }
+
+// mayStart returns how many of the ready tasks may begin. After a loss they run one at a time. An error fails the job.
+func (l *stageLosses) mayStart(ready, running, indexNodes int, members []meta.Member, now time.Time) (int, error) {
+	if len(l.processes) == 0 {
+		return ready, nil
+	}
+	if indexNodes == 0 {
+		_, err := l.mayRetry(members, now)
+		return 0, err
+	}
+	return min(ready, max(1-running, 0)), nil
 }

@@ -66,6 +66,7 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 	}
 	var running []*runningTask
 	losses := map[int]*taskLosses{}
+	var sinceSuccess stageLosses
 	restUntil := map[transport.Addr]time.Time{}
 	ended := make(chan *runningTask, n)
 	for len(waiting)+len(running) > 0 {
@@ -74,7 +75,12 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 		if err != nil {
 			return none, err
 		}
-		for j, node := range freeSlots(b.indexNodes(), running, restUntil, len(ready)) {
+		slots := b.indexNodes()
+		most, err := sinceSuccess.mayStart(len(ready), len(running), len(slots), members, time.Now())
+		if err != nil {
+			return none, err
+		}
+		for j, node := range freeSlots(slots, running, restUntil, most) {
 			i, at := ready[j], slices.Index(waiting, ready[j])
 			request := task(i)
 			request.Stage = stage
@@ -92,7 +98,7 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 		}
 		running = slices.DeleteFunc(running, func(other *runningTask) bool { return other == t })
 		if t.err == nil {
-			results[t.index] = t.result
+			results[t.index], sinceSuccess = t.result, stageLosses{}
 			b.noteDone(stage, n-len(waiting)-len(running), n)
 			continue
 		}
@@ -103,14 +109,18 @@ func (b *importBuild) stage(ctx context.Context, stage protocol.ImportStage, n i
 		if code != failure.Overloaded {
 			b.noteObstacle(fmt.Errorf("stage %s on %s: %w", stage, t.node, t.err))
 		}
+		place := len(waiting)
 		if file := task(t.index).Split.File.Name; file != "" && hungUp(t.err) && !b.node.State.Catalog().Drains(t.node) {
-			losses[t.index] = cmp.Or(losses[t.index], &taskLosses{file: file})
+			losses[t.index] = cmp.Or(losses[t.index], &taskLosses{input: "the same part of " + file})
 			losses[t.index].add(t.process, time.Now())
+			sinceSuccess.input = file + " or another file of the job"
+			sinceSuccess.add(t.process, time.Now())
+			place = 0 // Otherwise every other bad part would end a process before this one counted its second.
 		}
 		if t.timedOut {
 			timeouts[t.index]++
 		}
-		waiting, restUntil[t.node] = append(waiting, t.index), time.Now().Add(retryPause)
+		waiting, restUntil[t.node] = slices.Insert(waiting, place, t.index), time.Now().Add(retryPause)
 	}
 	b.log.Info("finished a stage of a bulk import", "job", b.id, "stage", stage, "tasks", n, "ms", time.Since(began).Milliseconds())
 	return combine(results), nil
