@@ -11,6 +11,7 @@ import (
 
 	"github.com/parcelbright/tidewater/internal/base/failure"
 	"github.com/parcelbright/tidewater/internal/base/wait"
+	"github.com/parcelbright/tidewater/internal/storage/blob"
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
@@ -41,13 +42,16 @@ type Recorder struct {
 
 // DoPatiently is Do for an operator's command, which waits for a store that is briefly down, as its own work would.
 func (r *Recorder) DoPatiently(ctx context.Context, e Event, perform func() error) error {
-	began, tried := time.Now(), false
+	began, tried, patience := time.Now(), false, beginTimeout
+	if blob.WaitReporter(ctx) != nil {
+		patience = blob.Patience
+	}
 	for {
 		err := r.Do(ctx, e, func() error {
 			tried = true
 			return perform()
 		})
-		if tried || time.Since(began) > beginTimeout || wait.Sleep(ctx, beginPause) != nil {
+		if tried || time.Since(began) > patience || wait.Sleep(ctx, beginPause) != nil {
 			return err
 		}
 	}
