@@ -334,21 +334,29 @@ func (s *State) Problems(now time.Time) (problems []protocol.Problem) {
 // number of reads, so one deadline for them all would never be met on a store that is merely slow.
 type timedStore struct{ blob.Store }
 
+// patienceOf returns the deadline of one read. A long job's read is repeated for a minute within it.
+func patienceOf(ctx context.Context) time.Duration {
+	if blob.WaitReporter(ctx) != nil {
+		return blob.Patience + storePatience
+	}
+	return storePatience
+}
+
 func (s timedStore) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, patienceOf(ctx))
 	defer cancel()
 	return s.Store.Get(ctx, name)
 }
 
 func (s timedStore) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, patienceOf(ctx))
 	defer cancel()
 	return s.Store.ReadAt(ctx, name, p, offset)
 }
 
 // List may have any number of pages, so it lasts for as long as they come.
 func (s timedStore) List(ctx context.Context, folder string) (objects []blob.Object, err error) {
-	err = wait.WhileProgressing(ctx, 2*storePatience, func(ctx context.Context) (err error) {
+	err = wait.WhileProgressing(ctx, 2*patienceOf(ctx), func(ctx context.Context) (err error) {
 		objects, err = s.Store.List(ctx, folder)
 		return err
 	})
