@@ -966,14 +966,22 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2181](bug-2181-repeat-deletes-a-relisting-after-a-switch.md) | `repeat-takedowns` deletes a relisted key once the old collection has been emptied | fixed |
 | [2182](bug-2182-repeat-misses-the-other-type-of-key.md) | `repeat-takedowns` misses a name that has moved to the other type of key | fixed |
 | [2183](bug-2183-repeat-misses-a-collection-made-again.md) | `repeat-takedowns` misses a collection that was dropped and made again | fixed |
-| [2184](bug-2184-long-jobs-give-up-early.md) | Backups and exports give up well before their minute | open |
+| [2184](bug-2184-long-jobs-give-up-early.md) | Backups and exports give up well before their minute | fixed |
 | [2185](bug-2185-slow-download-withdraws-a-view.md) | A region that takes over a minute to download is never served | open |
 | [2190](bug-2190-hexadecimal-parts-out-of-order.md) | A folder that Polars wrote is read out of order | fixed |
 | [2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md) | An import takes a namesake's truncate for a takedown | open |
 | [2192](bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a collection that has just been dropped | open |
-| [2193](bug-2193-shared-prefixes-take-gigabytes.md) | A Parquet file of 15 KB takes 1.5 GB on an index node | open |
-| [2194](bug-2194-bad-parts-end-every-index-node.md) | A folder of bad parts ends every index node, and its job does not fail | open |
+| [2193](bug-2193-shared-prefixes-take-gigabytes.md) | A Parquet file of 15 KB takes 1.5 GB on an index node | fixed |
+| [2194](bug-2194-bad-parts-end-every-index-node.md) | A folder of bad parts ends every index node, and its job does not fail | fixed |
 | [2195](bug-2195-switch-deletes-bulk-imported-rows.md) | A switch deletes the bulk imported rows of a restored collection | fixed |
+| [2200](bug-2200-password-skipped-under-a-used-retry-id.md) | A change of password was skipped under a retry ID that another had used | fixed |
+| [2201](bug-2201-plain-grpc-cannot-revoke-twice.md) | Plain gRPC could not revoke a privilege on a second collection | fixed |
+| [2202](bug-2202-resent-grant-on-a-namesake.md) | A resent grant gave access to whatever had since taken its name | fixed |
+| [2203](bug-2203-repeated-revocation-reaches-a-former-name.md) | A repeated revocation took away the grant on another collection | fixed |
+| [2204](bug-2204-grant-widened-for-a-client-of-one-database.md) | A grant by a client of one database held in the whole cluster | fixed |
+| [2205](bug-2205-prompt-repeat-called-refused.md) | An applied REST write was called refused when it was repeated at once | open |
+| [2206](bug-2206-spaced-condition-after-a-reason.md) | A condition after a reason was ignored if a space followed its colon | fixed |
+| [2207](bug-2207-retry-at-a-keeper-that-has-just-woken.md) | A retry undid a takedown at a gateway that had just woken | fixed |
 
 ## What remains
 

@@ -1,6 +1,6 @@
 # Bug 2184: Backups and exports give up well before their minute
 
-State: open
+State: fixed
 
 Found by: an independent test of the fix for bug 2062. The build before that has it too.
 
@@ -14,7 +14,9 @@ Fixed deadlines end a patient request: those of [`timedStore`](../../internal/cl
 
 ## Fix
 
-None yet. Leave those deadlines out for a long job's requests.
+A long job waits a minute for its first audit record, and for each read of the catalog or a view. `TestALongJobWaitsAMinuteForItsFirstRecord` covers the first.
+
+Such a command takes a minute to fail on a store that stays down. A gateway's refresh of its catalog still has 5 s, which no case has met.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2193: A Parquet file of 15 KB takes 1.5 GB on an index node
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes to imports. The fix of bug 2047 does not cover it.
 
@@ -14,7 +14,9 @@ pyarrow wrote 3,000 equal strings of 500 KB with the encoding `DELTA_BYTE_ARRAY`
 
 ## Fix
 
-None yet. The lengths of the prefixes could be summed first.
+Before a DELTA_BYTE_ARRAY page is decoded, its prefix lengths are summed and count towards the page's limit of 256 MiB. Test: TestSharedPrefixesCountTowardsAPagesLimit. (Its first draft passed an empty split, and so verified no page.)
+
+Such pages are decompressed once more. A valid file whose page expands past 256 MiB is refused, with an error that says how to write it.
 
 ## Tests
 

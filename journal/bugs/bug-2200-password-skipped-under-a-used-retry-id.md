@@ -1,6 +1,6 @@
 # Bug 2200: A change of password was skipped under a retry ID that another had used
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them did not have it.
 
@@ -15,3 +15,7 @@ Two changes of one user's password, to different passwords, bore the same retry 
 ## Tests
 
 `test_another_password_under_the_same_retry_id_is_not_skipped`.
+
+## Fix
+
+If a retry ID has been used for a password, a membership or a grant that is not now as the call asks, the call ends as unknown, and never as a success.

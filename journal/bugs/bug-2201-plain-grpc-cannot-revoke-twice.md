@@ -1,6 +1,6 @@
 # Bug 2201: Plain gRPC could not revoke a privilege on a second collection
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them did not have it.
 
@@ -15,3 +15,7 @@ After one revocation, a plain gRPC call that revoked or granted the same privile
 ## Tests
 
 `test_plain_grpc_changes_rights_after_another_change`.
+
+## Fix
+
+A revocation is recorded under its own words and under its scope, so other collections' do not count. One that nothing dates is never stopped.

@@ -1,6 +1,6 @@
 # Bug 2202: A resent grant gave access to whatever had since taken its name
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them has it too.
 
@@ -15,3 +15,7 @@ A grant applied, and its reply was lost. Its collection or database was created 
 ## Tests
 
 `test_resent_grant_spares_what_has_since_taken_its_name`.
+
+## Fix
+
+A grant is also checked against the drops and moves of the collection's name, and the drops of its database.

@@ -1,6 +1,6 @@
 # Bug 2203: A repeated revocation took away the grant on another collection
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them has it too.
 
@@ -15,3 +15,7 @@ A collection was granted on and renamed, and another was granted on under its fi
 ## Tests
 
 `test_repeated_revocation_spares_another_collection`.
+
+## Fix
+
+The earlier grant forgets the name when that is granted on again, so the choice no longer depends on what a revocation finds.

@@ -1,6 +1,6 @@
 # Bug 2204: A grant by a client of one database held in the whole cluster
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them has it too.
 
@@ -15,3 +15,7 @@ A client whose own database was `hers` granted `RenameCollection` by the first v
 ## Tests
 
 `test_grant_by_a_client_of_one_database_gives_nothing_in_another`.
+
+## Fix
+
+The client's own database counts when the request names none.

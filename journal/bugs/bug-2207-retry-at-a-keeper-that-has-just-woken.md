@@ -1,6 +1,6 @@
 # Bug 2207: A retry undid a takedown at a gateway that had just woken
 
-State: open
+State: fixed
 
 Found by: an independent test of the cures for resent calls and false refusals. The build before them has it too.
 
@@ -15,3 +15,8 @@ This is inferred from the calls' times. On waking, the keeper begins a test for 
 ## Tests
 
 `test_retry_at_a_keeper_that_has_just_woken`, which can pass by luck.
+
+## Fix
+
+This was found on a build that had only the first cure of [bug 2001](bug-2001-a-home-that-woke-late-passed-a-retry.md). The second was made meanwhile: after a withdrawal every absence of the round counts as a retry's, in place of a shift by a constant.
+The case failed five runs of six before it, and passed six of six with it.
