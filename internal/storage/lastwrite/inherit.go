@@ -170,11 +170,11 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 			return nil, err
 		}
 		for _, r := range c.runs {
-			through := expired.Through(source.id.Collection)
+			next := r.cursor().after(expired.Through(source.id.Collection))
 			if r.inherited() {
-				through = expiredBefore
+				next = r.cursor().after(expiredBefore).withoutOverruledCauses(c.runs)
 			}
-			cursors, size = append(cursors, s.markHarmlessCalls(r.cursor().after(through), lastDelete)), size+r.size()
+			cursors, size = append(cursors, s.markHarmlessCalls(next, lastDelete)), size+r.size()
 		}
 		// Each source may have inherited the same record, so to hold them all would take the disk many times over.
 		if size < inherited.size() && i+1 < len(sources) {
@@ -192,6 +192,43 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 		return nil, err
 	}
 	return inherited, nil
+}
+
+// withoutOverruledCauses takes the cursor of a collection's inherited run, and all of its runs. It omits the mark of a truncate or an expiry
+// if the collection's own last delete of that key is a takedown.
+// A merge goes by time, so a mark from a clock that was ahead would hide that.
+func (next cursor) withoutOverruledCauses(runs []*run) cursor {
+	own := slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.inherited() })
+	var cursors []cursor
+	for _, r := range own {
+		cursors = append(cursors, r.cursor())
+	}
+	nextOwn := interleave(cursors)
+	ahead, aheadErr := nextOwn()
+	var pair uint64 // A delete's digest and its mark's differ in clearedBit, and latest has the times of both in the own runs.
+	var latest [2]hlc.Timestamp
+	return func() (entry, error) {
+		for {
+			e, err := next()
+			if err != nil || e.digest&callBit != 0 || isVersion(e.time) {
+				return e, err
+			}
+			if pair != e.digest|clearedBit {
+				pair, latest = e.digest|clearedBit, [2]hlc.Timestamp{}
+			}
+			for ; aheadErr == nil && ahead.digest <= pair; ahead, aheadErr = nextOwn() {
+				if ahead.digest|clearedBit == pair && !isVersion(ahead.time) {
+					latest[ahead.digest&clearedBit] = max(latest[ahead.digest&clearedBit], ahead.time)
+				}
+			}
+			if aheadErr != nil && !errors.Is(aheadErr, io.EOF) {
+				return entry{}, aheadErr
+			}
+			if side := e.digest & clearedBit; latest[side] >= latest[side^clearedBit] { // No mark is later than its delete, so no delete is omitted.
+				return e, nil
+			}
+		}
+	}
 }
 
 func lastDeleteIn(runs []*run) (last hlc.Timestamp, err error) {

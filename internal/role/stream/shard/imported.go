@@ -40,7 +40,14 @@ func (c *clearings) has(t hlc.Timestamp) bool {
 // importNeedsRecord reports whether an attempt is a batch of an import that the tables may not settle.
 func (l *leader) importNeedsRecord(a *protocol.Attempt) bool {
 	asOf := a.Guard.AsOf
-	return asOf != 0 && (l.tombstones.forgotten > asOf || l.mayInherit() && l.firstEntry() > asOf)
+	return asOf != 0 && (l.tombstones.forgotten > asOf || l.mayInherit() && l.firstEntry() > asOf || l.mayPredateNamesake(a))
+}
+
+// mayPredateNamesake reports whether an import's data may be older than a takedown in an earlier collection of the name.
+// This log's first entry says nothing about that, since the earlier log may have been ahead of it.
+// A copy or a dry run asks about a time in this log, which follows all that was inherited.
+func (l *leader) mayPredateNamesake(a *protocol.Attempt) bool {
+	return l.mayInherit() && a.Guard.IsImport() && !a.Guard.Unkeyed && !a.Guard.DryRun
 }
 
 // judgeImport gives the last verdict on an attempt, which is Applied for any that is not an import's. It fills in c.leftOut.
@@ -57,7 +64,7 @@ func (c *lateCheck) judgeImport(a *protocol.Attempt) protocol.Verdict {
 	if a.Guard.Unkeyed {
 		which, since = appliedCalls, 0
 	}
-	if c.unread(which) > since {
+	if c.unread(which) > since || c.leader.mayPredateNamesake(a) && !c.coverage(which).Read {
 		c.need(which, c.mark(which))
 		return protocol.Busy
 	}
@@ -77,6 +84,9 @@ func (c *lateCheck) judgeImport(a *protocol.Attempt) protocol.Verdict {
 		if recorded != nil {
 			past = recorded[i]
 		}
+		if !c.leader.mayPredateNamesake(a) {
+			past.Stamped = 0
+		}
 		down, known := c.isTakenDown(key, asOf, past)
 		if known && !down && a.Guard.OfCopy && a.Guard.DryRun {
 			down, known = c.isWritten(key, asOf, past)
@@ -95,7 +105,7 @@ func (c *lateCheck) judgeImport(a *protocol.Attempt) protocol.Verdict {
 func (c *lateCheck) isTakenDown(key schema.Key, asOf hlc.Timestamp, past lastwrite.KeyPast) (down, known bool) {
 	remembered, _ := c.find(deletedKeys, key.Hash(), asOf)
 	deleted := max(remembered.time, past.Deleted)
-	if deleted <= asOf {
+	if max(deleted, past.Stamped) <= asOf {
 		return false, true
 	}
 	cleared := past.Cleared && past.Deleted == deleted || c.leader.clearings.has(deleted) || c.pending.clearings.has(deleted)
