@@ -969,8 +969,8 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2184](bug-2184-long-jobs-give-up-early.md) | Backups and exports give up well before their minute | fixed |
 | [2185](bug-2185-slow-download-withdraws-a-view.md) | A region that takes over a minute to download is never served | open |
 | [2190](bug-2190-hexadecimal-parts-out-of-order.md) | A folder that Polars wrote is read out of order | fixed |
-| [2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md) | An import takes a namesake's truncate for a takedown | open |
-| [2192](bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a collection that has just been dropped | open |
+| [2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md) | An import takes a namesake's truncate for a takedown | fixed |
+| [2192](bug-2192-import-undoes-a-namesakes-takedown.md) | An import undoes a takedown in a collection that has just been dropped | fixed |
 | [2193](bug-2193-shared-prefixes-take-gigabytes.md) | A Parquet file of 15 KB takes 1.5 GB on an index node | fixed |
 | [2194](bug-2194-bad-parts-end-every-index-node.md) | A folder of bad parts ends every index node, and its job does not fail | fixed |
 | [2195](bug-2195-switch-deletes-bulk-imported-rows.md) | A switch deletes the bulk imported rows of a restored collection | fixed |

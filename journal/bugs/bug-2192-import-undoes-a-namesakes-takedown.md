@@ -1,6 +1,6 @@
 # Bug 2192: An import undoes a takedown in a collection that has just been dropped
 
-State: open
+State: fixed
 
 Found by: an independent test of the fixes to imports. 9f9d0494 has it too.
 
@@ -14,7 +14,9 @@ As in [bug 2191](bug-2191-namesakes-truncate-taken-for-a-takedown.md), the time 
 
 ## Fix
 
-None yet. The time could be compared before it is lowered, or a new log could begin after its namesake's last entry.
+The record returns each delete's time as it was stamped (`KeyPast.Stamped`), beside the time that is lowered to the new log's start. An import compares the first with its data's time, and the second with relistings. To return the time was not enough: the leader did not read the record when the data's time was after its first entry, and the command lowers that time to the new log's present. So a leader that may have inherited now reads the record for every keyed batch. Copies and dry runs ask about times in their own log, and are judged as before.
+
+One lookup for each batch in a collection whose name has been used before, and one for each new leader elsewhere. Such a batch waits if the record cannot be read. A leader cannot tell `--as-of now` from a time that was lowered to the present. So if the dropped log was ahead, its takedowns count even then, until their times have passed. The import names those keys, and a plain upsert lists them again.
 
 ## Tests
 
