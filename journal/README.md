@@ -40,9 +40,43 @@ On the rig, in three alternated runs with shortened phases, [the strong p99](log
 | The price of the tail | The shorter waits cost a tenth more on gateways below saturation, and quicker rounds three stream cores |
 | The slow corners (exact search, `like`, facets, many collections) | Untouched |
 
+### The bugs of 9f9d0494
+
+Independent tests and reviews of 9f9d0494 and 2d2939cc made 66 reports, which have letters. Seven more tests then tried the newer work and the cures. All have numbers from 2000 in [the list](bugs/README.md#found-in-9f9d0494-and-in-the-work-since).
+
+| Reports | State |
+|---|---|
+| Imports: O1, O3, O6, O7, W4, W5, G1, G3, G6 and G7 | Fixed, as 2040 to 2049. O2 had been fixed as 1327 |
+| [Failed reads taken for gaps](handoff/failed-reads.md), and a long job's patience: J1 to J3, J9, D3, D5 and D9 | Fixed, as 2060 to 2065. Half of J4 is, and its case was not run |
+| Conditions, [outcomes](api/one-outcome.md) and SDKs' answers: C1 to C14, and M12 | Fixed, as 2080 to 2094 |
+| [Deadlines](handoff/deadlines-on-progress.md): D1, D2 and L1 | Fixed, as 2100 to 2102. A slow download remains (2185), and so does a slow folder |
+| Stalls: S1 and A2 | Fixed, as 2000 to 2004. 2005 remains, and so does an undated gRPC call's relisting after a pause |
+| Losses and wrong answers: M1, M2, M4 to M6, M8, M9, O4, O5 and A1 | **Not begun.** They have no number or test here yet |
+| Long jobs and limits: D4, D6 to D8, J4 to J8, L2 to L4, G2, G4, G5 and G8 to G10 | **Not begun,** likewise |
+| One rule for data of unknown age, in place of four readers of the record | **Not begun** |
+
+The cures [cost the main job no processor time](performance/cost-of-the-cures-after-9f9d0494.md).
+
+**Four of our own cures made new bugs, two of which lost rows** (2180, 2181, 2200 and 2201), and a fifth let an old one through (2190). Each was found within minutes by somebody who had not written it, after its author's cases had passed.
+The cures that deleted or stopped more than before were the dangerous ones. Where such a rule is in doubt, it now names the keys, or lets the call through on its safe side.
+
+The tests' accounts, with their untried leads: [the core](testing/the-cores-new-paths.md), [the feed and the standby](testing/feed-versions-and-standby.md), TESTING_LINKS.
+[The promises that are new or reworded](testing/promises-since-9f9d0494.md) number 104. That entry also lists those which the cures narrowed, such as that a bulk import outlasts any loss of index nodes. None of the 29 that had been weakened before is fully restored.
+
 ### The known losses
 
-Every numbered loss or wrong answer that is still open is of the kind that [no server can fix](../docs/sdk-faults.md). These narrow cases remain, and have no test of their own:
+These have numbers, tests that are expected to fail, and cures that nobody has tried:
+
+| Bug | What remains | The next step |
+|---|---|---|
+| 2142, 2148, 2152 | An event relists a takedown after a switch to a replayed collection, a restore beside a related copy, or a create under a freed name | One rule for which records of deletes a collection inherits. Carrying every relative's would let a restore's own deletes, which have no versions, outrank the original's |
+| 2149 | A newer event is skipped under a successor's own name | Let the leader judge it, since the switch has carried the versions |
+| 2150 | `repeat-takedowns` deletes a row that an event has inserted | Repeat the deletes with their versions |
+| 2095 | nginx drops the request ID of pymilvus 2.4 and Java, with its condition | The server cannot see the loss. No cure was built |
+| 2153, 2164, 2169, 2205 | Wrong answers: a ban's cause in the feed, "refused" of a call that applied, and Node's `hasCollection` | Each file has a cure |
+LATE_ROWS
+The older numbered losses are in [the faults of SDKs](../docs/sdk-faults.md). They were called impossible to fix, but twelve have a cure that refuses some honest calls, and none of those has been tried.
+These narrow cases remain too, and have no test of their own:
 
 | What remains | Why |
 |---|---|
@@ -55,6 +89,8 @@ Every numbered loss or wrong answer that is still open is of the kind that [no s
 | A promotion just after a name with imported bans, and no earlier holder, has moved | Reasoned in [a review](reviews/review-of-the-last-commits-and-changed-checks.md), and not seen |
 | A related copy's delete during a restore, or its drop of a partition, does not stop a later `--release` of that key, if only the name's takedowns held the row | [The catalog lacks the restore's start](reviews/review-of-three-cures-and-the-standbys-feed.md). The operator has named a row that they know was taken down |
 | A primary acknowledges writes for up to 0.4 s after `promote` has called it fenced | [Only the guide was corrected](bugs/bug-1940-fence-is-not-immediate.md). They are lost as other uncopied writes are |
+| An import into the third collection of a name can undo a takedown in the second, if the first truncated that key under a fast clock | [The cure of 2191](bugs/bug-2191-namesakes-truncate-taken-for-a-takedown.md) made this somewhat wider. It was found by reading |
+| Consent to a gap covers one that appears after the refused run | [Found by reading](handoff/failed-reads.md) |
 | A user who gives a collection the name of a dropped one is not checked against that one's bans | The remainder of bug 1741 |
 
 A switch still compares both collections on one gateway. The comparison by buckets is [designed](api/late-copies.md), and not built.
@@ -87,12 +123,15 @@ Apply it with `git cherry-pick -m 1`. CI has not run on it.
 
 ### CI and the tests
 
-- [One scheduler](testing/ci-stages.md#whole-runs) runs every stage. It takes 50 minutes on 24 cores, against a goal of 20 on 32. That run failed one job of 2,189, which was [bug 1930](bugs/bug-1930-a-refused-delete-ends-as-unknown.md).
+- [One scheduler](testing/ci-stages.md#whole-runs) runs every stage, in a little over 40 minutes on 32 cores. That entry lists every whole run.
+- [The hunt under stalls](testing/stall-hunt.md) ran all but 14 of the older jobs that share cores, once each. The cases of the bugs from 2120 on had only 2 to 20 such runs, and the imports' new ones 12, where the aim is 50.
+- Only five runs of the fuzzer on fresh seeds have followed the cures, where the aim is 100. They preceded the last cures.
+- [A reader](reviews/review-of-the-changed-checks-after-9f9d0494.md) checked the changed tests. Two of its three looser ones are restored. The simultaneous start of `TestIdenticalNewCallsOutwaitAPausedHome` is a known issue, with no test.
 - CI had refused the work before, because [eight clusters saturated its disk](testing/fault-suite-disk.md). The fault suite now runs one at a time, which is an easier condition. On a disk five times slower than ours, `every-workload` still fails.
 - The fuzzer failed 1 of 24 fresh seeds, and that bug is fixed. With more restores it found another at once, so vary its weights.
 - `make test` passed on two cores, in 62 minutes with warm caches, at 6547f7f8. `make check` in two minutes and `make mutants` have not been shown on this build. The newest cases have no recorded durations.
 - No cluster in CI is large enough to reach pooled samples of recall, the store's fan-out or seal jobs sent as differences. [A review](reviews/review-of-the-speed-work.md) forced them on once.
-- [Bug 148's case](bugs/bug-148-identical-calls-from-several-threads.md) refused one run of CI. It has passed ever since its cure, but a model says that it can still fail.
+- [Bug 148's case](bugs/bug-148-identical-calls-from-several-threads.md) asserted more than is promised, and is now expected to fail. Two tests with set lateness must pass.
 - [Two](reviews/review-of-the-last-commits-and-changed-checks.md) [readings](reviews/second-reading-of-the-changed-checks.md) list the checks that are looser than they were. 184 is still open, 196 is unexplained, and 890 has stopped showing for no known reason.
 - The model of takedowns once lacked a key after a bulk import. We inferred that the model was wrong, so suspect a loss if it shows again.
 
@@ -100,11 +139,11 @@ Apply it with `git cherry-pick -m 1`. CI has not run on it.
 
 | What | Taken |
 |---|---|
-| Cluster versions | Up to 38. The last that was released is 35 |
+| Cluster versions | Up to 38. The last that was released is 36 |
 | Tags of a write in a log entry | Up to 16 |
 | Bits of a guard | Up to 22, and 30 and 31 |
-| Kinds of message | Those in `test/houserules/testdata/wire.golden`. The highest is 252 |
-| Bugs | Up to 1940 |
+| Kinds of message | Those in `test/houserules/testdata/wire.golden`. The highest is 254, and many lower ones are free |
+| Bugs | Up to 2229 |
 
 ## The log, and what a query may see
 

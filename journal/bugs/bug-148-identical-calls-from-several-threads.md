@@ -57,7 +57,8 @@ The hold is at most 1 s, and only for a request that several threads have made a
 That test later failed CI again. Its threads were as late as Python's interpreter and the host made them, with no bound, so it asserted that the second open case never happens.
 No gateway can ensure that: a thread that has been overtaken sends the same bytes, after the same sleeps, as another's real retry. Passing it could erase a later listing.
 
-Two tests with set lateness replace it. On a simulated clock, six threads take turns for 30 s, late by up to 110 ms in four patterns, and no call may be stopped. We ran it once with 100 seeds for each pattern, and keep 25.
+It is now marked with this bug, so that its failure is only reported: [a reader](../reviews/review-of-the-changed-checks-after-9f9d0494.md) pointed out that nothing else plays a longer lateness.
+Two tests with set lateness must pass in its place. On a simulated clock, six threads take turns for 30 s, late by up to 110 ms in four patterns, and no call may be stopped. We ran it once with 100 seeds for each pattern, and keep 25.
 On a cluster, five threads join a sixth that is away, and neither a takedown nor a listing may fail. The old test let listings fail. At 624ed7e the new one fails in its first pattern, on the listing.
 
 ## Tests

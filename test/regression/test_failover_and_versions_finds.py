@@ -50,9 +50,11 @@ def test_repeating_takedowns_keeps_a_row_that_only_expired_in_the_primary(up, se
 
     second = second_cluster.up(stream=3, query=1, store=k.dir / "standby")
     promoted = second.client()
-    promoted.upsert("c", [{"id": 1, "version": 2, "ends": "2099-01-01T00:00:00Z"}], partial_update=True, timeout=60)
-    if versions(promoted) != {1: 2} or datetime.now(UTC) > ends - timedelta(seconds=1):
+    attempt(promoted.upsert, "c", [{"id": 1, "version": 2, "ends": "2099-01-01T00:00:00Z"}], partial_update=True, timeout=60)
+    edited = versions(promoted) == {1: 2}
+    if datetime.now(UTC) > ends - timedelta(seconds=1):
         pytest.skip("the failover took so long that the row expired before its edit")
+    assert edited, "set-up: the edit did not apply"
     assert case == "control" or eventually(lambda: '"expiry"' in k.cli("changes", "c").stdout, 90, 1), "set-up: the primary did not purge the row"
     printed = second.cli("repeat-takedowns", k.dir / "store").stdout
     assert versions(promoted) == {1: 2}, f"a live row that nobody took down was deleted: {printed}"

@@ -142,6 +142,32 @@ def test_first_writes_of_a_caller_that_cannot_be_challenged(up):
     assert ids(other) == [1, 2], "the insert of a fresh key failed"
 
 
+@bug(148)
+@pytest.mark.cores(2)
+def test_identical_calls_from_threads_that_are_short_of_processor_time(up):
+    """Six threads of one client list and take down one row, while two more keep Python's interpreter busy. No takedown fails (bug 148)."""
+    client, failures, end = up().client(), [], time.monotonic() + 35
+    create(client)
+    time.sleep(11)  # 624ed7e treated a connection's first 10 s differently.
+
+    def compute():
+        while time.monotonic() < end and not failures:
+            sum(range(1000))
+
+    def work(thread):
+        for n in itertools.takewhile(lambda _: time.monotonic() < end and not failures, itertools.count(thread)):
+            attempt(client.upsert, "c", [row(1, price=n % 2)])
+            try:
+                client.delete("c", ids=[1])
+            except Exception as error:
+                failures.append(error)
+
+    with ThreadPoolExecutor(8) as pool:
+        jobs = [pool.submit(compute) for _ in range(2)] + [pool.submit(work, thread) for thread in range(6)]
+    [job.result() for job in jobs]
+    assert not failures, f"a new takedown failed: {failures[0]}"
+
+
 def unchallenged(k):
     """Returns a function that inserts a key with `_async=True`, and reports whether it passed without a challenge."""
     alias = orm(k.gateways[0])

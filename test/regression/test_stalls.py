@@ -40,9 +40,11 @@ def list_as_the_go_client_does(stub, key):
 
 
 @bug(2002)
-def test_relisting_that_is_sent_after_a_gateways_stall(up):
-    """A stateless gateway 2 stops while a key is deleted through gateway 1, and is asked to list it again 20 ms after it has gone on."""
-    k = up(**{"read-replica": "remote"})
+@bug(2005, case="local")
+@pytest.mark.parametrize("layout", ["remote", "local"])
+def test_relisting_that_is_sent_after_a_gateways_stall(up, layout):
+    """Gateway 2 stops while a key is deleted through gateway 1, and is asked to list it again 20 ms after it has gone on."""
+    k = up(**{"read-replica": layout})
     create(client := k.client())
     stub, refusals = stub_of(k, 1), []
     stub.DescribeCollection(milvus_pb2.DescribeCollectionRequest(collection_name="c"), metadata=send_time(), timeout=20)  # This measures the clock.

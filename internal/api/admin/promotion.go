@@ -141,14 +141,15 @@ func (r repeater) targets(original *catalog.Collection) (targets []*lostTarget) 
 		targets = append(targets, t)
 	}
 	left := func(move catalog.Move) bool { return move.From == id && move.Version > r.failover.Version }
-	for _, move := range r.here.Moves {
-		if left(move) {
+	for _, move := range slices.Concat(r.here.Moves, r.there.Moves) {
+		// A name that has moved only there stays with the promoted collection, unless that has been dropped.
+		if left(move) && !slices.Contains(names, move.Name) && (promoted == nil || slices.Contains(r.here.Moves, move)) {
 			names = append(names, move.Name)
 		}
 	}
 	for _, name := range names {
 		heir := r.here.Resolve(name)
-		if heir == nil || slices.ContainsFunc(targets, func(t *lostTarget) bool { return t.def == heir }) {
+		if heir == nil || heir == promoted {
 			continue
 		}
 		t := &lostTarget{Repeated{Name: heir.Name}, heir, 0, hlc.Max}
@@ -161,9 +162,21 @@ func (r repeater) targets(original *catalog.Collection) (targets []*lostTarget) 
 		if i := slices.IndexFunc(moves, left); i >= 0 && moves[i].Records == "" {
 			t.until, t.Moved, t.BansOf = cmp.Or(moves[i].Left, moves[i].At), []string{name}, original.Name
 		}
-		targets = append(targets, t)
+		if i := slices.IndexFunc(targets, func(other *lostTarget) bool { return other.def == heir }); i >= 0 {
+			targets[i].addName(t)
+		} else {
+			targets = append(targets, t)
+		}
 	}
 	return targets
+}
+
+// addName gives an heir what it is owed by a further name. It had clients from its first name on, and is owed the takedowns under any.
+func (t *lostTarget) addName(by *lostTarget) {
+	t.since, t.until, t.Moved = min(t.since, by.since), max(t.until, by.until), append(t.Moved, by.Moved...)
+	if t.until == hlc.Max {
+		t.BansOf = ""
+	}
 }
 
 // original returns a promoted collection, or nil if both clusters have dropped it, and the former primary has forgotten it and its deletes.

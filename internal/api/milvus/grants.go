@@ -26,7 +26,10 @@ func (s *server) operatePrivilegeV2(ctx context.Context, r *milvuspb.OperatePriv
 	subject := accessSubject{
 		name: fmt.Sprintf("grant:%s:%s:%s:%s", role, privilege, database, collection),
 		synonym: func(c *catalog.Catalog) string { // A collection may be granted by one name and revoked by another.
-			scope, _ := c.ScopeOf(database, collection)
+			scope, err := c.ScopeOf(database, collection)
+			if err != nil {
+				return "grant:gone" // No grant can be made on what does not exist.
+			}
 			return fmt.Sprintf("grant:%s:%s:%d/%d", role, privilege, scope.Database, scope.Collection)
 		},
 		parties: []string{roleSubject(role).name, catalog.JoinName(database, collection), catalog.DatabaseDropName(database)},

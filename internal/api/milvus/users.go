@@ -40,6 +40,11 @@ type accessSubject struct {
 func userSubject(name string) accessSubject { return accessSubject{name: "user:" + name} }
 func roleSubject(name string) accessSubject { return accessSubject{name: "role:" + name} }
 
+// isUndated reports whether nothing can tell the call from a retry of any age.
+func (r removal) isUndated() bool {
+	return (r.retry.RepeatsOnly || r.SDK == sdkretry.Unknown) && r.idempotencyKey() == 0
+}
+
 // addAccess applies an edit that gives rights, unless the call may be older than a removal of its subject, or of one of its parties.
 func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func(*catalog.Catalog) error) (*commonpb.Status, error) {
 	return success, s.guardAddition(ctx, "add "+subject.name, func(attempt addition) error {
@@ -49,7 +54,7 @@ func (s *server) addAccess(ctx context.Context, subject accessSubject, edit func
 				err = cmp.Or(err, attempt.check(c.DropsOf(subject.synonym(c))))
 			}
 			for _, party := range subject.parties {
-				if !attempt.retry.RepeatsOnly { // Nothing dates such a call, so any drop would stop it for good.
+				if !removal(attempt).isUndated() { // Nothing dates such a call, so any drop would stop it for good.
 					err = cmp.Or(err, attempt.check(c.DropsOf(party)))
 				}
 			}
@@ -65,7 +70,7 @@ func (s *server) removeAccess(ctx context.Context, subject accessSubject, made f
 		return s.layer.Users.Revoke(ctx, func(c *catalog.Catalog) error {
 			isRight := subject.parties != nil
 			switch err := attempt.check(made(c), c.DropsOf(subject.name)); {
-			case isRight && attempt.retry.RepeatsOnly && attempt.idempotencyKey() == 0: // Nothing dates it, and a late revocation errs on the safe side.
+			case isRight && attempt.isUndated(): // Nothing dates it, and a late revocation errs on the safe side.
 			case !errors.Is(err, errAlreadyApplied):
 				if err != nil && made(c) != 0 {
 					return err

@@ -13,15 +13,15 @@ import (
 	"github.com/parcelbright/tidewater/internal/storage/catalog"
 )
 
-// Once an alias has been switched, clients write to the successor, so its rows may be newer than the original's.
-// A versioned delete that is forwarded then is judged by those rows.
+// Once an alias has been switched, clients may write to both collections, so either's rows may be the newer.
+// A versioned delete that is forwarded then, in either direction, is judged by its target's rows.
 
 // maxForwardReads bounds how often keys are read again because they were listed between a read and its write.
 const maxForwardReads = 16
 
 // judgingAttr returns the position of the field by which a target judges a forwarded write, or -1 if it takes the write as it is.
 func judgingAttr(def, target *catalog.Collection, w *shardclient.Write) int {
-	if w.Retry.Version.Field == 0 || w.Bans != nil || !def.SwitchedAliasTo(target) {
+	if w.Retry.Version.Field == 0 || w.Bans != nil || !def.SwitchedAliasTo(target) && !target.SwitchedAliasTo(def) {
 		return -1
 	}
 	return slices.IndexFunc(target.Schema.Attrs, func(f schema.Field) bool { return schema.VersionFieldOf(f.Name) == w.Retry.Version.Field })
