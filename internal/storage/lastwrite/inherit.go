@@ -68,6 +68,26 @@ type source struct {
 	objects []blob.Object
 }
 
+func (s source) isSibling(other source) bool {
+	return other.id.Collection == s.id.Collection && other.id != s.id
+}
+
+func (s source) folder(store blob.Store, dir string) *folder {
+	return &folder{store: store, path: s.path, dir: dir, owner: &s.id}
+}
+
+// loadWhole loads the record of an earlier collection's shard, with the deletes that can be recovered.
+func (f *folder) loadWhole(ctx context.Context, objects []blob.Object) (coverage, error) {
+	c, err := f.load(ctx, objects, hlc.Max)
+	if err == nil {
+		err = f.recoverDeletes(ctx, c)
+	}
+	if err != nil {
+		return c, err
+	}
+	return f.load(ctx, objects, hlc.Max)
+}
+
 // sources returns what the shard has to inherit, which is nothing if it has already done so.
 func (s Shard) sources(ctx context.Context) (found []source, err error) {
 	found, done, err := s.sourcesThrough(ctx, s.ID.Collection)
@@ -150,16 +170,26 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 			inherited.close()
 		}
 	}()
+	// A shard may have inherited keys that belong to its siblings, so their takedowns overrule its marks too.
+	siblings := map[catalog.ID][]*run{}
+	for _, source := range sources {
+		if !slices.ContainsFunc(sources, source.isSibling) {
+			continue
+		}
+		f := source.folder(s.Store, dir)
+		defer f.keepOnly(nil)
+		c, err := f.loadWhole(ctx, source.objects)
+		if err != nil {
+			return nil, err
+		}
+		own := slices.DeleteFunc(slices.Clone(c.runs), func(r *run) bool { return r.inherited() })
+		f.keepOnly(own)
+		siblings[source.id.Collection] = append(siblings[source.id.Collection], own...)
+	}
 	for i, source := range sources {
-		f := &folder{store: s.Store, path: source.path, dir: dir, owner: &source.id}
+		f := source.folder(s.Store, dir)
 		folders = append(folders, f)
-		c, err := f.load(ctx, source.objects, hlc.Max)
-		if err == nil {
-			err = f.recoverDeletes(ctx, c)
-		}
-		if err == nil {
-			c, err = f.load(ctx, source.objects, hlc.Max)
-		}
+		c, err := f.loadWhole(ctx, source.objects)
 		if err != nil {
 			return nil, err
 		}
@@ -172,7 +202,7 @@ func (s Shard) inherit(ctx context.Context, dir string) (_ *run, failure error) 
 		for _, r := range c.runs {
 			next := r.cursor().after(expired.Through(source.id.Collection))
 			if r.inherited() {
-				next = r.cursor().after(expiredBefore).withoutOverruledCauses(c.runs)
+				next = r.cursor().after(expiredBefore).withoutOverruledCauses(slices.Concat(c.runs, siblings[source.id.Collection]))
 			}
 			cursors, size = append(cursors, s.markHarmlessCalls(next, lastDelete)), size+r.size()
 		}

@@ -83,6 +83,13 @@ func (c *Copier) Round(ctx context.Context) (Checkpoint, error) {
 	if err != nil {
 		return Checkpoint{}, err
 	}
+	// A copier that has been paused must store no rows in a store that was promoted meanwhile.
+	if err := c.checkStillCopier(ctx); errors.Is(err, errOvertaken) {
+		c.held = nil
+		return Checkpoint{}, cmp.Or(c.resume(ctx), err)
+	} else if err != nil {
+		return Checkpoint{}, err
+	}
 	for i, v := range views {
 		next.Collections = append(next.Collections, Collection{v.Collection, current.Collections[i].Name, v.Frontier})
 		if v.Number > 0 {
