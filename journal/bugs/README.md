@@ -982,13 +982,22 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2205](bug-2205-prompt-repeat-called-refused.md) | An applied REST write was called refused when it was repeated at once | open |
 | [2206](bug-2206-spaced-condition-after-a-reason.md) | A condition after a reason was ignored if a space followed its colon | fixed |
 | [2207](bug-2207-retry-at-a-keeper-that-has-just-woken.md) | A retry undid a takedown at a gateway that had just woken | fixed |
+| [2210](bug-2210-a-delete-forwarded-back-removes-a-newer-row.md) | A versioned delete that is forwarded back removes a newer row | fixed |
+| [2211](bug-2211-repeated-takedowns-empty-an-alias-and-stop-its-switch.md) | `repeat-takedowns` empties an alias, and stops the switch that it asks for | open |
+| [2212](bug-2212-a-moved-canary-hides-another-aliass-takedowns.md) | A canary that the primary moved hides the takedowns under another alias | fixed |
+| [2213](bug-2213-repeated-takedowns-miss-a-name-renamed-there.md) | `repeat-takedowns` misses a name that was renamed there and dropped here | fixed |
+| [2214](bug-2214-a-late-copier-leaves-rows-in-a-promoted-store.md) | A copier that wakes after the promotion leaves rows in the promoted store | fixed |
+| [2215](bug-2215-a-revocation-reaches-the-names-last-holder.md) | A revocation also removes the grant on the name's last holder | open |
+| [2216](bug-2216-a-revocation-on-nothing-stops-a-wider-grant.md) | A revocation on a dropped collection stops a grant on the cluster | fixed |
+| [2217](bug-2217-a-spared-row-stops-the-last-switch.md) | A row that a forwarded delete has spared stops the last switch | open |
+| [2218](bug-2218-a-truncates-mark-survives-in-another-shard.md) | An import undoes a takedown, since a truncate's mark survives in another shard | fixed |
 
 ## What remains
 
 The work that CI refused is e5c8c0f2, which c39cd7fc took out of the tree. [It is back](../cluster/bringing-back-e5c8c0f2.md), with its fuller fixes of 339 and 347.
 
-**Lost data and wrong answers.** Every numbered one that is still open is of the kind that [no server can fix](../../docs/sdk-faults.md): two histories send the same bytes, and need opposite results.
-The cures have limits without numbers, which [the state of the work](../README.md#the-state-of-the-work) lists.
+**Lost data and wrong answers.** In the open ones below 2000, [two histories send the same bytes](../../docs/sdk-faults.md), and need opposite results.
+[The state of the work](../README.md#the-known-losses) lists the later ones, which a server can fix, and the limits of cures that have no numbers.
 
 **Outages and refusals.** Attempts at 156 and 848 failed, and that at 495 does not cure its own case. 176, 184, 301, 884, 885 and 890 have had none. 309 is a shortage of processor time.
 K15, K24's restarts, K28's floods of connections and K30 have no case.

@@ -1,6 +1,6 @@
 # Bug 2210: A versioned delete that is forwarded back removes a newer row
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. The fix of bug 2141 does not cover it.
 
@@ -14,7 +14,9 @@ Takedowns are forwarded both ways, as aliases.md advises for a switch back, and 
 
 ## Fix
 
-None yet. Judge the delete if an alias has passed between them in either direction.
+A forwarded versioned delete is judged by its target's rows in both directions, once an alias has been switched.
+
+Such a delete costs one more Strong read.
 
 ## Tests
 

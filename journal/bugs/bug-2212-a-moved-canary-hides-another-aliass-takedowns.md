@@ -1,6 +1,6 @@
 # Bug 2212: A canary that the primary moved hides the takedowns under another alias
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. It came with the fix for bug 2180.
 
@@ -14,7 +14,9 @@ The primary switches a canary alias, and then takes a row down under the main on
 
 ## Fix
 
-None yet. Give it the latest `until` of all those names, and the bans if any has not moved.
+An heir is owed the takedowns under each of its names, so it takes the widest of their intervals.
+
+It costs nothing.
 
 ## Tests
 

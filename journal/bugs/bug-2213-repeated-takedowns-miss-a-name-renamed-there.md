@@ -1,6 +1,6 @@
 # Bug 2213: `repeat-takedowns` misses a name that was renamed there and dropped here
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. The fix of bug 2183 does not cover it.
 
@@ -14,7 +14,9 @@ The primary deletes and bans keys, and renames the collection. In the new cluste
 
 ## Fix
 
-None yet. Add the names that the primary has moved from it since the copy.
+A dropped collection's names include those which the primary moved away from it.
+
+It costs nothing.
 
 ## Tests
 

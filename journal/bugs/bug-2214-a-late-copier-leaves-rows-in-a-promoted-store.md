@@ -1,6 +1,6 @@
 # Bug 2214: A copier that wakes after the promotion leaves rows in the promoted store
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. The fix of bug 2151 does not cover it.
 
@@ -14,7 +14,9 @@ The copier is paused during a failover. It then stores the files of a collection
 
 ## Fix
 
-None yet. Look for one after reading the views too. A round that is under way would still need to delete what it has stored.
+The copier checks that it still is the copier after it has read the views, and before it stores any file. One that is paused between that check and a put can still store that file.
+
+It costs one read of the store in each round.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2216: A revocation on a dropped collection stops a grant on the cluster
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. It came with the fix for bug 2201.
 
@@ -14,7 +14,9 @@ A privilege is revoked on a collection that has been dropped. A plain gRPC call 
 
 ## Fix
 
-None yet. Record no synonym then.
+A revocation on what does not exist is no longer recorded under the cluster's scope.
+
+It costs nothing.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 2218: An import undoes a takedown, since a truncate's mark survives in another shard
 
-State: open
+State: fixed
 
 Found by: an independent test of the last fixes. It came with the fix for bug 2191, and the known issues have its symptom.
 
@@ -14,7 +14,10 @@ This is from reading. With another number of shards, each inherits every key. [`
 
 ## Fix
 
-None yet. Judge an inherited run by the own runs of all its collection's shards.
+An inherited mark is judged by the own runs of all its collection's shards.
+By reading, a mark still survives in a shard that does not own its key if the third collection has as many shards as the second. A fourth, with another number of shards, can then meet it.
+
+When the number of shards changes, each new shard reads the earlier record twice, and holds that collection's own runs on disk until it has merged them.
 
 ## Tests
 

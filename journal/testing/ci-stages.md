@@ -84,6 +84,8 @@ An earlier run on 20 cores, beside other work, was stopped part of the way. It f
 
 A whole run of 6547f7f8, with 2,189 jobs and the fault suite's clusters one at a time, took 3,002 s on 24 cores. It failed one job, which was [bug 1930](../bugs/bug-1930-a-refused-delete-ends-as-unknown.md).
 
+A whole run of a04eb757 took 2,393 s on 32 idle cores, and none of its 2,392 jobs failed. Of the open bugs' cases, 71 failed as expected, and those of 176, 184, 805, 890 and one of 2005 passed.
+
 ## Earlier releases
 
 | Option | Verdict |
