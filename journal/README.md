@@ -42,7 +42,7 @@ On the rig, in three alternated runs with shortened phases, [the strong p99](log
 
 ### The bugs of 9f9d0494
 
-Independent tests and reviews of 9f9d0494 and 2d2939cc made 66 reports, which have letters. Eight more tests then tried the newer work and the cures. All have numbers from 2000 in [the list](bugs/README.md#found-in-9f9d0494-and-in-the-work-since).
+Independent tests and reviews of 9f9d0494 and 2d2939cc made 66 reports, which have letters. Nine more tests then tried the newer work and the cures. All have numbers from 2000 in [the list](bugs/README.md#found-in-9f9d0494-and-in-the-work-since).
 
 | Reports | State |
 |---|---|
@@ -57,7 +57,7 @@ Independent tests and reviews of 9f9d0494 and 2d2939cc made 66 reports, which ha
 
 The cures [cost the main job no processor time](performance/cost-of-the-cures-after-9f9d0494.md).
 
-**Our own cures made seven new bugs** (2180, 2181, 2200, 2201 and 2216 to 2218), and let an old one through (2190). Two lost rows, and one undid a takedown. Only 2217, a refusal, is open. Each was found within minutes by somebody who had not written it, after its author's cases had passed.
+**Our own cures made eight new bugs** (2180, 2181, 2200, 2201 and 2216 to 2219), and let an old one through (2190). Two lost rows, and two undid a takedown. 2217 and 2219 are open. Each was found within minutes by somebody who had not written it, after its author's cases had passed.
 The cures that deleted or stopped more than before were the dangerous ones. Where such a rule is in doubt, it now names the keys, or lets the call through on its safe side.
 
 The tests' accounts, with their untried leads: [the core](testing/the-cores-new-paths.md), [the feed and the standby](testing/feed-versions-and-standby.md), [users and quotas](testing/independent-test-of-users-and-quotas.md), and the cures for [clients](testing/cures-for-clients.md), [stores and failovers](testing/fixes-of-store-and-failover.md), [imports](testing/the-fixes-to-imports.md) and [the last finds](testing/the-last-fixes.md).
@@ -75,6 +75,7 @@ These have numbers, tests that are expected to fail, and cures that nobody has t
 | 2095 | nginx drops the request ID of pymilvus 2.4 and Java, with its condition | The server cannot see the loss. No cure was built |
 | 2153, 2164, 2169, 2205 | Wrong answers: a ban's cause in the feed, "refused" of a call that applied, and Node's `hasCollection` | Each file has a cure |
 | 2211 | `repeat-takedowns` empties a collection whose alias the primary had moved away | Hold back the deletes from after that move |
+| 2219 | After a truncate under a fast clock, an import into a name's fourth collection undoes a takedown in its second | Record that an inherited run holds other shards' keys |
 | 2215 | A revocation also removes a grant on the name's former holder | Forget the name at a rename |
 
 The older numbered losses are in [the faults of SDKs](../docs/sdk-faults.md). They were called impossible to fix, but twelve have a cure that refuses some honest calls, and none of those has been tried.
@@ -91,7 +92,6 @@ These narrow cases remain too, and have no test of their own:
 | A promotion just after a name with imported bans, and no earlier holder, has moved | Reasoned in [a review](reviews/review-of-the-last-commits-and-changed-checks.md), and not seen |
 | A related copy's delete during a restore, or its drop of a partition, does not stop a later `--release` of that key, if only the name's takedowns held the row | [The catalog lacks the restore's start](reviews/review-of-three-cures-and-the-standbys-feed.md). The operator has named a row that they know was taken down |
 | A primary acknowledges writes for up to 0.4 s after `promote` has called it fenced | [Only the guide was corrected](bugs/bug-1940-fence-is-not-immediate.md). They are lost as other uncopied writes are |
-| An import into the fourth collection of a name can undo a takedown in the second, if the first truncated that key under a fast clock and the number of shards has changed | The remainder of bug 2218, found by reading |
 | Consent to a gap covers one that appears after the refused run | [Found by reading](handoff/failed-reads.md) |
 | A user who gives a collection the name of a dropped one is not checked against that one's bans | The remainder of bug 1741 |
 
@@ -128,7 +128,7 @@ Apply it with `git cherry-pick -m 1`. CI has not run on it.
 - [One scheduler](testing/ci-stages.md#whole-runs) runs every stage, in a little over 40 minutes on 32 cores. That entry lists every whole run.
 - [The hunt under stalls](testing/stall-hunt.md) ran all but 14 of the older jobs that share cores, once each. The cases of the bugs from 2120 on had only 2 to 20 such runs, and the imports' new ones 12, where the aim is 50.
 - Only five runs of the fuzzer on fresh seeds have followed the cures, where the aim is 100. They preceded the last cures.
-- Nobody independent has tried the cures of 2210, 2212 to 2214, 2216 and 2218.
+- The cures of 2212, 2213 and 2218 had only a short independent test, and those of 2210, 2214 and 2216 only a reading. That test also saw `repeat-takedowns` warn of an unrelated collection whose name the primary had used in passing. It changed no row.
 - [A reader](reviews/review-of-the-changed-checks-after-9f9d0494.md) checked the changed tests. Two of its three looser ones are restored. The simultaneous start of `TestIdenticalNewCallsOutwaitAPausedHome` is a known issue, with no test.
 - CI had refused the work before, because [eight clusters saturated its disk](testing/fault-suite-disk.md). The fault suite now runs one at a time, which is an easier condition. On a disk five times slower than ours, `every-workload` still fails.
 - The fuzzer failed 1 of 24 fresh seeds, and that bug is fixed. With more restores it found another at once, so vary its weights.

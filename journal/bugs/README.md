@@ -991,6 +991,7 @@ The IDs are those that the independent tests gave their finds, and are in the ca
 | [2216](bug-2216-a-revocation-on-nothing-stops-a-wider-grant.md) | A revocation on a dropped collection stops a grant on the cluster | fixed |
 | [2217](bug-2217-a-spared-row-stops-the-last-switch.md) | A row that a forwarded delete has spared stops the last switch | open |
 | [2218](bug-2218-a-truncates-mark-survives-in-another-shard.md) | An import undoes a takedown, since a truncate's mark survives in another shard | fixed |
+| [2219](bug-2219-a-truncates-mark-reaches-a-fourth-namesake.md) | An import into a fourth namesake undoes a takedown, since a truncate's mark survives | open |
 
 ## What remains
 

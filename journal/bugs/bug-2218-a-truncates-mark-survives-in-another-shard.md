@@ -15,7 +15,7 @@ This is from reading. With another number of shards, each inherits every key. [`
 ## Fix
 
 An inherited mark is judged by the own runs of all its collection's shards.
-By reading, a mark still survives in a shard that does not own its key if the third collection has as many shards as the second. A fourth, with another number of shards, can then meet it.
+A mark still survives if the third collection has as many shards as the second, which is [bug 2219](bug-2219-a-truncates-mark-reaches-a-fourth-namesake.md).
 
 When the number of shards changes, each new shard reads the earlier record twice, and holds that collection's own runs on disk until it has merged them.
 

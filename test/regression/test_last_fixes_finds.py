@@ -205,3 +205,21 @@ def test_an_import_keeps_a_takedown_that_followed_a_truncate_under_a_fast_clock(
     pq.write_table(pa.Table.from_pylist(rows), file := k.dir / "rows.parquet")
     done = k.cli("import", "c", file, check=False)
     assert ids(client) == [], f"the import has undone takedowns: {done.stdout!r}"
+
+
+@bug(2219)
+@pytest.mark.parametrize("shards", [2, 1], ids=["more_shards", "control"])
+def test_an_import_into_a_fourth_namesake_keeps_a_takedown_that_followed_a_truncate_under_a_fast_clock(up, shards):
+    """The first and the last collection have one shard. In the control the two between them do too."""
+    k = up(stream=1, gateways=1, query=1)
+    client, rows = k.client(), [row(key) for key in range(8)]
+    k.failpoint(k.streams, "clock", "shift 30s")
+    create(client), client.insert("c", rows, timeout=60), client.truncate_collection("c", timeout=60), client.drop_collection("c", timeout=60)
+    k.failpoint(k.streams, "clock", "")
+    create(client, shards=shards), client.flush("c", timeout=60), client.upsert("c", rows, timeout=60)
+    client.delete("c", list(range(8)), timeout=60), client.drop_collection("c", timeout=60)
+    create(client, shards=shards), client.upsert("c", [row(key) for key in range(100, 116)], timeout=60), client.flush("c", timeout=60)
+    client.drop_collection("c", timeout=60), create(client)
+    pq.write_table(pa.Table.from_pylist(rows), file := k.dir / "rows.parquet")
+    done = k.cli("import", "c", file, check=False)
+    assert ids(client) == [], f"the import has undone takedowns: {done.stdout!r}"
