@@ -126,7 +126,7 @@ Apply it with `git cherry-pick -m 1`. CI has not run on it.
 ### CI and the tests
 
 - [One scheduler](testing/ci-stages.md#whole-runs) runs every stage, in a little over 40 minutes on 32 cores. That entry lists every whole run.
-- [The hunt under stalls](testing/stall-hunt.md) ran all but 14 of the older jobs that share cores, once each. The cases of the bugs from 2120 on had only 2 to 20 such runs, and the imports' new ones 12, where the aim is 50.
+- [The hunt under stalls](testing/stall-hunt.md) ran all but 14 of the older jobs that share cores, once each. Most cases of the bugs from 2120 on had only 2 to 20 such runs, and the imports' new ones 12, where the aim is 50.
 - Only five runs of the fuzzer on fresh seeds have followed the cures, where the aim is 100. They preceded the last cures.
 - The cures of 2212, 2213 and 2218 had only a short independent test, and those of 2210, 2214 and 2216 only a reading. That test also saw `repeat-takedowns` warn of an unrelated collection whose name the primary had used in passing. It changed no row.
 - [A reader](reviews/review-of-the-changed-checks-after-9f9d0494.md) checked the changed tests. Two of its three looser ones are restored. The simultaneous start of `TestIdenticalNewCallsOutwaitAPausedHome` is a known issue, with no test.
